@@ -1,6 +1,8 @@
 package io.snaproll.bench;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -98,6 +100,25 @@ final class ApiClient implements AutoCloseable {
           "%s was answered at snapshot %d".formatted(sessionTarget, reply.snapshotId()));
     }
     return reply;
+  }
+
+  /** Streams one response without keeping it, and returns its length. Nothing is retried. */
+  long countBytes(int nodeIndex, String target) throws InterruptedException {
+    URI url = nodeUrls.get(nodeIndex % nodeUrls.size()).resolve(target);
+    try {
+      HttpResponse<InputStream> response =
+          httpClient.send(
+              HttpRequest.newBuilder(url).timeout(ATTEMPT_TIMEOUT).build(),
+              HttpResponse.BodyHandlers.ofInputStream());
+      try (InputStream body = response.body()) {
+        if (response.statusCode() != 200) {
+          throw new RunFailedException(url + " failed with status " + response.statusCode());
+        }
+        return body.transferTo(OutputStream.nullOutputStream());
+      }
+    } catch (IOException e) {
+      throw new RunFailedException(url + " failed with " + e);
+    }
   }
 
   /** Commits JSON Lines, first through node {@code nodeIndex} modulo the node count. */

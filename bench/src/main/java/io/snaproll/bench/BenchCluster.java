@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -66,14 +65,11 @@ record BenchCluster(List<URI> nodeUrls, @Nullable String lake, List<LocalNode> l
     }
     processes.runCommand(init.toArray(String[]::new));
 
-    Optional<CpuLayout> layout = CpuLayout.plan(options.nodeCount, options.coresPerNode);
+    CpuPinning pinning = new CpuPinning(options.nodeCount, options.coresPerNode);
     List<LocalNode> nodes = new ArrayList<>();
     for (int index = 0; index < options.nodeCount; index++) {
       String nodeId = "node" + (index + 1);
-      List<String> command = new ArrayList<>();
-      if (layout.isPresent()) {
-        command.addAll(List.of("taskset", "-c", layout.get().nodeCores().get(index)));
-      }
+      List<String> command = new ArrayList<>(pinning.getCommandPrefix(index));
       command.addAll(List.of(launcher.toString(), "node", "--lake", lake, "--node-id", nodeId));
       Path dataDirectory = processes.getDirectory().resolve(nodeId);
       command.addAll(List.of("--data-dir", dataDirectory.toString()));
@@ -89,22 +85,7 @@ record BenchCluster(List<URI> nodeUrls, @Nullable String lake, List<LocalNode> l
       builder.environment().put("JAVA_OPTS", javaOptions);
       nodes.add(new LocalNode(nodeId, index, dataDirectory, builder, processes));
     }
-    if (layout.isPresent()) {
-      String generatorCores = layout.get().generatorCores();
-      String pid = Long.toString(ProcessHandle.current().pid());
-      processes.runCommand("taskset", "--all-tasks", "--pid", "--cpu-list", generatorCores, pid);
-      out.printf(
-          "nodes on cores %s; generator on cores %s%n",
-          String.join(" | ", layout.get().nodeCores()), generatorCores);
-    } else {
-      out.printf(
-          "not pinning: %d nodes of %d cores and the generator need Linux and %d cores, and %d are"
-              + " available. The result is not comparable with a pinned run.%n",
-          options.nodeCount,
-          options.coresPerNode,
-          options.nodeCount * options.coresPerNode + CpuLayout.MIN_GENERATOR_CORES,
-          Runtime.getRuntime().availableProcessors());
-    }
+    pinning.pinGenerator(processes, out);
     return new BenchCluster(nodeUrls, lake, nodes);
   }
 }

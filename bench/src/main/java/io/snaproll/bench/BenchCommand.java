@@ -13,8 +13,8 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -35,12 +35,18 @@ import picocli.CommandLine.Spec;
 final class BenchCommand implements Callable<Integer> {
   private static final int SESSION_COUNT = 43_000;
   private static final int MAX_EVENT_LOOPS = 16;
-  private static final int MAX_EVENTS_PER_REQUEST = 500_000;
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+
+  /** With their refund rows, these events stay just below the API's 1,000,000 rows. */
+  private static final int MAX_EVENTS_PER_REQUEST = 950_000;
 
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
+
+  @Option(
+      names = "--server",
+      description = "The server to measure: ${COMPLETION-CANDIDATES}. A reference is one process.")
+  private Server.Kind serverKind = Server.Kind.SNAPROLL;
 
   @Mixin private final Launcher launcher = new Launcher();
   @Mixin private final BenchCluster.Options clusterOptions = new BenchCluster.Options();
@@ -76,10 +82,10 @@ final class BenchCommand implements Callable<Integer> {
       converter = Main.PositiveInt.class)
   private int historyEventCount = 6_000_000;
 
-  @Option(
-      names = "--event-rate",
-      description = "Events per second.",
-      converter = Main.PositiveInt.class)
+  @Option(names = "--tiles", description = "The tile mix: ${COMPLETION-CANDIDATES}.")
+  private TileMix tileMix = TileMix.STANDARD;
+
+  @Option(names = "--event-rate", description = "Events per second, or 0.")
   private int eventRate = 87_000;
 
   @Option(
@@ -111,9 +117,35 @@ final class BenchCommand implements Callable<Integer> {
 
   @Option(
       names = "--connections",
-      description = "Keep-alive connections for tiles, over all nodes.",
+      description =
+          "Keep-alive connections for tiles, over all nodes. Default: 6000, or what suits"
+              + " PostgreSQL.",
       converter = Main.PositiveInt.class)
-  private int connectionCount = 6000;
+  private @Nullable Integer connectionCount;
+
+  @Option(
+      names = "--ingest",
+      paramLabel = "EVENTS",
+      split = ",",
+      description =
+          "Measures the highest ingest rate at each of these request sizes, without tiles.",
+      converter = Main.PositiveInt.class)
+  private List<Integer> ingestRequestSizes = new ArrayList<>();
+
+  @Option(
+      names = "--writers",
+      description = "Concurrent requests of --ingest. Default: by server and request size.",
+      converter = Main.PositiveInt.class)
+  private @Nullable Integer writerCount;
+
+  @Option(
+      names = "--bulk",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "After the run with --query-rate, measures these operations under the same load:"
+              + " ${COMPLETION-CANDIDATES}.")
+  private List<BulkRunner.Operation> bulkOperations = new ArrayList<>();
 
   @Option(
       names = "--drills",
@@ -132,51 +164,52 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
     PrintWriter out = spec.commandLine().getOut();
-    out.printf(
-        "seed %d: %,d sellers, %,d days, %,d events/s in %,d requests/s%n",
-        seed, sellerCount, dayCount, eventRate, requestRate);
+    out.printf("seed %d: %s, %,d sellers, %,d days%n", seed, serverKind, sellerCount, dayCount);
     RunMonitor monitor = new RunMonitor();
+    SplittableRandom random = new SplittableRandom(seed);
+    Marketplace marketplace =
+        new Marketplace(random.nextLong(), sellerCount, dayCount, LocalDate.now(ZoneOffset.UTC));
     String summary;
     try (PartitionProxy proxy = new PartitionProxy();
-        ProcessGroup processes = new ProcessGroup(monitor)) {
-      BenchCluster cluster =
-          nodeUrls.isEmpty()
-              ? BenchCluster.start(
-                  clusterOptions,
-                  requireNonNullElse(lake, processes.getDirectory().resolve("lake").toString()),
-                  drills.stream().anyMatch(Drill::needsProxy) ? proxy : null,
-                  launcher.getPath(),
-                  processes,
-                  out)
-              : new BenchCluster(nodeUrls, lake, List.of());
-      SplittableRandom random = new SplittableRandom(seed);
-      Marketplace marketplace =
-          new Marketplace(random.nextLong(), sellerCount, dayCount, LocalDate.now(ZoneOffset.UTC));
-      try (ApiClient client = new ApiClient(cluster.nodeUrls());
-          Workload workload =
-              new Workload(client, marketplace, historyEventCount, random, monitor)) {
-        monitor.requireWithin(
-            READY_TIMEOUT, cluster.nodeUrls() + " are ready", client::areAllNodesReady);
-        loadHistory(workload, out);
-        summary = runMeasurement(workload, cluster, proxy, random, out);
-        Workload.FinalState state = workload.checkFinalState();
-        out.printf(
-            "%nfinal state: all %,d groups at snapshot %d equal the model%n",
-            state.groupCount(), state.snapshotId());
-      } catch (RunFailedException e) {
-        // A failure that came first, such as a node's exit, is the cause of this one.
-        monitor.throwIfFailed();
-        throw e;
-      }
-      String clusterLake = cluster.lake();
-      out.println(
-          clusterLake == null
-              ? "verify: skipped, because --lake was not given"
-              : "verify: "
-                  + launcher.runVerify(processes, clusterLake, cluster.nodeUrls().getFirst()));
+        ProcessGroup processes = new ProcessGroup(monitor);
+        Server server = startServer(marketplace, proxy, processes, out);
+        Workload workload =
+            new Workload(server.getEventSink(), marketplace, historyEventCount, random, monitor)) {
+      server.loadHistory(workload, out);
+      summary =
+          ingestRequestSizes.isEmpty()
+              ? measureTiles(server, workload, proxy, random, out)
+              : measureIngest(server, workload, out);
+      out.println();
+      server.checkFinalState(workload, out);
+    } catch (RunFailedException e) {
+      // A failure that came first, such as a node's exit, is the cause of this one.
+      monitor.throwIfFailed();
+      throw e;
     }
     out.println(summary);
     return 0;
+  }
+
+  private Server startServer(
+      Marketplace marketplace, PartitionProxy proxy, ProcessGroup processes, PrintWriter out)
+      throws IOException, InterruptedException {
+    return switch (serverKind) {
+      case NETTY -> new NettyServer(clusterOptions, processes, tileMix);
+      case SNAPROLL -> {
+        BenchCluster cluster =
+            nodeUrls.isEmpty()
+                ? BenchCluster.start(
+                    clusterOptions,
+                    requireNonNullElse(lake, processes.getDirectory().resolve("lake").toString()),
+                    drills.stream().anyMatch(Drill::needsProxy) ? proxy : null,
+                    launcher.getPath(),
+                    processes,
+                    out)
+                : new BenchCluster(nodeUrls, lake, List.of());
+        yield new SnaprollServer(cluster, launcher, processes, marketplace);
+      }
+    };
   }
 
   private void validateOptions() throws IOException {
@@ -185,9 +218,24 @@ final class BenchCommand implements Callable<Integer> {
         "--sellers=%d must be at least 10".formatted(sellerCount));
     requireOption(dayCount <= 10_000, "--days=%d must be at most 10000".formatted(dayCount));
     requireOption(
-        eventRate >= requestRate && eventRate / requestRate <= MAX_EVENTS_PER_REQUEST,
+        eventRate == 0
+            || (eventRate >= requestRate && eventRate / requestRate <= MAX_EVENTS_PER_REQUEST),
         "--event-rate=%d and --request-rate=%d must give 1 to %d events per request"
             .formatted(eventRate, requestRate, MAX_EVENTS_PER_REQUEST));
+    requireOption(
+        ingestRequestSizes.stream().allMatch(size -> size <= MAX_EVENTS_PER_REQUEST),
+        "--ingest=%s must be at most %d".formatted(ingestRequestSizes, MAX_EVENTS_PER_REQUEST));
+    requireOption(
+        ingestRequestSizes.isEmpty()
+            || (queryRate == null && drills.isEmpty() && serverKind != Server.Kind.NETTY),
+        "--ingest=" + ingestRequestSizes + " excludes --query-rate, --drills and --server=netty");
+    requireOption(
+        bulkOperations.isEmpty() || (queryRate != null && drills.isEmpty()),
+        "--bulk=" + bulkOperations + " needs --query-rate, and no --drills");
+    requireOption(
+        serverKind == Server.Kind.SNAPROLL
+            || (nodeUrls.isEmpty() && lake == null && drills.isEmpty() && bulkOperations.isEmpty()),
+        "--server=" + serverKind + " excludes --url, --lake, --drills and --bulk");
     requireOption(
         drills.isEmpty() || (nodeUrls.isEmpty() && clusterOptions.nodeCount > 1),
         "--drills=" + drills + " needs --nodes of at least 2, and no --url");
@@ -209,20 +257,31 @@ final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private void loadHistory(Workload workload, PrintWriter out) throws InterruptedException {
-    workload.requireEmptyCluster();
-    long startNanos = System.nanoTime();
-    workload.loadHistory();
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    out.printf(
-        "history: %,d events visible after %.1f s (%,.0f events/s)%n",
-        historyEventCount, seconds, historyEventCount / seconds);
+  /** Returns the last line of the output. */
+  private String measureIngest(Server server, Workload workload, PrintWriter out)
+      throws InterruptedException {
+    out.printf("%nwarm-up%n");
+    runIngest(server, workload, ingestRequestSizes.getFirst(), warmUpDuration, out);
+    StringJoiner summary = new StringJoiner(", ", "highest ingest rate: ", "");
+    for (int size : ingestRequestSizes) {
+      out.println();
+      long rate = runIngest(server, workload, size, stepDuration, out);
+      summary.add(rate + " events/s in requests of " + size);
+    }
+    return summary.toString();
+  }
+
+  private long runIngest(
+      Server server, Workload workload, int size, Duration duration, PrintWriter out)
+      throws InterruptedException {
+    int writers = requireNonNullElse(writerCount, server.getDefaultWriterCount(size));
+    return IngestRunner.measureRate(server, workload, size, writers, duration, out);
   }
 
   /** Returns the last line of the output. */
-  private String runMeasurement(
+  private String measureTiles(
+      Server server,
       Workload workload,
-      BenchCluster cluster,
       PartitionProxy proxy,
       SplittableRandom random,
       PrintWriter out)
@@ -232,31 +291,39 @@ final class BenchCommand implements Callable<Integer> {
         Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_EVENT_LOOPS);
     var settings =
         new SessionGroup.Settings(
+            server,
             workload.marketplace,
+            tileMix,
             eventLoopCount,
             SESSION_COUNT,
             workload.checker::submitSample,
             workload.monitor);
-    List<ProcessHandle> processes =
-        Stream.concat(
-                Stream.of(ProcessHandle.current()),
-                cluster.localNodes().stream().map(LocalNode::getProcess))
-            .toList();
-    try (QueryLoad queryLoad =
-        new QueryLoad(settings, cluster.nodeUrls(), connectionCount, random)) {
+    int connections = requireNonNullElse(connectionCount, server.getDefaultConnectionCount());
+    out.printf(
+        "load: %s tiles over %,d connections, %,d events/s in %,d requests/s%n",
+        tileMix, connections, eventRate, eventRate == 0 ? 0 : requestRate);
+    try (QueryLoad queryLoad = new QueryLoad(settings, connections, random)) {
       queryLoad.awaitConnections();
-      workload.events.start(eventRate, requestRate);
-      StepRunner runner = new StepRunner(workload, queryLoad, eventRate, processes, out);
+      if (eventRate > 0) {
+        workload.events.start(eventRate, requestRate);
+      }
+      StepRunner runner = new StepRunner(workload, queryLoad, eventRate, server, out);
       int warmUpRate = queryRate == null ? startRate : queryRate;
       out.printf("%nwarm-up at %,d queries/s%n", warmUpRate);
       runner.runStep(warmUpRate, warmUpDuration, Mode.HOLD);
       if (!drills.isEmpty()) {
         out.printf("%ndrills at %,d queries/s%n", warmUpRate);
         var drillSettings = new DrillRunner.Settings(warmUpRate, overloadRate, stepDuration);
-        return new DrillRunner(drillSettings, workload, queryLoad, cluster, proxy)
+        return new DrillRunner(drillSettings, workload, queryLoad, (SnaprollServer) server, proxy)
             .runDrills(drills, out);
       }
-      return "highest passing rate: " + measureScore(runner, out) + " queries/s";
+      int score = measureScore(runner, out);
+      if (!bulkOperations.isEmpty()) {
+        out.println();
+        new BulkRunner(workload, ((SnaprollServer) server).client, queryLoad)
+            .runOperations(bulkOperations, warmUpRate, out);
+      }
+      return "highest passing rate: " + score + " queries/s";
     }
   }
 

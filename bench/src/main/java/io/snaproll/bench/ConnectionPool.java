@@ -1,6 +1,5 @@
 package io.snaproll.bench;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +26,13 @@ final class ConnectionPool {
   private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long RESPONSE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** A GET request and the receiver of its outcome. */
+  /** A tile request and the receiver of its outcome. */
   interface Request {
     long getDueNanos();
 
-    void appendTarget(StringBuilder target);
+    void writeRequest(TileCodec codec, ByteBuf output);
 
-    void handleResponse(ResponseParser response);
+    void handleResponse(TileCodec response);
 
     /** The request timed out or lost its connection. */
     void handleFailure();
@@ -41,21 +41,25 @@ final class ConnectionPool {
   private final Bootstrap bootstrap;
   private final RunMonitor monitor;
   private final int size;
-  private final String requestSuffix;
-  private final StringBuilder requestText = new StringBuilder();
+  private final Supplier<TileCodec> codecFactory;
   private final List<Connection> connections = new ArrayList<>();
   private final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
   private int activeCount;
 
-  ConnectionPool(Bootstrap bootstrap, URI nodeUrl, int size, RunMonitor monitor) {
+  ConnectionPool(
+      Bootstrap bootstrap,
+      URI nodeUrl,
+      int size,
+      Supplier<TileCodec> codecFactory,
+      RunMonitor monitor) {
     this.bootstrap =
         bootstrap
             .clone()
             .remoteAddress(new InetSocketAddress(nodeUrl.getHost(), nodeUrl.getPort()));
     this.monitor = monitor;
     this.size = size;
-    requestSuffix = " HTTP/1.1\r\nHost: " + nodeUrl.getAuthority() + "\r\n\r\n";
+    this.codecFactory = codecFactory;
   }
 
   boolean isReachable() {
@@ -96,7 +100,7 @@ final class ConnectionPool {
   }
 
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    private final ResponseParser parser = new ResponseParser();
+    private final TileCodec codec = codecFactory.get();
     private @Nullable Channel channel;
     private @Nullable Request request;
     private long sentNanos;
@@ -122,10 +126,9 @@ final class ConnectionPool {
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
       if (request == null) {
         close();
-      } else if (parser.append(bytes)) {
-        request.handleResponse(parser);
+      } else if (codec.readResponse(bytes)) {
+        request.handleResponse(codec);
         request = null;
-        parser.reset();
         takeNextRequest();
       }
     }
@@ -153,11 +156,10 @@ final class ConnectionPool {
     private void send(Request next) {
       request = next;
       sentNanos = System.nanoTime();
-      requestText.setLength(0);
-      next.appendTarget(requestText.append("GET "));
-      byte[] bytes = requestText.append(requestSuffix).toString().getBytes(ISO_8859_1);
       Channel open = requireNonNull(channel);
-      open.writeAndFlush(open.alloc().ioBuffer(bytes.length).writeBytes(bytes), open.voidPromise());
+      ByteBuf output = open.alloc().ioBuffer();
+      next.writeRequest(codec, output);
+      open.writeAndFlush(output, open.voidPromise());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // channelInactive follows.

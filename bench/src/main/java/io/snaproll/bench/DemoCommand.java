@@ -71,7 +71,12 @@ final class DemoCommand implements Callable<Integer> {
     try (ProcessGroup processes = new ProcessGroup(monitor);
         ApiClient client = new ApiClient(nodeUrls);
         Workload workload =
-            new Workload(client, marketplace, HISTORY_ORDER_COUNT, random, monitor)) {
+            new Workload(
+                new HttpEventSink(client, marketplace),
+                marketplace,
+                HISTORY_ORDER_COUNT,
+                random,
+                monitor)) {
       Path clusterDirectory = directory == null ? processes.getDirectory() : directory;
       out.printf("Starting %d nodes in %s...%n", NODE_COUNT, clusterDirectory);
       processes.startServer(
@@ -86,10 +91,10 @@ final class DemoCommand implements Callable<Integer> {
       out.printf(
           "Loading %,d orders of %d sellers over %d days...%n",
           HISTORY_ORDER_COUNT, SELLER_COUNT, DAY_COUNT);
-      workload.loadHistory();
+      workload.loadHistory(NODE_COUNT);
       workload.events.start(EVENT_RATE, REQUEST_RATE);
       printExamples(marketplace, nodeUrls, out);
-      watchCluster(workload, processes, clusterDirectory.resolve("lake").toString(), out);
+      watchCluster(workload, client, processes, clusterDirectory.resolve("lake").toString(), out);
     }
     out.println("Stopped.");
     return 0;
@@ -128,19 +133,20 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   /** Prints tiles and verifies until the duration ends. The last action is always a verify. */
-  private void watchCluster(Workload workload, ProcessGroup processes, String lake, PrintWriter out)
+  private void watchCluster(
+      Workload workload, ApiClient client, ProcessGroup processes, String lake, PrintWriter out)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Duration nextVerify = FIRST_VERIFY_DELAY;
     long snapshotId = -1;
     boolean isOver = false;
     for (int tileIndex = 0; !isOver; tileIndex++) {
-      snapshotId = printTile(workload, tileIndex, snapshotId, out);
+      snapshotId = printTile(workload, client, tileIndex, snapshotId, out);
       workload.monitor.sleep(TILE_INTERVAL);
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       isOver = duration != null && elapsed.compareTo(duration) >= 0;
       if (isOver || elapsed.compareTo(nextVerify) >= 0) {
-        URI nodeUrl = workload.client.getNodeUrls().getFirst();
+        URI nodeUrl = client.getNodeUrls().getFirst();
         out.println("verify: " + launcher.runVerify(processes, lake, nodeUrl));
         nextVerify = Duration.ofNanos(System.nanoTime() - startNanos).plus(VERIFY_INTERVAL);
       }
@@ -148,13 +154,13 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static long printTile(
-      Workload workload, int tileIndex, long minSnapshotId, PrintWriter out)
+      Workload workload, ApiClient client, int tileIndex, long minSnapshotId, PrintWriter out)
       throws InterruptedException {
     String target =
         "/v1/rollups/%s?currency=USD&day=%s&group_by=currency"
             .formatted(Tile.VIEW_NAME, LocalDate.ofEpochDay(workload.marketplace.getLastDay()));
     long startNanos = System.nanoTime();
-    ApiClient.Reply reply = workload.client.query(tileIndex, target, minSnapshotId);
+    ApiClient.Reply reply = client.query(tileIndex, target, minSnapshotId);
     double latencyMillis = (System.nanoTime() - startNanos) / 1e6;
     JsonNode row = ApiClient.JSON.readTree(reply.body()).required("rows").path(0);
     out.printf(

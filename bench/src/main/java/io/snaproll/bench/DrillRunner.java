@@ -44,16 +44,16 @@ final class DrillRunner {
       Settings settings,
       Workload workload,
       QueryLoad queryLoad,
-      BenchCluster cluster,
+      SnaprollServer server,
       PartitionProxy proxy) {
     this.settings = settings;
     this.workload = workload;
     this.queryLoad = queryLoad;
     this.proxy = proxy;
-    client = workload.client;
+    client = server.client;
     monitor = workload.monitor;
-    nodes = cluster.localNodes();
-    lake = new LakeFaults(Path.of(requireNonNull(cluster.lake())));
+    nodes = server.cluster.localNodes();
+    lake = new LakeFaults(Path.of(requireNonNull(server.cluster.lake())));
   }
 
   /** Prints one line for each drill, and returns a summary of the checked answers. */
@@ -61,7 +61,7 @@ final class DrillRunner {
     AnswerChecker checker = workload.checker;
     queryLoad.start(settings.queryRate(), Duration.ofDays(1), checker.catchUp());
     if (drills.contains(Drill.KILL_ALL)) {
-      retainedAnswers = new RetainedAnswers(workload);
+      retainedAnswers = new RetainedAnswers(workload, client);
     }
     for (Drill drill : drills) {
       awaitServing(nodes);
@@ -169,7 +169,7 @@ final class DrillRunner {
     long refusalCount = client.getResponseCount(503) - initialRefusalCount;
     long stalenessMillis =
         client
-            .callJson(0, "GET", workload.events.getProbeTarget(), "")
+            .callJson(0, "GET", Tile.formatProbeTarget(workload.marketplace), "")
             .required("staleness_ms")
             .longValue();
     long lastSnapshotId = workload.events.getAcknowledgedSnapshotId();
@@ -258,7 +258,9 @@ final class DrillRunner {
     return client.isNodeReady(node.index)
         && client.isAnswered(
             node.index,
-            events.getProbeTarget() + "&min_snapshot=" + events.getAcknowledgedSnapshotId());
+            Tile.formatProbeTarget(workload.marketplace)
+                + "&min_snapshot="
+                + events.getAcknowledgedSnapshotId());
   }
 
   private double awaitDrainedBacklog() throws InterruptedException {

@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 
 /**
  * Chooses which version of which order each event carries: 86% new orders, 12% amendments, 1%
- * duplicates and 1% versions that were already superseded. Used by one thread at a time.
+ * duplicates and 1% versions that were already superseded. Thread-safe.
  */
 final class EventGenerator {
   private static final int RECENT_ORDER_COUNT = 200_000;
@@ -23,13 +23,13 @@ final class EventGenerator {
     this.random = random;
   }
 
-  long[] generateNewOrders(int count) {
+  synchronized long[] generateNewOrders(int count) {
     long[] events = new long[count];
     Arrays.setAll(events, _ -> rememberEvent(createOrder()));
     return events;
   }
 
-  long[] generateLiveEvents(int count) {
+  synchronized long[] generateLiveEvents(int count) {
     long[] events = new long[count];
     Arrays.setAll(events, _ -> rememberEvent(drawEvent()));
     return events;

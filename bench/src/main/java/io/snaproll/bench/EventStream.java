@@ -1,17 +1,17 @@
 package io.snaproll.bench;
 
 import java.time.Duration;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Sends the history, then live events on a fixed schedule, round-robin over the nodes. Each request
- * has its own thread, so a slow one never delays the next. It is retried until acknowledged, and is
- * finished once a query over all sellers has been answered at its snapshot.
+ * Sends the history, then live events on a fixed schedule or in a closed loop. Each scheduled
+ * request has its own thread, so a slow one never delays the next. A request is retried until
+ * acknowledged; a probed one is finished only once its snapshot is visible.
  */
 final class EventStream implements AutoCloseable {
   private static final int HISTORY_EVENTS_PER_REQUEST = 50_000;
@@ -20,13 +20,11 @@ final class EventStream implements AutoCloseable {
   private static final int MAX_PROBES_PER_SECOND = 50;
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
 
-  private final ApiClient client;
+  private final EventSink sink;
   private final Orders orders;
   private final EventGenerator generator;
   private final AnswerChecker checker;
   private final RunMonitor monitor;
-  private final String probeTarget;
-  private final String idempotencyKeyPrefix = UUID.randomUUID() + "-";
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("events-", 0).daemon().factory());
   private final ConcurrentSkipListMap<Long, Long> dueNanosByUnfinishedRequest =
@@ -39,24 +37,20 @@ final class EventStream implements AutoCloseable {
   private volatile boolean isScheduling;
 
   EventStream(
-      ApiClient client,
-      Marketplace marketplace,
+      EventSink sink,
       Orders orders,
       EventGenerator generator,
       AnswerChecker checker,
       RunMonitor monitor) {
-    this.client = client;
+    this.sink = sink;
     this.orders = orders;
     this.generator = generator;
     this.checker = checker;
     this.monitor = monitor;
-    int today = marketplace.getLastDay();
-    probeTarget = new Tile(TileType.MARKETPLACE_TOTAL, new int[0], today, today, 0).formatTarget();
   }
 
   /** Sends {@code orderCount} new orders and returns once they are visible. */
-  void loadHistory(int orderCount) throws InterruptedException {
-    int maxUnfinished = Math.min(16, 2 * client.getNodeUrls().size());
+  void loadHistory(int orderCount, int maxUnfinished) throws InterruptedException {
     for (int remaining = orderCount; remaining > 0; remaining -= HISTORY_EVENTS_PER_REQUEST) {
       awaitUnfinishedAtMost(maxUnfinished - 1);
       long[] events = generator.generateNewOrders(Math.min(remaining, HISTORY_EVENTS_PER_REQUEST));
@@ -79,9 +73,35 @@ final class EventStream implements AutoCloseable {
     return commitProgress.getSnapshotId();
   }
 
-  /** A query over all sellers, which needs every shard. */
-  String getProbeTarget() {
-    return probeTarget;
+  /**
+   * Keeps {@code writerCount} requests in flight for {@code duration}, and returns once all of them
+   * are visible.
+   */
+  void runClosedLoop(int eventsPerRequest, int writerCount, Duration duration)
+      throws InterruptedException {
+    long stopNanos = System.nanoTime() + duration.toNanos();
+    CountDownLatch activeWriters = new CountDownLatch(writerCount);
+    RunMonitor.Task writer =
+        () -> {
+          while (System.nanoTime() - stopNanos < 0) {
+            long[] events = generator.generateLiveEvents(eventsPerRequest);
+            sendRequest(events, sink.encodeEvents(orders, events), false);
+          }
+          activeWriters.countDown();
+        };
+    for (int index = 0; index < writerCount; index++) {
+      executor.execute(monitor.supervise(writer));
+    }
+    monitor.requireWithin(
+        duration.plus(FINISH_TIMEOUT), "the writers stop", () -> activeWriters.getCount() == 0);
+    sink.awaitVisibility(0, getAcknowledgedSnapshotId());
+  }
+
+  /** Encodes one extra request. The task sends it and returns once it is visible. */
+  RunMonitor.Task prepareRequest(int eventCount) {
+    long[] events = generator.generateLiveEvents(eventCount);
+    EventSink.Request request = sink.encodeEvents(orders, events);
+    return () -> sendRequest(events, request, true);
   }
 
   /** Stops the schedule and returns once every request that was sent is finished. */
@@ -142,30 +162,45 @@ final class EventStream implements AutoCloseable {
   }
 
   private void startRequest(long[] events, long dueNanos, boolean isProbed) {
-    long requestId = checker.registerRequest(events);
-    dueNanosByUnfinishedRequest.put(requestId, dueNanos);
-    executor.execute(monitor.supervise(() -> runRequest(requestId, events, dueNanos, isProbed)));
+    long requestId = registerRequest(events, dueNanos);
+    executor.execute(
+        monitor.supervise(
+            () ->
+                runRequest(
+                    requestId, events, sink.encodeEvents(orders, events), dueNanos, isProbed)));
   }
 
-  private void runRequest(long requestId, long[] events, long dueNanos, boolean isProbed)
+  private void sendRequest(long[] events, EventSink.Request request, boolean isProbed)
       throws InterruptedException {
-    ApiClient.Reply reply =
-        client.postEvents(requestId, idempotencyKeyPrefix + requestId, orders.encodeEvents(events));
-    checker.acknowledgeRequest(requestId, reply.snapshotId());
+    long nowNanos = System.nanoTime();
+    runRequest(registerRequest(events, nowNanos), events, request, nowNanos, isProbed);
+  }
+
+  private long registerRequest(long[] events, long dueNanos) {
+    long requestId = checker.registerRequest(events);
+    dueNanosByUnfinishedRequest.put(requestId, dueNanos);
+    return requestId;
+  }
+
+  private void runRequest(
+      long requestId, long[] events, EventSink.Request request, long dueNanos, boolean isProbed)
+      throws InterruptedException {
+    EventSink.Commit commit = request.commitEvents(requestId);
+    checker.acknowledgeRequest(requestId, commit.snapshotId());
     updateStats(
         current -> {
           current.acknowledgement.recordNanos(System.nanoTime() - dueNanos);
           current.acknowledgedEventCount += events.length;
-          current.retryCount += reply.retryCount();
-          current.snapshotIds.add(reply.snapshotId());
-          commitProgress.recordSnapshot(reply.snapshotId(), System.nanoTime());
+          current.retryCount += commit.retryCount();
+          current.snapshotIds.add(commit.snapshotId());
+          commitProgress.recordSnapshot(commit.snapshotId(), System.nanoTime());
         });
     if (isProbed) {
-      client.query(requestId + 1, probeTarget, reply.snapshotId());
+      sink.awaitVisibility(requestId, commit.snapshotId());
       updateStats(
           current -> {
             current.visibility.recordNanos(System.nanoTime() - dueNanos);
-            visibilityProgress.recordSnapshot(reply.snapshotId(), System.nanoTime());
+            visibilityProgress.recordSnapshot(commit.snapshotId(), System.nanoTime());
           });
     }
     dueNanosByUnfinishedRequest.remove(requestId);

@@ -8,36 +8,47 @@ import java.util.stream.Stream;
 
 /**
  * Compares every group of every view with the model, at one snapshot. Slices of sellers bound the
- * memory on both sides and rotate over the nodes. The first and last slices are open-ended, so a
- * group of an unknown seller is found too.
+ * memory on both sides. The first and last slices are open-ended, so a group of an unknown seller
+ * is found too.
  */
 final class FinalStateCheck {
   private static final int SELLERS_PER_SLICE = 2000;
 
+  /** The groups of one view and an inclusive range of sellers. */
+  record Slice(String viewName, int index, long minSellerId, long maxSellerId, long snapshotId) {}
+
+  /** Reads a slice from the server as CSV with a header, in the API's default order. */
+  interface Exporter {
+    String exportSlice(Slice slice) throws InterruptedException;
+  }
+
   private FinalStateCheck() {}
 
   /** Returns the number of groups compared. The model must be at rest at {@code snapshotId}. */
-  static long compareViews(ApiClient client, Model model, int sellerCount, long snapshotId)
+  static long compareViews(Exporter exporter, Model model, int sellerCount, long snapshotId)
       throws InterruptedException {
     int sliceCount = Math.ceilDiv(sellerCount, SELLERS_PER_SLICE);
     long groupCount = 0;
     for (ViewModel view : model.getViews()) {
       for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
-        groupCount += compareSlice(client, view, sliceIndex, sliceCount, snapshotId);
+        groupCount += compareSlice(exporter, view, sliceIndex, sliceCount, snapshotId);
       }
     }
     return groupCount;
   }
 
   private static long compareSlice(
-      ApiClient client, ViewModel view, int sliceIndex, int sliceCount, long snapshotId)
+      Exporter exporter, ViewModel view, int sliceIndex, int sliceCount, long snapshotId)
       throws InterruptedException {
     int firstSellerId = sliceIndex * SELLERS_PER_SLICE + 1;
     int lastSellerId = firstSellerId + SELLERS_PER_SLICE - 1;
-    String target =
-        "/v1/rollups/%s?format=csv&snapshot=%d".formatted(view.getName(), snapshotId)
-            + (sliceIndex == 0 ? "" : "&seller_id.gte=" + firstSellerId)
-            + (sliceIndex == sliceCount - 1 ? "" : "&seller_id.lte=" + lastSellerId);
+    Slice slice =
+        new Slice(
+            view.getName(),
+            sliceIndex,
+            sliceIndex == 0 ? Long.MIN_VALUE : firstSellerId,
+            sliceIndex == sliceCount - 1 ? Long.MAX_VALUE : lastSellerId,
+            snapshotId);
     ViewModel.Aggregation aggregation = view.startAggregation(view.getDimensions());
     aggregation.includeAllDays(
         key -> (Dimension.SELLER.unpack(key) - 1) / SELLERS_PER_SLICE == sliceIndex);
@@ -48,8 +59,11 @@ final class FinalStateCheck {
                 row -> row.stream().map(value -> Objects.toString(value, "")).collect(joining(",")))
             .toList();
     // No value contains a comma or a quote, so quoting is optional and carries no information.
-    String csv = client.query(sliceIndex, target, snapshotId).body().replace("\"", "");
-    AnswerChecker.requireEqualRows(target, expectedLines, csv.lines().toList());
+    String csv = exporter.exportSlice(slice).replace("\"", "");
+    String query =
+        "the export of %s for sellers %d to %d at snapshot %d"
+            .formatted(view.getName(), firstSellerId, lastSellerId, snapshotId);
+    AnswerChecker.requireEqualRows(query, expectedLines, csv.lines().toList());
     return expectedLines.size() - 1L;
   }
 }

@@ -47,6 +47,11 @@ public final class Main {
         .setExecutionExceptionHandler(Main::reportFailure);
   }
 
+  /** The spelling of an enum constant on the command line. */
+  static String formatLabel(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
   private static Duration parseDuration(String text) {
     Matcher matcher = DURATION.matcher(text);
     if (!matcher.matches()) {

@@ -32,12 +32,10 @@ final class QueryLoad implements AutoCloseable {
   private final List<SessionGroup> groups = new ArrayList<>();
   private final RunMonitor monitor;
 
-  QueryLoad(
-      SessionGroup.Settings settings,
-      List<URI> nodeUrls,
-      int connectionCount,
-      SplittableRandom random) {
+  QueryLoad(SessionGroup.Settings settings, int connectionCount, SplittableRandom random) {
     monitor = settings.monitor();
+    Server server = settings.server();
+    List<URI> nodeUrls = server.getTileUrls();
     boolean hasEpoll = Epoll.isAvailable();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -53,7 +51,10 @@ final class QueryLoad implements AutoCloseable {
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 2000);
       List<ConnectionPool> pools =
           nodeUrls.stream()
-              .map(url -> new ConnectionPool(bootstrap, url, poolSize, monitor))
+              .map(
+                  url ->
+                      new ConnectionPool(
+                          bootstrap, url, poolSize, () -> server.createCodec(url), monitor))
               .toList();
       groups.add(new SessionGroup(settings, eventLoop, pools, random.split()));
     }

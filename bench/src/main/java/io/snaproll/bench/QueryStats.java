@@ -13,6 +13,7 @@ final class QueryStats {
   final Latencies generatorLag = new Latencies();
 
   long answeredCount;
+  long answerByteCount;
 
   /** Tiles that got 429 or 503. */
   long refusedCount;
@@ -40,6 +41,7 @@ final class QueryStats {
     pages.add(other.pages);
     generatorLag.add(other.generatorLag);
     answeredCount += other.answeredCount;
+    answerByteCount += other.answerByteCount;
     refusedCount += other.refusedCount;
     failedCount += other.failedCount;
     tiles.forEach((type, latencies) -> latencies.add(other.getTileLatencies(type)));

@@ -15,19 +15,21 @@ final class RetainedAnswers {
       List.of("group_by=day,currency", "group_by=seller_id,currency");
 
   private final Workload workload;
+  private final ApiClient client;
   private final Map<String, List<?>> expectedRowsByTarget = new LinkedHashMap<>();
   private final long createdNanos;
 
-  RetainedAnswers(Workload workload) throws InterruptedException {
+  RetainedAnswers(Workload workload, ApiClient client) throws InterruptedException {
+    this.client = client;
     this.workload = workload;
-    JsonNode pin = workload.client.callJson(0, "POST", "/v1/pins", "{\"ttl_seconds\":86400}");
+    JsonNode pin = client.callJson(0, "POST", "/v1/pins", "{\"ttl_seconds\":86400}");
     long pinnedSnapshotId = pin.required("snapshot_id").longValue();
     workload.monitor.requireWithin(
         MIN_AGE,
         "a snapshot after " + pinnedSnapshotId + " is acknowledged",
         () -> workload.events.getAcknowledgedSnapshotId() > pinnedSnapshotId);
     String tagBody = "{\"snapshot_id\":" + workload.events.getAcknowledgedSnapshotId() + "}";
-    workload.client.callJson(0, "PUT", "/v1/tags/drill", tagBody);
+    client.callJson(0, "PUT", "/v1/tags/drill", tagBody);
     createdNanos = System.nanoTime();
     for (String selector : List.of("snapshot=" + pinnedSnapshotId, "tag=drill")) {
       for (String query : QUERIES) {
@@ -44,7 +46,7 @@ final class RetainedAnswers {
 
   /** Fails the run if an answer on any node has changed. */
   void requireUnchanged() throws InterruptedException {
-    for (int nodeIndex = 0; nodeIndex < workload.client.getNodeUrls().size(); nodeIndex++) {
+    for (int nodeIndex = 0; nodeIndex < client.getNodeUrls().size(); nodeIndex++) {
       for (var entry : expectedRowsByTarget.entrySet()) {
         AnswerChecker.requireEqualRows(
             entry.getKey(), entry.getValue(), readRows(nodeIndex, entry.getKey()));
@@ -53,6 +55,6 @@ final class RetainedAnswers {
   }
 
   private List<String> readRows(int nodeIndex, String target) throws InterruptedException {
-    return workload.client.query(nodeIndex, target, -1).body().lines().toList();
+    return client.query(nodeIndex, target, -1).body().lines().toList();
   }
 }

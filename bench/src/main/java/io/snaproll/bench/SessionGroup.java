@@ -2,6 +2,7 @@ package io.snaproll.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Arrays;
@@ -35,7 +36,9 @@ final class SessionGroup {
 
   /** What all groups share. */
   record Settings(
+      Server server,
       Marketplace marketplace,
+      TileMix tileMix,
       int groupCount,
       int sessionCount,
       SampleSink sampleSink,
@@ -142,7 +145,8 @@ final class SessionGroup {
     openPageCount++;
     int sellerId = settings.marketplace().drawPageSellerId(random);
     for (int index = 0; index < tileCount; index++) {
-      drawPool().submit(new TileRequest(page, Tile.draw(settings.marketplace(), random, sellerId)));
+      Tile tile = settings.tileMix().drawTile(settings.marketplace(), random, sellerId);
+      drawPool().submit(new TileRequest(page, settings.server().substituteTile(tile)));
     }
   }
 
@@ -195,15 +199,15 @@ final class SessionGroup {
     }
 
     @Override
-    public void appendTarget(StringBuilder target) {
+    public void writeRequest(TileCodec codec, ByteBuf output) {
       // Chosen before sending, so that fast answers are not likelier to be checked.
-      isSampled = claimSample(tile.type(), page.dueNanos);
+      isSampled = settings.server().hasRealAnswers() && claimSample(tile.type(), page.dueNanos);
       minSnapshotId = sessionTokens[page.sessionIndex];
-      tile.appendTarget(target).append("&min_snapshot=").append(minSnapshotId);
+      codec.writeRequest(tile, minSnapshotId, isSampled, output);
     }
 
     @Override
-    public void handleResponse(ResponseParser response) {
+    public void handleResponse(TileCodec response) {
       int status = response.getStatus();
       if (status == 200) {
         handleAnswer(response);
@@ -225,7 +229,7 @@ final class SessionGroup {
       endWithoutAnswer();
     }
 
-    private void handleAnswer(ResponseParser response) {
+    private void handleAnswer(TileCodec response) {
       long snapshotId = response.getSnapshotId();
       if (snapshotId < minSnapshotId) {
         throw new RunFailedException(
@@ -236,6 +240,7 @@ final class SessionGroup {
       sessionTokens[page.sessionIndex] = Math.max(sessionTokens[page.sessionIndex], snapshotId);
       long latencyNanos = System.nanoTime() - page.dueNanos;
       stats.answeredCount++;
+      stats.answerByteCount += response.getBodyLength();
       stats.getTileLatencies(tile.type()).recordNanos(latencyNanos);
       if (isSampled) {
         settings.sampleSink().submitSample(tile, snapshotId, response.copyBody());

@@ -1,18 +1,11 @@
 package io.snaproll.bench;
 
-import static java.util.stream.Collectors.joining;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
-/**
- * The measurements of one step at a fixed query rate, and the rule that passes or fails it.
- *
- * @param busyCores the mean number of busy cores of the generator, then of each local node
- */
+/** The measurements of one step at a fixed query rate, and the rule that passes or fails it. */
 record StepResult(
     int queryRate,
     int eventRate,
@@ -21,7 +14,7 @@ record StepResult(
     EventStats events,
     Map<TileType, Long> checkedCounts,
     long staleSampleCount,
-    double[] busyCores) {
+    CpuUsage cpuUsage) {
   static final Duration PAGE_P99_LIMIT = Duration.ofMillis(100);
 
   private static final double MAX_UNANSWERED_SHARE = 0.001;
@@ -62,8 +55,12 @@ record StepResult(
     List<String> lines = new ArrayList<>();
     lines.add("%s: %,d queries/s for %.0f s: %s".formatted(title, queryRate, seconds, verdict));
     lines.add(
-        "  tiles   %,.0f/s answered, %,d refused, %,d failed"
-            .formatted(queries.answeredCount / seconds, queries.refusedCount, queries.failedCount));
+        "  tiles   %,.0f/s answered, %,d refused, %,d failed, mean body %,d bytes"
+            .formatted(
+                queries.answeredCount / seconds,
+                queries.refusedCount,
+                queries.failedCount,
+                queries.answerByteCount / Math.max(1, queries.answeredCount)));
     lines.add(
         "  events  %,.0f/s acknowledged, %.1f commits/s, %,d retries, %,d requests skipped"
             .formatted(
@@ -71,13 +68,11 @@ record StepResult(
                 events.snapshotIds.size() / seconds,
                 events.retryCount,
                 events.skippedRequestCount));
-    lines.add(
-        IntStream.range(0, busyCores.length)
-            .mapToObj(i -> "%s %.1f".formatted(i == 0 ? "generator" : "node" + i, busyCores[i]))
-            .collect(joining(", ", "  cores   ", "")));
+    lines.add("  cores   " + cpuUsage.formatCores(queries.answeredCount, "tile"));
     lines.add(
         "  %-20s %8s %8s %8s %8s".formatted("latency in ms", "p50", "p99", "p99.9", "checked"));
     lines.add(formatRow("page", queries.pages));
+    lines.add(formatRow("any tile", queries.mergeTileLatencies()));
     for (TileType type : TileType.ALL) {
       lines.add(
           formatRow(type.getLabel(), queries.getTileLatencies(type))

@@ -3,7 +3,6 @@ package io.snaproll.bench;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -29,20 +28,15 @@ final class StepRunner {
   private final Workload workload;
   private final QueryLoad queryLoad;
   private final int eventRate;
-  private final List<ProcessHandle> processes;
+  private final Server server;
   private final PrintWriter out;
 
-  /** {@code processes} are the generator and then the local nodes. */
   StepRunner(
-      Workload workload,
-      QueryLoad queryLoad,
-      int eventRate,
-      List<ProcessHandle> processes,
-      PrintWriter out) {
+      Workload workload, QueryLoad queryLoad, int eventRate, Server server, PrintWriter out) {
     this.workload = workload;
     this.queryLoad = queryLoad;
     this.eventRate = eventRate;
-    this.processes = processes;
+    this.server = server;
     this.out = out;
   }
 
@@ -54,7 +48,7 @@ final class StepRunner {
     Map<TileType, Long> checkedCounts = new EnumMap<>(TileType.class);
     TileType.ALL.forEach(type -> checkedCounts.put(type, checker.getCheckedCount(type)));
     long initialStaleCount = checker.getStaleSampleCount();
-    long[] initialCpuNanos = readCpuNanos();
+    CpuUsage initialUsage = CpuUsage.readUsage(server);
     workload.events.takeStats();
 
     QueryStats queries = new QueryStats();
@@ -83,11 +77,7 @@ final class StepRunner {
         break;
       }
     }
-    long[] finalCpuNanos = readCpuNanos();
-    double[] busyCores = new double[processes.size()];
-    for (int index = 0; index < busyCores.length; index++) {
-      busyCores[index] = (double) (finalCpuNanos[index] - initialCpuNanos[index]) / elapsedNanos;
-    }
+    CpuUsage usage = CpuUsage.readUsage(server).subtractUsage(initialUsage);
 
     queryLoad.awaitIdle();
     queries.add(queryLoad.takeStats());
@@ -102,7 +92,7 @@ final class StepRunner {
         events,
         checkedCounts,
         staleCount,
-        busyCores);
+        usage);
   }
 
   private void printProgress(
@@ -118,11 +108,5 @@ final class StepRunner {
         queries.failedCount,
         events.acknowledgedEventCount / seconds,
         events.visibility.formatPercentile(99));
-  }
-
-  private long[] readCpuNanos() {
-    return processes.stream()
-        .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
-        .toArray();
   }
 }

@@ -14,11 +14,14 @@ record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int curre
 
   private static final double ENDS_TODAY_SHARE = 0.8;
 
-  /** Draws a tile of the standard mix for a page of {@code pageSellerId}. */
-  static Tile draw(Marketplace marketplace, SplittableRandom random, int pageSellerId) {
-    TileType type = drawType(random);
-    int dayCount =
-        Math.min(random.nextInt(type.minDayCount, type.maxDayCount + 1), marketplace.getDayCount());
+  /** Draws the range, the other sellers and the currency of a tile of {@code pageSellerId}. */
+  static Tile draw(
+      Marketplace marketplace,
+      SplittableRandom random,
+      TileType type,
+      int maxDayCount,
+      int pageSellerId) {
+    int dayCount = Math.min(maxDayCount, marketplace.getDayCount());
     int lastDay = marketplace.getLastDay();
     if (random.nextDouble() >= ENDS_TODAY_SHARE) {
       lastDay -= random.nextInt(marketplace.getDayCount() - dayCount + 1);
@@ -35,13 +38,10 @@ record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int curre
     return new Tile(type, sellerIds, lastDay - dayCount + 1, lastDay, currency);
   }
 
-  private static TileType drawType(SplittableRandom random) {
-    int remainder = random.nextInt(1000);
-    int index = 0;
-    while (remainder >= TileType.ALL.get(index).sharePerMille) {
-      remainder -= TileType.ALL.get(index++).sharePerMille;
-    }
-    return TileType.ALL.get(index);
+  /** A query over all sellers, which needs every shard. */
+  static String formatProbeTarget(Marketplace marketplace) {
+    int today = marketplace.getLastDay();
+    return new Tile(TileType.MARKETPLACE_TOTAL, new int[0], today, today, 0).formatTarget();
   }
 
   private static boolean containsSeller(int[] sellerIds, int sellerId) {

@@ -6,6 +6,7 @@ import static io.snaproll.bench.Dimension.SELLER;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 
 /** The tiles of the standard workload: share of queries, seller count, range length, grouping. */
 @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
@@ -19,7 +20,7 @@ enum TileType {
 
   static final List<TileType> ALL = List.of(values());
 
-  final int sharePerMille;
+  private final int sharePerMille;
 
   /** The number of sellers in the filter; 0 for tiles over all sellers. */
   final int sellerCount;
@@ -35,6 +36,16 @@ enum TileType {
     this.minDayCount = minDayCount;
     this.maxDayCount = maxDayCount;
     this.groupBy = List.of(groupBy);
+  }
+
+  /** Draws a type by its share of the standard mix. */
+  static TileType drawType(SplittableRandom random) {
+    int remainder = random.nextInt(1000);
+    int index = 0;
+    while (remainder >= ALL.get(index).sharePerMille) {
+      remainder -= ALL.get(index++).sharePerMille;
+    }
+    return ALL.get(index);
   }
 
   List<Dimension> getGroupBy() {

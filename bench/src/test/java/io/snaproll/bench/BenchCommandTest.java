@@ -49,7 +49,7 @@ class BenchCommandTest {
   @Test
   void catchesALostEventThatNoTileReads() throws IOException {
     try (MockServer server = new MockServer(Defect.LOSES_A_REFUND)) {
-      assertFails(runBench(server), "wrong answer to /v1/rollups/seller_daily_refunds");
+      assertFails(runBench(server), "wrong answer to the export of seller_daily_refunds");
     }
   }
 
@@ -65,7 +65,9 @@ class BenchCommandTest {
   @Test
   void namesAnInvalidOptionAndItsValue() {
     assertThat(runMain("bench", "--duration", "soon").output()).contains("--duration", "'soon'");
-    assertThat(runMain("bench", "--event-rate", "0").output()).contains("--event-rate", "'0'");
+    assertThat(runMain("bench", "--event-rate", "-1").output()).contains("--event-rate=-1");
+    assertThat(runMain("bench", "--ingest", "950001").output()).contains("--ingest=[950001]");
+    assertThat(runMain("bench", "--bulk", "export").output()).contains("needs --query-rate");
     assertThat(runMain("bench", "--sellers", "9").output()).contains("--sellers=9");
     assertThat(runMain("bench", "--drills", "flood").output()).contains("'flood'", "kill-leader");
     assertThat(runMain("bench", "--drills", "lake-full").output()).contains("--lake", "tmpfs");

@@ -2,6 +2,7 @@ package io.snaproll.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,15 @@ class ScoringTest {
           .isBetween(capacity * 96 / 100, capacity);
     }
     assertThat(RateSearch.findHighestPassingRate(20_000, (_, _) -> false)).isZero();
+  }
+
+  @Test
+  void searchFromAGoodStartRateTakesFourSteps() throws InterruptedException {
+    for (int capacity : new int[] {260_000, 299_000, 300_000, 345_000}) {
+      List<Integer> rates = new ArrayList<>();
+      RateSearch.findHighestPassingRate(300_000, (_, rate) -> rates.add(rate) && rate <= capacity);
+      assertThat(rates).hasSize(4);
+    }
   }
 
   @Test
@@ -46,7 +56,7 @@ class ScoringTest {
     queries.answeredCount = 6000L - refusedTileCount;
     EventStats events = new EventStats();
     events.acknowledgedEventCount = acknowledgedEventCount;
-    return new StepResult(6000, 1000, 1, queries, events, Map.of(), 0, new double[0])
+    return new StepResult(6000, 1000, 1, queries, events, Map.of(), 0, new CpuUsage(1, 0, Map.of()))
         .listFailureReasons();
   }
 }

@@ -47,7 +47,7 @@ class WorkloadMixTest {
     for (int index = 0; index < DRAW_COUNT; index++) {
       int sellerId = marketplace.drawPageSellerId(random);
       hotPageCount += sellerId == marketplace.getHotSellerId() ? 1 : 0;
-      Tile tile = Tile.draw(marketplace, random, sellerId);
+      Tile tile = TileMix.STANDARD.drawTile(marketplace, random, sellerId);
       counts.merge(tile.type(), 1, Integer::sum);
       dayCounts
           .computeIfAbsent(tile.type(), _ -> new HashSet<>())

@@ -5,24 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
+import java.net.URI;
 import org.junit.jupiter.api.Test;
 
-class ResponseParserTest {
+class HttpTileCodecTest {
+  private static final Tile TILE = new Tile(TileType.SELLER_TOTAL, new int[] {42}, 0, 30, 0);
   private static final String BODY = "{\r\n\r\n" + " ".repeat(1500) + "}";
   private static final String RESPONSE =
       "HTTP/1.1 200 OK\r\nSNAPSHOT-ID:9812\r\ncontent-length: 1506\r\n\r\n" + BODY;
 
-  private final ResponseParser parser = new ResponseParser();
+  private final HttpTileCodec codec = new HttpTileCodec(URI.create("http://127.0.0.1:1"));
 
   @Test
   void framesAResponseThatIsSplitAtAnyByte() {
     for (int splitIndex = 1; splitIndex < RESPONSE.length(); splitIndex++) {
       assertThat(appendText(RESPONSE.substring(0, splitIndex))).isFalse();
       assertThat(appendText(RESPONSE.substring(splitIndex))).isTrue();
-      assertThat(parser.getStatus()).isEqualTo(200);
-      assertThat(parser.getSnapshotId()).isEqualTo(9812);
-      assertThat(parser.copyBody()).asString(US_ASCII).isEqualTo(BODY);
-      parser.reset();
+      assertThat(codec.getStatus()).isEqualTo(200);
+      assertThat(codec.getSnapshotId()).isEqualTo(9812);
+      assertThat(codec.copyBody()).asString(US_ASCII).isEqualTo(BODY);
+      codec.writeRequest(TILE, 0, true, Unpooled.buffer());
     }
   }
 
@@ -32,6 +34,6 @@ class ResponseParserTest {
   }
 
   private boolean appendText(String text) {
-    return parser.append(Unpooled.copiedBuffer(text, US_ASCII));
+    return codec.readResponse(Unpooled.copiedBuffer(text, US_ASCII));
   }
 }

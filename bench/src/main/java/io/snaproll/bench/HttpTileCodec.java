@@ -1,16 +1,19 @@
 package io.snaproll.bench;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.buffer.ByteBuf;
+import java.net.URI;
 import java.util.Arrays;
 
 /**
- * Frames the HTTP/1.1 responses of one connection without allocating. It reads only the status,
- * {@code Content-Length} and {@code Snapshot-Id}. Requests are not pipelined, so the buffer holds
- * at most one response. Owned by the connection's event loop.
+ * Tiles over HTTP/1.1. It frames responses without allocating, and reads only the status, {@code
+ * Content-Length} and {@code Snapshot-Id}. The buffer holds at most one response.
  */
-final class ResponseParser {
+final class HttpTileCodec implements TileCodec {
   private static final int STATUS_OFFSET = "HTTP/1.1 ".length();
 
+  private final String requestSuffix;
   private byte[] buffer = new byte[1024];
   private int length;
   private int lineStart;
@@ -18,8 +21,24 @@ final class ResponseParser {
   private long contentLength = -1;
   private long snapshotId = -1;
 
-  /** Consumes {@code bytes} and returns whether the response is complete. */
-  boolean append(ByteBuf bytes) {
+  HttpTileCodec(URI nodeUrl) {
+    requestSuffix = " HTTP/1.1\r\nHost: " + nodeUrl.getAuthority() + "\r\n\r\n";
+  }
+
+  @Override
+  public void writeRequest(Tile tile, long minSnapshotId, boolean isSampled, ByteBuf output) {
+    length = 0;
+    lineStart = 0;
+    bodyStart = -1;
+    contentLength = -1;
+    snapshotId = -1;
+    StringBuilder request = tile.appendTarget(new StringBuilder(256).append("GET "));
+    request.append("&min_snapshot=").append(minSnapshotId).append(requestSuffix);
+    output.writeBytes(request.toString().getBytes(ISO_8859_1));
+  }
+
+  @Override
+  public boolean readResponse(ByteBuf bytes) {
     int newLength = length + bytes.readableBytes();
     if (newLength > buffer.length) {
       buffer = Arrays.copyOf(buffer, Math.max(newLength, 2 * buffer.length));
@@ -39,25 +58,24 @@ final class ResponseParser {
     return bodyStart >= 0 && length - bodyStart == contentLength;
   }
 
-  int getStatus() {
+  @Override
+  public int getStatus() {
     return (int) parseNumber(STATUS_OFFSET);
   }
 
-  /** Returns -1 if the header is missing. */
-  long getSnapshotId() {
+  @Override
+  public long getSnapshotId() {
     return snapshotId;
   }
 
-  byte[] copyBody() {
-    return Arrays.copyOfRange(buffer, bodyStart, length);
+  @Override
+  public int getBodyLength() {
+    return length - bodyStart;
   }
 
-  void reset() {
-    length = 0;
-    lineStart = 0;
-    bodyStart = -1;
-    contentLength = -1;
-    snapshotId = -1;
+  @Override
+  public byte[] copyBody() {
+    return Arrays.copyOfRange(buffer, bodyStart, length);
   }
 
   private void parseLine(int lineEnd) {

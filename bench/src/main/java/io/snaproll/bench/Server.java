@@ -1,0 +1,63 @@
+package io.snaproll.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The server under test: snaproll or one of its references. All of them get the same events, pages
+ * and checks from the same generator. Used by the main thread, except where noted.
+ */
+interface Server extends AutoCloseable {
+  /** The values of {@code --server}. */
+  enum Kind {
+    SNAPROLL,
+    NETTY;
+
+    @Override
+    public String toString() {
+      return Main.formatLabel(this);
+    }
+  }
+
+  EventSink getEventSink();
+
+  /** Loads the history of {@code workload} and returns once tiles can be served. */
+  void loadHistory(Workload workload, PrintWriter out) throws IOException, InterruptedException;
+
+  List<URI> getTileUrls();
+
+  /** Called on the event loops. */
+  TileCodec createCodec(URI tileUrl);
+
+  /** Returns the tile that this server is asked in place of {@code tile}. Called on the loops. */
+  default Tile substituteTile(Tile tile) {
+    return tile;
+  }
+
+  /** Whether the answers depend on the events, and so can be compared with the model. */
+  default boolean hasRealAnswers() {
+    return true;
+  }
+
+  /** The connection count for tiles unless {@code --connections} is given. */
+  default int getDefaultConnectionCount() {
+    return 6000;
+  }
+
+  /** The concurrent requests of {@code --ingest} unless {@code --writers} is given. */
+  default int getDefaultWriterCount(int eventsPerRequest) {
+    return Math.clamp(160_000 / eventsPerRequest, 2, 256);
+  }
+
+  /** The CPU time so far of each local server, by name, in a stable order. */
+  Map<String, Long> readCpuNanos();
+
+  /** Stops the events and compares the server's whole state with the model. */
+  void checkFinalState(Workload workload, PrintWriter out) throws IOException, InterruptedException;
+
+  @Override
+  default void close() throws IOException {}
+}
