@@ -22,6 +22,7 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -87,7 +88,8 @@ final class EventFileReader {
   private void decodeChunk(ColumnChunk chunk, int columnIndex, Rows rows, int start)
       throws CorruptDataException {
     ColumnSchema column = schema.getColumn(columnIndex);
-    PageDecoder decoder = new PageDecoder(chunk.metaData(), column, CONTEXT.decompressorFactory());
+    PageDecoder decoder =
+        new PageDecoder(chunk.metaData(), column, PageCompression.DECOMPRESSOR_FACTORY);
     Dictionary dictionary = null;
     int rowIndex = start;
     int offset = Math.toIntExact(chunk.chunkStartOffset());
@@ -116,35 +118,39 @@ final class EventFileReader {
   /** The rows start as NULL, so only present values are written. */
   private void copyPage(Page page, int columnIndex, Rows rows, int start) {
     RowBatch batch = rows.batch();
-    if (columnIndex == FileLayout.getOriginColumnIndex(table)) {
-      for (int i = 0; i < page.size(); i++) {
-        rows.origins()[start + i] = getNumber(page, i);
-      }
-    } else if (columnIndex == FileLayout.getDeletedColumnIndex(table)) {
-      for (int i = 0; i < page.size(); i++) {
-        batch.setDeleted(start + i, getNumber(page, i) != 0);
-      }
-    } else {
-      for (int i = 0; i < page.size(); i++) {
-        if (page.isNull(i)) {
-          continue;
-        }
-        if (page instanceof Page.BinaryPage texts) {
+    int size = page.size();
+    int[] levels = page.allPresent() ? null : page.definitionLevels();
+    if (page instanceof Page.BinaryPage texts) {
+      for (int i = 0; i < size; i++) {
+        if (levels == null || levels[i] > 0) {
           batch.setBytes(columnIndex, start + i, texts.get(i));
-        } else {
-          batch.setLong(columnIndex, start + i, getNumber(page, i));
+        }
+      }
+    } else if (columnIndex == FileLayout.getOriginColumnIndex(table)) {
+      System.arraycopy(toLongs(page), 0, rows.origins(), start, size);
+    } else if (columnIndex == FileLayout.getDeletedColumnIndex(table)) {
+      System.arraycopy(((Page.BooleanPage) page).values(), 0, batch.deletedArray(), start, size);
+    } else {
+      long[] values = toLongs(page);
+      for (int i = 0; i < size; i++) {
+        if (levels == null || levels[i] > 0) {
+          batch.setLong(columnIndex, start + i, values[i]);
         }
       }
     }
   }
 
-  private static long getNumber(Page page, int index) {
+  private static long[] toLongs(Page page) {
     if (page instanceof Page.LongPage longs) {
-      return longs.get(index);
+      return longs.values();
     }
+    long[] values = new long[page.size()];
     if (page instanceof Page.IntPage ints) {
-      return ints.get(index);
+      Arrays.setAll(values, ints::get);
+    } else {
+      Page.BooleanPage flags = (Page.BooleanPage) page;
+      Arrays.setAll(values, i -> flags.get(i) ? 1 : 0);
     }
-    return ((Page.BooleanPage) page).get(index) ? 1 : 0;
+    return values;
   }
 }

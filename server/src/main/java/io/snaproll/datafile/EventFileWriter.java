@@ -1,129 +1,154 @@
 package io.snaproll.datafile;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.hash.Hashing;
-import dev.hardwood.InMemoryOutputFile;
-import dev.hardwood.OutputFile;
-import dev.hardwood.writer.ColumnBatch;
-import dev.hardwood.writer.ColumnWriter;
-import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.internal.thrift.FileMetaDataWriter;
+import dev.hardwood.internal.thrift.ThriftCompactWriter;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnOrder;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.schema.FileSchema;
+import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.EventFile;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import io.snaproll.store.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.LongStream;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 
 /**
- * Builds one Parquet file in memory, where only the open row group is uncompressed. It holds no
+ * Builds one Parquet file in memory, where only the open row group is not encoded. It holds no
  * thread or handle, so it can be abandoned. One thread at a time may use it.
+ *
+ * <p>The file is assembled from Hardwood's internal encoders, because its public writer costs
+ * several times as much; see journal/event-files-and-packing.md.
  */
 final class EventFileWriter {
-  private static final int MAX_SLICE_ROW_COUNT = 16 << 10;
+  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+  private static final String CREATED_BY = "snaproll";
+  private static final int PARQUET_VERSION = 2;
+  private static final int MAX_ROW_GROUP_ROW_COUNT = 64 << 10;
+  private static final long MAX_ROW_GROUP_BYTES = 16 << 20;
+
+  /** The size of the open row group is checked after this many rows at most. */
+  private static final int MAX_SLICE_ROW_COUNT = 1 << 10;
 
   private final Table table;
   private final FileLayout layout;
-  private final InMemoryOutputFile output = OutputFile.inMemory();
-  private final ParquetFileWriter fileWriter;
-  private final ColumnWriter columnWriter;
-  private long rowCount;
+  private final FileSchema schema;
+  private final ByteWriter file = new ByteWriter(4 << 10);
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final RowBatch openRows;
+  private final LongArrayList openOrigins;
+  private long openBytes;
+  private long encodedRowCount;
 
-  EventFileWriter(Table table, FileLayout layout, long expectedBytes) throws IOException {
+  /** {@code expectedRowCount} only sizes buffers. */
+  EventFileWriter(Table table, FileLayout layout, long expectedRowCount) {
     this.table = table;
     this.layout = layout;
-    fileWriter =
-        ParquetFileWriter.create(
-            output, layout.createSchema(table), layout.createWriterConfig(expectedBytes));
-    fileWriter.keyValueMetadata(FileLayout.VERSION_KEY, FileLayout.VERSION);
-    columnWriter = fileWriter.columnWriter();
+    schema = layout.createSchema(table);
+    int capacity = (int) Math.min(expectedRowCount, MAX_ROW_GROUP_ROW_COUNT);
+    openRows = new RowBatch(table, capacity);
+    openOrigins = new LongArrayList(capacity);
+    write(MAGIC);
   }
 
   /** Appends {@code rows}, all with the same {@code origin}; see {@link FileLayout}. */
-  void append(RowBatch rows, long origin) throws IOException {
-    for (int start = 0; start < rows.rowCount(); start += MAX_SLICE_ROW_COUNT) {
-      appendSlice(rows, start, Math.min(rows.rowCount(), start + MAX_SLICE_ROW_COUNT), origin);
+  void append(RowBatch rows, long origin) {
+    int start = 0;
+    while (start < rows.rowCount()) {
+      int freeCount = MAX_ROW_GROUP_ROW_COUNT - openRows.rowCount();
+      int end = Math.min(rows.rowCount(), start + Math.min(freeCount, MAX_SLICE_ROW_COUNT));
+      int firstIndex = openRows.appendRows(rows, start, end);
+      openOrigins.size(openRows.rowCount());
+      Arrays.fill(openOrigins.elements(), firstIndex, openRows.rowCount(), origin);
+      openBytes += rows.estimateSizeBytes(start, end);
+      if (openRows.rowCount() == MAX_ROW_GROUP_ROW_COUNT || openBytes >= MAX_ROW_GROUP_BYTES) {
+        writeRowGroup();
+      }
+      start = end;
     }
   }
 
   /** Ends the file and writes it durably to {@code key}. */
   EventFile finish(ObjectStore store, String key) throws IOException {
-    fileWriter.close();
-    ByteBuffer buffer = output.buffer();
-    byte[] content = new byte[buffer.remaining()];
-    buffer.get(content);
+    if (openRows.rowCount() > 0) {
+      writeRowGroup();
+    }
+    writeFooter();
+    byte[] content = file.toByteArray();
     store.put(key, content);
-    return new EventFile(table.id(), key, rowCount, content.length, computeChecksum(content));
+    return new EventFile(
+        table.id(), key, encodedRowCount, content.length, computeChecksum(content));
   }
 
   static int computeChecksum(byte[] content) {
     return Hashing.crc32c().hashBytes(content).asInt();
   }
 
-  private void appendSlice(RowBatch rows, int start, int end, long origin) throws IOException {
-    columnWriter.writeBatch(
-        batch -> {
-          for (int i = 0; i < table.columns().size(); i++) {
-            addTableColumn(batch, rows, i, start, end);
-          }
-          batch.booleans(
-              FileLayout.getDeletedColumnIndex(table),
-              Arrays.copyOfRange(rows.deletedArray(), start, end));
-          addOriginColumns(batch, end - start, origin);
-        });
-    rowCount += end - start;
-  }
-
-  private void addOriginColumns(ColumnBatch batch, int count, long origin) {
-    int columnIndex = FileLayout.getOriginColumnIndex(table);
-    long[] origins = new long[count];
-    Arrays.fill(origins, origin);
-    if (layout == FileLayout.SMALL) {
-      batch.ints(columnIndex, toInts(origins, 0, count));
-    } else {
-      batch.longs(columnIndex, origins);
-      batch.longs(columnIndex + 1, LongStream.range(rowCount, rowCount + count).toArray());
+  private void writeRowGroup() {
+    int rowCount = openRows.rowCount();
+    List<ColumnChunk> chunks = new ArrayList<>();
+    for (int i = 0; i < table.columns().size(); i++) {
+      ColumnChunkWriter writer =
+          new ColumnChunkWriter(file, schema.getColumn(i), openRows.nullArray(i), rowCount);
+      chunks.add(
+          table.columns().get(i).type().isVarchar()
+              ? writer.writeStrings(openRows.bytesArray(i))
+              : writer.writeNumbers(openRows.longArray(i)));
     }
-  }
-
-  /** Hardwood takes arrays of the exact length, and NULL flags only for an optional column. */
-  private void addTableColumn(ColumnBatch batch, RowBatch rows, int index, int start, int end) {
-    boolean required = FileLayout.isRequired(table, index);
-    boolean[] nulls = Arrays.copyOfRange(rows.nullArray(index), start, end);
-    var _ =
-        switch (FileLayout.getPhysicalType(table.columns().get(index).type())) {
-          case BOOLEAN -> {
-            boolean[] values = toBooleans(rows.longArray(index), start, end);
-            yield required ? batch.booleans(index, values) : batch.booleans(index, values, nulls);
-          }
-          case INT32 -> {
-            int[] values = toInts(rows.longArray(index), start, end);
-            yield required ? batch.ints(index, values) : batch.ints(index, values, nulls);
-          }
-          case INT64 -> {
-            long[] values = Arrays.copyOfRange(rows.longArray(index), start, end);
-            yield required ? batch.longs(index, values) : batch.longs(index, values, nulls);
-          }
-          default -> {
-            byte[][] values = Arrays.copyOfRange(rows.bytesArray(index), start, end);
-            yield required ? batch.bytes(index, values) : batch.bytes(index, values, nulls);
-          }
-        };
-  }
-
-  private static int[] toInts(long[] source, int start, int end) {
-    int[] values = new int[end - start];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = Math.toIntExact(source[start + i]);
+    long[] values = new long[rowCount];
+    Arrays.setAll(values, i -> openRows.isDeleted(i) ? 1 : 0);
+    addRequiredChunk(chunks, values);
+    addRequiredChunk(chunks, openOrigins.elements());
+    if (layout == FileLayout.PACKED) {
+      Arrays.setAll(values, i -> encodedRowCount + i);
+      addRequiredChunk(chunks, values);
     }
-    return values;
+    long sizeBytes = 0;
+    for (ColumnChunk chunk : chunks) {
+      sizeBytes += chunk.metaData().totalUncompressedSize();
+    }
+    rowGroups.add(new RowGroup(chunks, sizeBytes, rowCount));
+    encodedRowCount += rowCount;
+    openRows.clear();
+    openBytes = 0;
   }
 
-  private static boolean[] toBooleans(long[] source, int start, int end) {
-    boolean[] values = new boolean[end - start];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = source[start + i] != 0;
-    }
-    return values;
+  private void addRequiredChunk(List<ColumnChunk> chunks, long[] values) {
+    int rowCount = openRows.rowCount();
+    boolean[] noNulls = openRows.nullArray(table.versionColumnIndex());
+    chunks.add(
+        new ColumnChunkWriter(file, schema.getColumn(chunks.size()), noNulls, rowCount)
+            .writeNumbers(values));
+  }
+
+  private void writeFooter() {
+    ThriftCompactWriter footer = new ThriftCompactWriter();
+    FileMetaDataWriter.write(
+        footer,
+        new FileMetaData(
+            PARQUET_VERSION,
+            schema.toSchemaElements(),
+            encodedRowCount,
+            rowGroups,
+            Map.of(FileLayout.VERSION_KEY, FileLayout.VERSION),
+            CREATED_BY,
+            Collections.nCopies(schema.getColumnCount(), ColumnOrder.TYPE_DEFINED_ORDER)));
+    write(footer.toByteArray());
+    write(ColumnChunkWriter.toLittleEndian(footer.size(), Integer.BYTES));
+    write(MAGIC);
+  }
+
+  private void write(byte[] bytes) {
+    file.writeRaw(bytes, 0, bytes.length);
   }
 }

@@ -3,14 +3,11 @@ package io.snaproll.datafile;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 import static dev.hardwood.metadata.RepetitionType.REQUIRED;
 
-import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.LogicalType.TimeUnit;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
-import dev.hardwood.writer.ColumnEncoding;
-import dev.hardwood.writer.WriterConfig;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Table;
@@ -29,9 +26,6 @@ enum FileLayout {
 
   static final String VERSION_KEY = "snaproll.format";
   static final String VERSION = "events 1";
-  static final long MAX_ROW_GROUP_BYTES = 32 << 20;
-  private static final long MIN_ROW_GROUP_BYTES = 16 << 10;
-  private static final long PACKED_ROW_GROUP_ROW_COUNT = 128 << 10;
 
   static int getDeletedColumnIndex(Table table) {
     return table.columns().size();
@@ -47,33 +41,13 @@ enum FileLayout {
         || table.keyColumnIndexes().contains(columnIndex);
   }
 
-  static PhysicalType getPhysicalType(ColumnType type) {
+  private static PhysicalType getPhysicalType(ColumnType type) {
     return switch (type.kind()) {
       case BOOLEAN -> PhysicalType.BOOLEAN;
       case SMALLINT, INTEGER, DATE -> PhysicalType.INT32;
       case BIGINT, DECIMAL, TIMESTAMPTZ, TIMESTAMP -> PhysicalType.INT64;
       case VARCHAR -> PhysicalType.BYTE_ARRAY;
     };
-  }
-
-  /**
-   * Hardwood allocates its buffers in proportion to the row group target, so the target follows
-   * {@code expectedBytes}, the heap size of the rows. Dictionaries do not pay in small files.
-   */
-  WriterConfig createWriterConfig(long expectedBytes) {
-    WriterConfig.Builder builder =
-        WriterConfig.builder()
-            .codec(CompressionCodec.ZSTD)
-            .rowGroupBufferTargetBytes(
-                Math.clamp(2 * expectedBytes, MIN_ROW_GROUP_BYTES, MAX_ROW_GROUP_BYTES));
-    if (this == SMALL) {
-      return builder.encoding(ColumnEncoding.PLAIN).build();
-    }
-    return builder
-        .rowGroupTargetRows(PACKED_ROW_GROUP_ROW_COUNT)
-        .encoding("_snapshot_id", ColumnEncoding.DELTA_BINARY_PACKED)
-        .encoding("_ordinal", ColumnEncoding.DELTA_BINARY_PACKED)
-        .build();
   }
 
   FileSchema createSchema(Table table) {

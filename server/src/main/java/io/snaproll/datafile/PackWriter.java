@@ -31,7 +31,7 @@ public final class PackWriter {
     }
     EventFileWriter writer = writersByTableId.get(rows.table().id());
     if (writer == null) {
-      writer = new EventFileWriter(rows.table(), FileLayout.PACKED, FileLayout.MAX_ROW_GROUP_BYTES);
+      writer = new EventFileWriter(rows.table(), FileLayout.PACKED, rows.rowCount());
       writersByTableId.put(rows.table().id(), writer);
     }
     writer.append(rows, snapshotId);

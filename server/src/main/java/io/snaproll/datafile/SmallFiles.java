@@ -27,8 +27,8 @@ public final class SmallFiles {
       Lake lake, List<RequestBatch> batches, long baseSnapshotId, long randomId)
       throws IOException {
     Table table = batches.getFirst().rows().table();
-    long sizeBytes = batches.stream().mapToLong(batch -> batch.rows().estimateSizeBytes()).sum();
-    EventFileWriter writer = new EventFileWriter(table, FileLayout.SMALL, sizeBytes);
+    long rowCount = batches.stream().mapToLong(batch -> batch.rows().rowCount()).sum();
+    EventFileWriter writer = new EventFileWriter(table, FileLayout.SMALL, rowCount);
     for (RequestBatch batch : batches) {
       writer.append(batch.rows(), batch.requestIndex());
     }

@@ -76,6 +76,22 @@ public final class RowBatch {
     return targetIndex;
   }
 
+  /** Appends copies of the rows from {@code start} to before {@code end}; see {@link #addRows}. */
+  public int appendRows(RowBatch source, int start, int end) {
+    int count = end - start;
+    int targetIndex = addRows(count);
+    for (int i = 0; i < varchars.length; i++) {
+      System.arraycopy(source.nulls[i], start, nulls[i], targetIndex, count);
+      if (varchars[i]) {
+        System.arraycopy(source.bytes[i], start, bytes[i], targetIndex, count);
+      } else {
+        System.arraycopy(source.longs[i], start, longs[i], targetIndex, count);
+      }
+    }
+    System.arraycopy(source.deleted, start, deleted, targetIndex, count);
+    return targetIndex;
+  }
+
   public boolean isNull(int columnIndex, int rowIndex) {
     return nulls[columnIndex][rowIndex];
   }
@@ -147,10 +163,15 @@ public final class RowBatch {
 
   /** Estimates the heap that the rows occupy, in time proportional to the row count. */
   public long estimateSizeBytes() {
-    long sizeBytes = (long) rowCount * (1 + varchars.length * (Long.BYTES + 1));
+    return estimateSizeBytes(0, rowCount);
+  }
+
+  /** Like {@link #estimateSizeBytes()}, for the rows from {@code start} to before {@code end}. */
+  public long estimateSizeBytes(int start, int end) {
+    long sizeBytes = (long) (end - start) * (1 + varchars.length * (Long.BYTES + 1));
     for (int i = 0; i < varchars.length; i++) {
       if (varchars[i]) {
-        for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+        for (int rowIndex = start; rowIndex < end; rowIndex++) {
           sizeBytes += ARRAY_OVERHEAD_BYTES + getBytes(i, rowIndex).length;
         }
       }
