@@ -8,7 +8,6 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.snaproll.merge.index.RocksKeyIndexFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -87,9 +86,7 @@ final class ArchitectureTest {
   void valuesNeverPassThroughFloatingPoint() throws IOException {
     assertThat(listFloatingPointUses(CLASSES.get("io.snaproll.cli.LocalCluster"))).isNotEmpty();
     for (JavaClass type : CLASSES) {
-      // RocksDB takes its tuning ratios as doubles.
-      if (EXACT_PACKAGES.contains(getTopPackage(type))
-          && !type.isEquivalentTo(RocksKeyIndexFactory.class)) {
+      if (EXACT_PACKAGES.contains(getTopPackage(type))) {
         assertThat(listFloatingPointUses(type)).as(type.getName()).isEmpty();
       }
     }

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * The envelope of every stored object but Parquet and RocksDB files: a header line that names the
- * format and its version, the payload, and a CRC-32C of both.
+ * The envelope of every stored object but Parquet files: a header line that names the format and
+ * its version, the payload, and a CRC-32C of both.
  */
 public record StoredFormat(String name, int version) {
   public byte[] wrap(byte[] payload) {

@@ -1,8 +1,14 @@
 package io.snaproll.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.EventFile;
+import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Pack;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndexFactory;
@@ -21,10 +27,8 @@ final class Bucket {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
   private static final long NO_RESTORE = -1;
 
-  /** A local index is replayed unless it lags the checkpoint by both of these. */
-  private static final long MIN_RESTORE_LAG_SNAPSHOT_COUNT = 10_000;
-
-  private static final long MIN_RESTORE_LAG_PERCENT = 5;
+  /** Replaying one event of the lake costs a bucket as much time as downloading these bytes. */
+  private static final long DOWNLOAD_BYTES_PER_EVENT = 100;
 
   private final MergeContext context;
   private final Cluster cluster;
@@ -152,9 +156,7 @@ final class Bucket {
         "open",
         () -> {
           KeyIndex index =
-              maxSnapshotId == NO_RESTORE
-                  ? openNewestIndex()
-                  : factory.restore(bucketId, maxSnapshotId);
+              maxSnapshotId == NO_RESTORE ? openNewestIndex() : replaceIndex(maxSnapshotId);
           return () -> {
             LOG.debug("Opened bucket {} at snapshot {}", bucketId, index.getSnapshotId());
             callingFactory = false;
@@ -165,19 +167,45 @@ final class Bucket {
         });
   }
 
+  /** Downloads what the local index lacks, unless replaying those events is less work. */
   private KeyIndex openNewestIndex() throws IOException {
-    KeyIndex local = factory.openLocal(bucketId);
+    KeyIndex index = factory.open(bucketId);
     long latestSnapshotId = context.getLatestSnapshotId();
-    if (local != null && isFromThisHistory(local)) {
-      long checkpointId =
-          new IndexCheckpoints(cluster.lake(), bucketId).findSnapshotId(latestSnapshotId);
-      long lag = checkpointId - local.getSnapshotId();
-      if (lag < MIN_RESTORE_LAG_SNAPSHOT_COUNT
-          || lag * 100 < checkpointId * MIN_RESTORE_LAG_PERCENT) {
-        return local;
+    if (!isFromThisHistory(index)) {
+      return replaceIndex(latestSnapshotId);
+    }
+    long checkpointId =
+        new IndexCheckpoints(cluster.lake(), bucketId).findSnapshotId(latestSnapshotId);
+    if (checkpointId > index.getSnapshotId()) {
+      long eventCount = estimateEventCount(index.getSnapshotId() + 1, checkpointId);
+      index.restore(checkpointId, eventCount * DOWNLOAD_BYTES_PER_EVENT);
+    }
+    return index;
+  }
+
+  private KeyIndex replaceIndex(long maxSnapshotId) throws IOException {
+    factory.destroy(bucketId);
+    KeyIndex index = factory.open(bucketId);
+    index.restore(maxSnapshotId, Long.MAX_VALUE);
+    return index;
+  }
+
+  /** Counts each pack that overlaps the range in full, because a replay fetches all of it. */
+  private long estimateEventCount(long firstSnapshotId, long lastSnapshotId) {
+    LakeState state = cluster.state();
+    long eventCount = 0;
+    for (long id = firstSnapshotId; id <= lastSnapshotId; id++) {
+      // In this order: a snapshot leaves the state only after it has been packed.
+      Snapshot snapshot = state.findSnapshot(id);
+      Pack pack = state.findPack(id);
+      if (pack != null) {
+        eventCount += pack.files().stream().mapToLong(EventFile::rowCount).sum();
+        id = pack.lastSnapshotId();
+      } else {
+        eventCount += EventPrefetcher.countRows(requireNonNull(snapshot));
       }
     }
-    return factory.restore(bucketId, latestSnapshotId);
+    return eventCount;
   }
 
   private boolean isFromThisHistory(KeyIndex local) throws IOException {

@@ -1,20 +1,20 @@
 package io.snaproll.merge;
 
-import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Snapshot;
-import io.snaproll.merge.SnapshotEvents.Event;
+import io.snaproll.merge.SnapshotEvents.BucketEvents;
 import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -27,33 +27,41 @@ import org.jspecify.annotations.Nullable;
 final class BucketMerger {
   private static final int LOOKUP_BATCH_SIZE = 1024;
 
-  private final Schema schema;
+  private final int bucketId;
   private final int shardCount;
   private final KeyIndex index;
   private final LongAdder staleEventCount;
-  private final List<RowCodec> codecsByTableId;
-  private final List<Contribution> contributionsByViewId;
+  private final RowCodec[] codecsByTableId;
+  private final View[][] viewsByTableId;
+  private final Contribution[] contributionsByViewId;
   private Overlay overlay = new Overlay();
-  private volatile Overlay sealedOverlay = new Overlay();
+  private Overlay previousOverlay = new Overlay();
 
-  BucketMerger(Lake lake, KeyIndex index, LongAdder staleEventCount) {
+  /** The previous overlay, until the index has its rows. */
+  private volatile @Nullable Overlay sealedOverlay;
+
+  BucketMerger(Lake lake, int bucketId, KeyIndex index, LongAdder staleEventCount) {
+    this.bucketId = bucketId;
     this.index = index;
     this.staleEventCount = staleEventCount;
-    schema = lake.schema();
     shardCount = lake.config().shardCount();
-    codecsByTableId = schema.tables().stream().map(RowCodec::new).toList();
-    contributionsByViewId = schema.views().stream().map(Contribution::new).toList();
+    Schema schema = lake.schema();
+    codecsByTableId = schema.tables().stream().map(RowCodec::new).toArray(RowCodec[]::new);
+    viewsByTableId =
+        schema.tables().stream()
+            .map(table -> schema.viewsOf(table).toArray(View[]::new))
+            .toArray(View[][]::new);
+    contributionsByViewId =
+        schema.views().stream().map(Contribution::new).toArray(Contribution[]::new);
   }
 
   /** Merges the next snapshot and returns its changes. After an exception the merger is invalid. */
-  byte[] merge(List<Event> events) throws IOException {
+  byte[] merge(SnapshotEvents snapshot) throws IOException {
     ChangeWriter changes = new ChangeWriter(shardCount);
-    for (List<Event> batch : Lists.partition(events, LOOKUP_BATCH_SIZE)) {
-      byte[][] storedValues = lookUp(batch);
-      for (int i = 0; i < batch.size(); i++) {
-        Event event = batch.get(i);
-        byte[] recentValue = overlay.get(event.key());
-        apply(event, recentValue != null ? recentValue : storedValues[i], changes);
+    for (SnapshotEvents.PartitionedBatch batch : snapshot.batches()) {
+      BucketEvents events = batch.eventsByBucketId()[bucketId];
+      for (int i = 0; events != null && i < events.keys().size(); i += LOOKUP_BATCH_SIZE) {
+        merge(events, i, Math.min(LOOKUP_BATCH_SIZE, events.keys().size() - i), changes);
       }
     }
     return changes.finish();
@@ -64,74 +72,69 @@ final class BucketMerger {
   }
 
   /** Starts a new overlay. The previous sealed one must have been written. */
-  void sealOverlay() {
+  void sealOverlay(Snapshot latest) {
+    HistoryAnchor.write(latest, overlay);
+    Overlay recycled = previousOverlay.recycle();
     sealedOverlay = overlay;
-    overlay = overlay.createSuccessor();
+    previousOverlay = overlay;
+    overlay = recycled;
   }
 
   /** Moves the overlay that was sealed at {@code snapshotId} into the index. */
-  void writeSealedOverlay(long snapshotId, Snapshot latest) throws IOException {
-    List<KeyIndex.Entry> entries = new ArrayList<>(List.of(HistoryAnchor.createEntry(latest)));
-    entries.addAll(sealedOverlay.sortEntries());
-    index.write(snapshotId, entries);
-    sealedOverlay = new Overlay();
+  void writeSealedOverlay(long snapshotId) throws IOException {
+    index.write(snapshotId, requireNonNull(sealedOverlay));
+    sealedOverlay = null;
   }
 
-  /** Returns the value that each event's key has before the first of {@code events}. */
-  private byte[][] lookUp(List<Event> events) throws IOException {
+  private void merge(BucketEvents events, int firstIndex, int count, ChangeWriter changes)
+      throws IOException {
+    byte[] @Nullable [] earlierValues = new byte[count][];
+    overlay.getAll(events.keys(), firstIndex, earlierValues);
     Overlay sealed = sealedOverlay;
-    byte[][] values = new byte[events.size()][];
-    List<byte[]> missingKeys = new ArrayList<>(events.size());
-    for (int i = 0; i < values.length; i++) {
-      IndexKey key = events.get(i).key();
-      byte[] value = overlay.get(key);
-      values[i] = value != null ? value : sealed.get(key);
-      if (values[i] == null) {
-        missingKeys.add(key.bytes());
-      }
+    if (sealed != null) {
+      sealed.getAll(events.keys(), firstIndex, earlierValues);
     }
-    if (!missingKeys.isEmpty()) {
-      Iterator<byte @Nullable []> indexValues = index.getAll(missingKeys).iterator();
-      for (int i = 0; i < values.length; i++) {
-        if (values[i] == null) {
-          values[i] = indexValues.next();
-        }
-      }
+    index.getAll(events.keys(), firstIndex, earlierValues);
+    for (int i = 0; i < count; i++) {
+      byte[] recentValue = overlay.get(events.keys(), firstIndex + i);
+      apply(events, firstIndex + i, recentValue != null ? recentValue : earlierValues[i], changes);
     }
-    return values;
   }
 
-  private void apply(Event event, byte @Nullable [] oldValue, ChangeWriter changes) {
-    RowBatch rows = event.rows();
-    if (oldValue != null && isStale(event, oldValue)) {
-      staleEventCount.increment();
-      return;
+  private void apply(
+      BucketEvents events, int eventIndex, byte @Nullable [] oldValue, ChangeWriter changes) {
+    RowBatch rows = events.rows();
+    int rowIndex = events.rowIndexes().getInt(eventIndex);
+    RowCodec codec = codecsByTableId[rows.table().id()];
+    ByteWriter newValue = codec.encode(rows, rowIndex);
+    if (oldValue != null) {
+      if (isStale(rows, rowIndex, oldValue)) {
+        staleEventCount.increment();
+        return;
+      }
+      if (Arrays.equals(oldValue, 0, oldValue.length, newValue.array(), 0, newValue.size())) {
+        return;
+      }
+      if (!RowCodec.isTombstone(oldValue)) {
+        appendChanges(codec.decode(oldValue, rows, rowIndex), 0, true, changes);
+      }
     }
-    RowCodec codec = codecsByTableId.get(rows.table().id());
-    byte[] newValue = codec.encode(rows, event.rowIndex());
-    if (Arrays.equals(oldValue, newValue)) {
-      return;
+    if (!rows.isDeleted(rowIndex)) {
+      appendChanges(rows, rowIndex, false, changes);
     }
-    if (oldValue != null && !RowCodec.isTombstone(oldValue)) {
-      appendChanges(codec.decode(oldValue, rows, event.rowIndex()), 0, true, changes);
-    }
-    if (!rows.isDeleted(event.rowIndex())) {
-      appendChanges(rows, event.rowIndex(), false, changes);
-    }
-    overlay.put(event.key(), newValue);
+    overlay.put(events.keys(), eventIndex, newValue);
   }
 
-  private static boolean isStale(Event event, byte[] oldValue) {
-    RowBatch rows = event.rows();
-    long version = rows.getLong(rows.table().versionColumnIndex(), event.rowIndex());
+  private static boolean isStale(RowBatch rows, int rowIndex, byte[] oldValue) {
+    long version = rows.getLong(rows.table().versionColumnIndex(), rowIndex);
     long oldVersion = RowCodec.getVersion(oldValue);
     return version < oldVersion || (version == oldVersion && RowCodec.isTombstone(oldValue));
   }
 
   private void appendChanges(
       RowBatch rows, int rowIndex, boolean retraction, ChangeWriter changes) {
-    for (View view : schema.viewsOf(rows.table())) {
-      Contribution contribution = contributionsByViewId.get(view.id());
+    for (View view : viewsByTableId[rows.table().id()]) {
+      Contribution contribution = contributionsByViewId[view.id()];
       if (view.evaluate(rows, rowIndex, contribution)) {
         changes.append(view, contribution, retraction);
       }

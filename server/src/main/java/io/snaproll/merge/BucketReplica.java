@@ -6,7 +6,6 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeRange.Frame;
-import io.snaproll.merge.SnapshotEvents.Event;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import java.io.IOException;
@@ -26,7 +25,9 @@ final class BucketReplica {
 
   private static final long NODE_BUFFER_BYTES = 96L << 20;
   private static final long FLUSH_INTERVAL_MILLIS = 5_000;
-  private static final long SYNC_INTERVAL_MILLIS = 30_000;
+
+  /** Bounds the runs that a lookup probes while compaction lags: at this many, flushes wait. */
+  private static final int MAX_PENDING_COMPACTION_COUNT = 32;
 
   /** Snapshots that change nothing get no segment of their own until they are this many. */
   private static final long MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT = 4_096;
@@ -41,8 +42,8 @@ final class BucketReplica {
   private long durableSnapshotId;
   private long unsealedChangeBytes;
   private long nextFlushMillis;
-  private long nextSyncMillis;
   private long nextCheckpointMillis;
+  private int pendingCompactionCount;
   private boolean merging;
   private boolean flushing;
   private boolean checkpointing;
@@ -54,16 +55,14 @@ final class BucketReplica {
     this.bucketId = bucketId;
     this.index = index;
     Cluster cluster = context.cluster();
-    merger = new BucketMerger(cluster.lake(), index, context.staleEventCount());
+    merger = new BucketMerger(cluster.lake(), bucketId, index, context.staleEventCount());
     changeLog = new ChangeLog(cluster.lake(), bucketId);
     durableSnapshotId = index.getSnapshotId();
     tail = new ChangeTail(bucketId, durableSnapshotId);
     bufferBytes =
         Math.min(MAX_BUFFER_BYTES, NODE_BUFFER_BYTES / cluster.lake().config().bucketCount());
-    long nowMillis = context.getNowMillis();
-    nextFlushMillis = nowMillis + getFlushIntervalMillis();
-    nextSyncMillis = nowMillis + SYNC_INTERVAL_MILLIS;
-    nextCheckpointMillis = nowMillis + context.checkpointIntervalMillis();
+    nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
+    nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
   }
 
   ChangeTail tail() {
@@ -90,7 +89,7 @@ final class BucketReplica {
   }
 
   boolean hasRunningTask() {
-    return merging || flushing || checkpointing;
+    return merging || flushing || checkpointing || pendingCompactionCount > 0;
   }
 
   /** Returns the failure of the local index that stopped this replica, if any. */
@@ -127,16 +126,19 @@ final class BucketReplica {
   void maintain() {
     long nowMillis = context.getNowMillis();
     tail.trim(durableSnapshotId, bufferBytes, nowMillis);
-    if (!merging && !flushing && isFlushDue(nowMillis)) {
+    if (!merging
+        && !flushing
+        && pendingCompactionCount < MAX_PENDING_COMPACTION_COUNT
+        && isFlushDue(nowMillis)) {
       flushing = true;
-      nextFlushMillis = nowMillis + getFlushIntervalMillis();
+      nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
       unsealedChangeBytes = 0;
-      merger.sealOverlay();
+      merger.sealOverlay(context.cluster().state().getLatest());
       writeSegment(
           requireNonNull(tail.read(durableSnapshotId + 1, Long.MAX_VALUE, Long.MAX_VALUE)));
     }
     if (!checkpointing && nowMillis >= nextCheckpointMillis) {
-      nextCheckpointMillis = nowMillis + context.checkpointIntervalMillis();
+      nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
       List<Member> owners = MergeContext.listLiveOwners(context.cluster(), bucketId);
       if (owners.indexOf(context.cluster().self()) == 0) {
         startCheckpoint();
@@ -147,16 +149,20 @@ final class BucketReplica {
   private ChangeRange merge(List<SnapshotEvents> snapshots) throws IOException {
     List<Frame> frames = new ArrayList<>();
     for (SnapshotEvents snapshot : snapshots) {
-      List<Event> events = snapshot.eventsByBucketId().get(bucketId);
-      if (!events.isEmpty()) {
-        byte[] changes = merger.merge(events);
-        if (changes.length > 0) {
-          frames.add(new Frame(snapshot.snapshotId(), changes));
-        }
+      byte[] changes = merger.merge(snapshot);
+      if (changes.length > 0) {
+        frames.add(new Frame(snapshot.snapshotId(), changes));
       }
     }
     return new ChangeRange(
         bucketId, snapshots.getFirst().snapshotId(), snapshots.getLast().snapshotId(), frames);
+  }
+
+  /** Each bucket has a phase of its own in the interval, which spreads the work over time. */
+  private long computeNextMillis(long intervalMillis) {
+    long phaseMillis = intervalMillis * bucketId / context.cluster().lake().config().bucketCount();
+    long nowMillis = context.getNowMillis();
+    return nowMillis + intervalMillis - Math.floorMod(nowMillis - phaseMillis, intervalMillis);
   }
 
   /** A checkpoint holds only flushed rows, so flushes are at least as frequent. */
@@ -191,23 +197,34 @@ final class BucketReplica {
 
   private void writeIndex(long snapshotId) {
     durableSnapshotId = snapshotId;
-    boolean isSyncDue = context.getNowMillis() >= nextSyncMillis;
-    if (isSyncDue) {
-      nextSyncMillis = context.getNowMillis() + SYNC_INTERVAL_MILLIS;
-    }
     IoTask.submit(
         context.flushExecutor(),
         context.coordinator(),
         () -> {
-          merger.writeSealedOverlay(snapshotId, context.cluster().state().getLatest());
-          if (isSyncDue) {
-            index.sync();
-          }
-          return () -> flushing = false;
+          merger.writeSealedOverlay(snapshotId);
+          return () -> {
+            flushing = false;
+            startCompaction();
+          };
         },
         failure -> {
           flushing = false;
           fail(failure);
+        });
+  }
+
+  private void startCompaction() {
+    pendingCompactionCount++;
+    IoTask.submit(
+        context.compactionExecutor(),
+        context.coordinator(),
+        () -> {
+          index.compact();
+          return () -> pendingCompactionCount--;
+        },
+        failure -> {
+          pendingCompactionCount--;
+          handleBackgroundFailure("compact", failure);
         });
   }
 
@@ -225,12 +242,16 @@ final class BucketReplica {
         },
         failure -> {
           checkpointing = false;
-          if (failure instanceof CorruptDataException) {
-            fail(failure);
-          } else {
-            context.failureLog().report("checkpoint bucket " + bucketId, failure);
-          }
+          handleBackgroundFailure("checkpoint", failure);
         });
+  }
+
+  private void handleBackgroundFailure(String verb, IOException failure) {
+    if (failure instanceof CorruptDataException) {
+      fail(failure);
+    } else {
+      context.failureLog().report(verb + " the index of bucket " + bucketId, failure);
+    }
   }
 
   private void fail(IOException failure) {

@@ -2,9 +2,11 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.datafile.EventReader;
+import io.snaproll.datafile.SmallFiles;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +46,10 @@ final class EventPrefetcher {
     nextReadSnapshotId = firstSnapshotId;
   }
 
+  static long countRows(Snapshot snapshot) {
+    return snapshot.files().stream().mapToLong(file -> file.file().rowCount()).sum();
+  }
+
   /** Returns the last snapshot that {@link #take} returned. */
   long getTakenSnapshotId() {
     return nextTakeSnapshotId - 1;
@@ -80,33 +86,17 @@ final class EventPrefetcher {
       } else if (snapshot.files().isEmpty()) {
         add(SnapshotEvents.partition(nextReadSnapshotId++, List.of(), bucketCount));
       } else {
-        long rowCount = snapshot.files().stream().mapToLong(file -> file.file().rowCount()).sum();
-        long reservedBytes = rowCount * ESTIMATED_ROW_BYTES;
+        long reservedBytes = countRows(snapshot) * ESTIMATED_ROW_BYTES;
         runningReadCount++;
         bufferedBytes += reservedBytes;
-        readFiles(executor, nextReadSnapshotId++, reservedBytes);
+        new SnapshotRead(executor, snapshot, reservedBytes).start();
+        nextReadSnapshotId++;
       }
     }
   }
 
   void close() {
     closed = true;
-  }
-
-  private void readFiles(Executor executor, long snapshotId, long reservedBytes) {
-    IoTask.submit(
-        executor,
-        context.coordinator(),
-        () -> {
-          SnapshotEvents events = read(createReader(), snapshotId);
-          return () -> {
-            runningReadCount--;
-            bufferedBytes -= reservedBytes;
-            add(events);
-          };
-        },
-        failure ->
-            retry(snapshotId, failure, () -> readFiles(executor, snapshotId, reservedBytes)));
   }
 
   private void readPack(Executor executor, long firstSnapshotId, long lastSnapshotId) {
@@ -155,5 +145,70 @@ final class EventPrefetcher {
 
   private EventReader createReader() {
     return new EventReader(cluster.lake(), cluster::state);
+  }
+
+  /** Reads each small file of a snapshot in a task of its own. */
+  private final class SnapshotRead {
+    private final Executor executor;
+    private final Snapshot snapshot;
+    private final long reservedBytes;
+    private final SnapshotEvents[] parts;
+    private int readFileCount;
+    private boolean failed;
+
+    SnapshotRead(Executor executor, Snapshot snapshot, long reservedBytes) {
+      this.executor = executor;
+      this.snapshot = snapshot;
+      this.reservedBytes = reservedBytes;
+      parts = new SnapshotEvents[snapshot.files().size()];
+    }
+
+    void start() {
+      for (int fileIndex = 0; fileIndex < parts.length; fileIndex++) {
+        readFile(fileIndex);
+      }
+    }
+
+    private void readFile(int fileIndex) {
+      IoTask.submit(
+          executor,
+          context.coordinator(),
+          () -> {
+            RowBatch rows =
+                SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex)).decode();
+            SnapshotEvents part =
+                SnapshotEvents.partition(snapshot.id(), List.of(rows), bucketCount);
+            return () -> {
+              parts[fileIndex] = part;
+              if (++readFileCount == parts.length) {
+                finish(SnapshotEvents.concatenate(List.of(parts)));
+              }
+            };
+          },
+          failure -> {
+            if (!failed) {
+              failed = true;
+              retry(snapshot.id(), failure, this::readAgain);
+            }
+          });
+    }
+
+    /** Starts from the current state, because a pack may have replaced the files. */
+    private void readAgain() {
+      IoTask.submit(
+          executor,
+          context.coordinator(),
+          () -> {
+            SnapshotEvents events = read(createReader(), snapshot.id());
+            return () -> finish(events);
+          },
+          failure -> retry(snapshot.id(), failure, this::readAgain));
+    }
+
+    private void finish(SnapshotEvents events) {
+      runningReadCount--;
+      bufferedBytes -= reservedBytes;
+      add(events);
+    }
   }
 }

@@ -7,9 +7,11 @@ import io.snaproll.datafile.SnapshotTimeline.Commit;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.Overlay;
 import java.io.IOException;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ties an index to the history that it was built from. A lake that was copied, or restored from a
@@ -17,21 +19,23 @@ import java.util.List;
  * stores the id and commit time of the newest snapshot, which only that history has.
  */
 final class HistoryAnchor {
-  /** Sorts before the key of every row. */
-  private static final byte[] KEY = {0, 1};
+  /** The key of a row never starts with a zero byte. */
+  private static final KeyBatch KEY = KeyBatch.of(new byte[] {0});
 
   private HistoryAnchor() {}
 
-  static KeyIndex.Entry createEntry(Snapshot latest) {
+  static void write(Snapshot latest, Overlay overlay) {
     ByteWriter writer = new ByteWriter();
     writer.writeUnsigned(latest.id());
     writer.writeSigned(latest.commitTimeMillis());
-    return new KeyIndex.Entry(KEY, writer.toByteArray());
+    overlay.put(KEY, 0, writer);
   }
 
   /** Returns whether the log behind {@code state} has the anchor of {@code index}. */
   static boolean matches(KeyIndex index, Lake lake, LakeState state) throws IOException {
-    byte[] value = index.getAll(List.of(KEY)).getFirst();
+    byte[] @Nullable [] values = new byte[1][];
+    index.getAll(KEY, 0, values);
+    byte[] value = values[0];
     if (value == null) {
       return false;
     }

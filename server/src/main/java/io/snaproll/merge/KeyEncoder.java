@@ -7,9 +7,9 @@ import java.util.Arrays;
 
 /**
  * Encodes the primary keys of one table, injectively: the table id plus one, then each key column.
- * A number takes 8 bytes that sort like it, so that sequential keys stay adjacent in the index. A
- * lowercase UUID takes a zero and 16 bytes; other text takes its length plus one and its bytes. The
- * encoding decides a key's bucket, so it is part of the lake format. One thread owns an encoder.
+ * A number takes its zigzag encoding. A lowercase UUID takes a zero and 16 bytes; other text takes
+ * its length plus one and its bytes. The encoding decides a key's bucket, so it is part of the lake
+ * format. One thread owns an encoder.
  */
 final class KeyEncoder {
   private static final int UUID_TEXT_LENGTH = 36;
@@ -20,28 +20,28 @@ final class KeyEncoder {
 
   private final Table table;
   private final int[] columnIndexes;
+  private final boolean[] varchars;
   private final ByteWriter writer = new ByteWriter();
   private final byte[] packedUuid = new byte[1 + UUID_BYTE_OFFSETS.length];
 
   KeyEncoder(Table table) {
     this.table = table;
     columnIndexes = table.keyColumnIndexes().stream().mapToInt(Integer::intValue).toArray();
+    varchars = RowCodec.flagVarchars(table);
   }
 
-  IndexKey encode(RowBatch rows, int rowIndex) {
+  /** Returns a buffer with the key, which the next call overwrites. */
+  ByteWriter encode(RowBatch rows, int rowIndex) {
     writer.clear();
     writer.writeUnsigned(table.id() + 1L);
     for (int columnIndex : columnIndexes) {
-      if (table.columns().get(columnIndex).type().isVarchar()) {
+      if (varchars[columnIndex]) {
         writeText(rows.getBytes(columnIndex, rowIndex));
       } else {
-        long sortable = rows.getLong(columnIndex, rowIndex) ^ Long.MIN_VALUE;
-        for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-          writer.writeByte((int) (sortable >>> shift));
-        }
+        writer.writeSigned(rows.getLong(columnIndex, rowIndex));
       }
     }
-    return new IndexKey(writer.toByteArray());
+    return writer;
   }
 
   private void writeText(byte[] text) {

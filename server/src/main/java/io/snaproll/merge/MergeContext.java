@@ -24,12 +24,14 @@ record MergeContext(
     Workers liveWorkers,
     Workers replayWorkers,
     Executor flushExecutor,
+    Executor compactionExecutor,
     Executor restoreExecutor,
     Executor checkpointExecutor,
     long checkpointIntervalMillis,
     LongAdder staleEventCount,
     FailureLog failureLog) {
   private static final int IO_THREAD_COUNT = 16;
+  private static final int COMPACTION_THREAD_COUNT = 2;
   private static final int CHECKPOINT_THREAD_COUNT = 2;
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 1_000;
 
@@ -51,6 +53,7 @@ record MergeContext(
         Workers.create(
             environment::createBackgroundExecutor, "merge-replay", environment.processorCount()),
         environment.createBackgroundExecutor("merge-flush", IO_THREAD_COUNT),
+        environment.createBackgroundExecutor("index-compaction", COMPACTION_THREAD_COUNT),
         environment.createBackgroundExecutor("index-restore", IO_THREAD_COUNT),
         environment.createBackgroundExecutor("index-checkpoint", CHECKPOINT_THREAD_COUNT),
         checkpointIntervalMillis,

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * thread owns it.
  */
 final class MergePipeline {
-  private static final long MAX_JOIN_DISTANCE = 1_024;
+  private static final long MIN_JOIN_DISTANCE = 1_024;
   private static final int MIN_ROWS_PER_TASK = 512;
 
   private final MergeContext context;
@@ -40,9 +40,12 @@ final class MergePipeline {
     replicas.removeIf(BucketReplica::isStopped);
     long snapshotId = prefetcher.getTakenSnapshotId();
     live |= context.isCaughtUp(snapshotId);
+    // Waiting for a pipeline that is this far behind at most doubles the rest of the replay.
+    long maxDistance =
+        live ? 0 : Math.max(MIN_JOIN_DISTANCE, context.getLatestSnapshotId() - snapshotId);
     for (MergePipeline other : pipelines) {
       long distance = snapshotId - other.prefetcher.getTakenSnapshotId();
-      if (!other.equals(this) && distance >= 0 && distance <= (live ? 0 : MAX_JOIN_DISTANCE)) {
+      if (!other.equals(this) && distance >= 0 && distance <= maxDistance) {
         other.live |= live;
         other.replicas.addAll(replicas);
         replicas.clear();

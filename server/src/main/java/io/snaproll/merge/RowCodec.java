@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 final class RowCodec {
   private final Table table;
   private final int[] valueColumnIndexes;
+  private final boolean[] varchars;
   private final ByteWriter writer = new ByteWriter();
   private final RowBatch decoded;
 
@@ -23,6 +24,7 @@ final class RowCodec {
         IntStream.range(0, table.columns().size())
             .filter(i -> i != table.versionColumnIndex() && !table.keyColumnIndexes().contains(i))
             .toArray();
+    varchars = flagVarchars(table);
     decoded = new RowBatch(table, 1);
     decoded.addRow();
   }
@@ -37,7 +39,8 @@ final class RowCodec {
     return !reader.hasRemaining();
   }
 
-  byte[] encode(RowBatch rows, int rowIndex) {
+  /** Returns a buffer with the value, which the next call overwrites. */
+  ByteWriter encode(RowBatch rows, int rowIndex) {
     writer.clear();
     writer.writeSigned(rows.getLong(table.versionColumnIndex(), rowIndex));
     if (!rows.isDeleted(rowIndex)) {
@@ -51,14 +54,14 @@ final class RowCodec {
         int columnIndex = valueColumnIndexes[i];
         if (rows.isNull(columnIndex, rowIndex)) {
           writer.array()[flagsOffset] |= (byte) (1 << (i % Byte.SIZE));
-        } else if (isVarchar(columnIndex)) {
+        } else if (varchars[columnIndex]) {
           writer.writeBytes(rows.getBytes(columnIndex, rowIndex));
         } else {
           writer.writeSigned(rows.getLong(columnIndex, rowIndex));
         }
       }
     }
-    return writer.toByteArray();
+    return writer;
   }
 
   /**
@@ -67,7 +70,7 @@ final class RowCodec {
    */
   RowBatch decode(byte[] value, RowBatch keyRows, int keyRowIndex) {
     for (int columnIndex : table.keyColumnIndexes()) {
-      if (isVarchar(columnIndex)) {
+      if (varchars[columnIndex]) {
         decoded.setBytes(columnIndex, 0, keyRows.getBytes(columnIndex, keyRowIndex));
       } else {
         decoded.setLong(columnIndex, 0, keyRows.getLong(columnIndex, keyRowIndex));
@@ -84,7 +87,7 @@ final class RowCodec {
       int columnIndex = valueColumnIndexes[i];
       if (i >= storedCount || (nullFlags & (1 << (i % Byte.SIZE))) != 0) {
         decoded.setNull(columnIndex, 0);
-      } else if (isVarchar(columnIndex)) {
+      } else if (varchars[columnIndex]) {
         decoded.setBytes(columnIndex, 0, reader.readBytes());
       } else {
         decoded.setLong(columnIndex, 0, reader.readSigned());
@@ -93,7 +96,12 @@ final class RowCodec {
     return decoded;
   }
 
-  private boolean isVarchar(int columnIndex) {
-    return table.columns().get(columnIndex).type().isVarchar();
+  /** Returns whether each column of {@code table} is a VARCHAR. */
+  static boolean[] flagVarchars(Table table) {
+    boolean[] varchars = new boolean[table.columns().size()];
+    for (int i = 0; i < varchars.length; i++) {
+      varchars[i] = table.columns().get(i).type().isVarchar();
+    }
+    return varchars;
   }
 }

@@ -1,36 +1,83 @@
 package io.snaproll.merge;
 
+import io.snaproll.common.ByteWriter;
+import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.schema.RowBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The events of one snapshot by bucket id, each list in event order. Immutable. */
+/** The events of one snapshot, partitioned by bucket. Immutable. */
 record SnapshotEvents(
-    long snapshotId, List<List<Event>> eventsByBucketId, long rowCount, long sizeBytes) {
-  private static final int EVENT_OVERHEAD_BYTES = 96;
-  private static final int BUCKET_OVERHEAD_BYTES = 32;
+    long snapshotId, List<PartitionedBatch> batches, long rowCount, long sizeBytes) {
+  private static final int OVERHEAD_BYTES = 256;
 
-  record Event(IndexKey key, RowBatch rows, int rowIndex) {}
+  /** The rows of a batch that belong to one bucket, in event order, and their keys. */
+  record BucketEvents(RowBatch rows, IntArrayList rowIndexes, KeyBatch keys) {}
+
+  /** A bucket without a row in the batch has null. */
+  record PartitionedBatch(int tableId, @Nullable BucketEvents[] eventsByBucketId) {}
+
+  SnapshotEvents {
+    batches = new ArrayList<>(batches);
+    // Packing changes how tables interleave, and the changes must not depend on it.
+    batches.sort(Comparator.comparingInt(PartitionedBatch::tableId));
+  }
 
   static SnapshotEvents partition(long snapshotId, List<RowBatch> batches, int bucketCount) {
-    List<List<Event>> eventsByBucketId = new ArrayList<>();
-    for (int bucketId = 0; bucketId < bucketCount; bucketId++) {
-      eventsByBucketId.add(new ArrayList<>());
-    }
+    List<PartitionedBatch> partitioned = new ArrayList<>();
     long rowCount = 0;
-    long sizeBytes = (long) bucketCount * BUCKET_OVERHEAD_BYTES;
-    // Packing changes how tables interleave, and the changes must not depend on it.
-    for (RowBatch rows :
-        batches.stream().sorted(Comparator.comparingInt(batch -> batch.table().id())).toList()) {
-      KeyEncoder encoder = new KeyEncoder(rows.table());
-      for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
-        IndexKey key = encoder.encode(rows, rowIndex);
-        eventsByBucketId.get(key.computeBucketId(bucketCount)).add(new Event(key, rows, rowIndex));
-      }
+    long sizeBytes = OVERHEAD_BYTES;
+    for (RowBatch rows : batches) {
+      @Nullable BucketEvents[] eventsByBucketId = partition(rows, bucketCount);
+      partitioned.add(new PartitionedBatch(rows.table().id(), eventsByBucketId));
       rowCount += rows.rowCount();
-      sizeBytes += rows.estimateSizeBytes() + (long) rows.rowCount() * EVENT_OVERHEAD_BYTES;
+      sizeBytes += rows.estimateSizeBytes() + (long) rows.rowCount() * Integer.BYTES;
+      for (BucketEvents events : eventsByBucketId) {
+        sizeBytes +=
+            events == null ? Long.BYTES : OVERHEAD_BYTES + events.keys().estimateSizeBytes();
+      }
     }
-    return new SnapshotEvents(snapshotId, eventsByBucketId, rowCount, sizeBytes);
+    return new SnapshotEvents(snapshotId, partitioned, rowCount, sizeBytes);
+  }
+
+  /** Joins the events of a snapshot's files, which are in event order. */
+  static SnapshotEvents concatenate(List<SnapshotEvents> parts) {
+    List<PartitionedBatch> batches = new ArrayList<>();
+    long rowCount = 0;
+    long sizeBytes = 0;
+    for (SnapshotEvents part : parts) {
+      batches.addAll(part.batches());
+      rowCount += part.rowCount();
+      sizeBytes += part.sizeBytes();
+    }
+    return new SnapshotEvents(parts.getFirst().snapshotId(), batches, rowCount, sizeBytes);
+  }
+
+  static int computeBucketId(long keyHash, int bucketCount) {
+    return (int) Math.unsignedMultiplyHigh(keyHash, bucketCount);
+  }
+
+  private static @Nullable BucketEvents[] partition(RowBatch rows, int bucketCount) {
+    @Nullable BucketEvents[] eventsByBucketId = new BucketEvents[bucketCount];
+    int meanCount = rows.rowCount() / bucketCount;
+    int capacity = Math.min(rows.rowCount(), meanCount + meanCount / 4 + 8);
+    KeyEncoder encoder = new KeyEncoder(rows.table());
+    for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
+      ByteWriter key = encoder.encode(rows, rowIndex);
+      long hash = KeyBatch.computeHash(key.array(), 0, key.size());
+      int bucketId = computeBucketId(hash, bucketCount);
+      BucketEvents events = eventsByBucketId[bucketId];
+      if (events == null) {
+        events =
+            new BucketEvents(rows, new IntArrayList(capacity), new KeyBatch(capacity, key.size()));
+        eventsByBucketId[bucketId] = events;
+      }
+      events.rowIndexes().add(rowIndex);
+      events.keys().add(key.array(), key.size(), hash);
+    }
+    return eventsByBucketId;
   }
 }

@@ -7,7 +7,7 @@ import java.lang.foreign.Linker;
 
 /**
  * Lowers a thread's scheduling priority on Linux, where the JVM ignores {@link Thread#setPriority}.
- * Threads that it starts afterwards, RocksDB's included, inherit the priority.
+ * Threads that it starts afterwards inherit the priority.
  */
 final class ThreadPriority {
   /** Such a thread gets a tenth of a normal thread's share of a busy processor. */

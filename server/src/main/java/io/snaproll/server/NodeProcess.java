@@ -9,7 +9,7 @@ import io.snaproll.cluster.TcpTransport;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeService;
-import io.snaproll.merge.index.RocksKeyIndexFactory;
+import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
@@ -65,7 +65,7 @@ public final class NodeProcess {
       node =
           new Node(
               new Cluster(environment, transport, lake, self),
-              new RocksKeyIndexFactory(options.dataDirectory(), lake),
+              new FileKeyIndexFactory(options.dataDirectory(), lake),
               schedule);
       try (HttpServer server = new HttpServer(new ApiRouter(node), options, environment)) {
         node.start();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.datafile.EventFixtures;
+import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
@@ -20,10 +21,11 @@ final class IndexEncodingTest {
 
   @Test
   void keepsKeyEncodingAndBucketStable() {
-    IndexKey key = encodeKey(UUID_TEXT, "é");
-    assertThat(HexFormat.of().formatHex(key.bytes()))
+    byte[] key = encodeKey(UUID_TEXT, "é");
+    assertThat(HexFormat.of().formatHex(key))
         .isEqualTo("01000123abcd456789ef0123456789abcdef03c3a9");
-    assertThat(key.computeBucketId(1_000_000)).isEqualTo(590_486);
+    long hash = KeyBatch.computeHash(key, 0, key.length);
+    assertThat(SnapshotEvents.computeBucketId(hash, 1_000_000)).isEqualTo(590_486);
   }
 
   @Test
@@ -34,9 +36,10 @@ final class IndexEncodingTest {
         texts.add(UUID_TEXT.substring(0, i) + replacement + UUID_TEXT.substring(i + 1));
       }
     }
-    List<IndexKey> keys = new ArrayList<>();
+    List<String> keys = new ArrayList<>();
     for (String text : texts) {
-      List.of("", "a", "aa").forEach(suffix -> keys.add(encodeKey(text, suffix)));
+      List.of("", "a", "aa")
+          .forEach(suffix -> keys.add(HexFormat.of().formatHex(encodeKey(text, suffix))));
     }
     assertThat(keys).doesNotHaveDuplicates();
   }
@@ -48,7 +51,7 @@ final class IndexEncodingTest {
       List<String> expected = EventFixtures.formatRows(List.of(rows));
       RowCodec codec = new RowCodec(table);
       for (int i = 0; i < rows.rowCount(); i++) {
-        byte[] value = codec.encode(rows, i);
+        byte[] value = codec.encode(rows, i).toByteArray();
         assertThat(RowCodec.getVersion(value))
             .isEqualTo(rows.getLong(table.versionColumnIndex(), i));
         assertThat(RowCodec.isTombstone(value)).isEqualTo(rows.isDeleted(i));
@@ -63,15 +66,15 @@ final class IndexEncodingTest {
   @Test
   void readsAppendedColumnAsNull() {
     RowBatch rows = createKeyRow("a", "b");
-    byte[] value = new RowCodec(rows.table()).encode(rows, 0);
+    byte[] value = new RowCodec(rows.table()).encode(rows, 0).toByteArray();
     assertThat(RowCodec.isTombstone(value)).isFalse();
     RowBatch decoded = new RowCodec(compileTable("note VARCHAR,")).decode(value, rows, 0);
     assertThat(EventFixtures.formatRows(List.of(decoded))).containsExactly("a|b|7|null:|false");
   }
 
-  private static IndexKey encodeKey(String first, String second) {
+  private static byte[] encodeKey(String first, String second) {
     RowBatch rows = createKeyRow(first, second);
-    return new KeyEncoder(rows.table()).encode(rows, 0);
+    return new KeyEncoder(rows.table()).encode(rows, 0).toByteArray();
   }
 
   private static RowBatch createKeyRow(String first, String second) {

@@ -33,7 +33,7 @@ class FileCountTest {
 
   private static final Pattern PACK_KEY = Pattern.compile("data/(_timeline|[^/]+/packed)/.*");
 
-  /** Ten RocksDB files for each of the 12 key buckets. */
+  /** Ten index files for each of the 12 key buckets. */
   private static final int MAX_OLD_INDEX_FILE_COUNT = 120;
 
   @Test

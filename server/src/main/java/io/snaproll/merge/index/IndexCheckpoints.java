@@ -25,10 +25,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class IndexCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(IndexCheckpoints.class);
-  private static final StoredFormat FORMAT = new StoredFormat("index-checkpoint", 1);
+  private static final StoredFormat FORMAT = new StoredFormat("index-checkpoint", 2);
   private static final int RETAINED_COUNT = 2;
 
-  /** Identifies the content of a local file; {@code checksum} is its CRC-32C. */
+  /** Identifies the content of a local file. */
   public record FileDigest(String name, long sizeBytes, int checksum) {}
 
   public record StoredFile(String key, FileDigest digest) {}
@@ -40,9 +40,9 @@ public final class IndexCheckpoints {
     void upload(StoredFile file) throws IOException;
   }
 
-  /** Downloads and opens a checkpoint; throws CorruptDataException if it is unusable. */
+  /** Downloads a checkpoint; throws CorruptDataException if it is unusable. */
   public interface Loader {
-    KeyIndex load(Manifest manifest) throws IOException;
+    void load(Manifest manifest) throws IOException;
   }
 
   private final ObjectStore store;
@@ -98,22 +98,22 @@ public final class IndexCheckpoints {
 
   /**
    * Loads the newest valid checkpoint at or before {@code maxSnapshotId}, deleting the invalid ones
-   * that it meets. Returns null if none is left.
+   * that it meets.
    */
-  public @Nullable KeyIndex restore(long maxSnapshotId, Loader loader) throws IOException {
+  public void restore(long maxSnapshotId, Loader loader) throws IOException {
     String key;
     while ((key = findManifestKey(maxSnapshotId)) != null) {
       Manifest manifest = readManifest(key);
       try {
         if (manifest != null) {
-          return loader.load(manifest);
+          loader.load(manifest);
+          return;
         }
       } catch (CorruptDataException e) {
         LOG.warn("Deleting index checkpoint {}: {}", key, e.getMessage());
       }
       store.delete(key);
     }
-    return null;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.snaproll.merge.index;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
@@ -8,7 +9,6 @@ import io.snaproll.lake.Lake;
 import io.snaproll.merge.index.IndexCheckpoints.FileDigest;
 import io.snaproll.merge.index.IndexCheckpoints.StoredFile;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Key indexes on the heap, with real checkpoints in the lake. Deterministic and thread-safe. */
 public final class MemoryKeyIndexFactory implements KeyIndexFactory {
   private static final String FILE_NAME = "rows";
+  private static final int COMPACT_CALLS_PER_SYNC = 6;
 
   /** What survives a restart: pass the same disk to the next factory. */
   public static final class Disk {
@@ -36,8 +37,10 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
       volumes.values().forEach(volume -> volume.corrupt = true);
     }
 
+    /** Returns the buckets whose index is not empty. */
     public List<Integer> listBucketIds() {
-      return List.copyOf(volumes.keySet());
+      return List.copyOf(
+          Maps.filterValues(volumes, volume -> volume.current.snapshotId() > 0).keySet());
     }
   }
 
@@ -66,27 +69,13 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
   }
 
   @Override
-  public @Nullable KeyIndex openLocal(int bucketId) {
+  public KeyIndex open(int bucketId) {
     Volume volume = disk.volumes.get(bucketId);
-    return volume == null || volume.corrupt || !volume.lakeId.equals(lake.config().lakeId())
-        ? null
-        : new MemoryKeyIndex(bucketId, volume);
-  }
-
-  @Override
-  public KeyIndex restore(int bucketId, long maxSnapshotId) throws IOException {
-    destroy(bucketId);
-    IndexCheckpoints checkpoints = new IndexCheckpoints(lake, bucketId);
-    KeyIndex index =
-        checkpoints.restore(
-            maxSnapshotId,
-            manifest -> {
-              StoredFile file = manifest.files().getFirst();
-              byte[] content = lake.store().get(file.key());
-              checkpoints.verifyDownload(file, content == null ? null : computeDigest(content));
-              return create(bucketId, manifest.snapshotId(), Objects.requireNonNull(content));
-            });
-    return index != null ? index : create(bucketId, 0, new byte[0]);
+    if (volume == null || volume.corrupt || !volume.lakeId.equals(lake.config().lakeId())) {
+      volume = new Volume(lake.config().lakeId(), decodeState(0, new byte[0]));
+      disk.volumes.put(bucketId, volume);
+    }
+    return new MemoryKeyIndex(bucketId, volume);
   }
 
   @Override
@@ -97,14 +86,12 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
   @Override
   public void close() {}
 
-  private KeyIndex create(int bucketId, long snapshotId, byte[] content) {
+  private static State decodeState(long snapshotId, byte[] content) {
     NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     for (ByteReader reader = new ByteReader(content); reader.hasRemaining(); ) {
       rows.put(reader.readBytes(), reader.readBytes());
     }
-    Volume volume = new Volume(lake.config().lakeId(), new State(snapshotId, rows));
-    disk.volumes.put(bucketId, volume);
-    return new MemoryKeyIndex(bucketId, volume);
+    return new State(snapshotId, rows);
   }
 
   private static FileDigest computeDigest(byte[] content) {
@@ -114,6 +101,7 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
   private final class MemoryKeyIndex implements KeyIndex {
     private final int bucketId;
     private final Volume volume;
+    private int compactCallCount;
 
     MemoryKeyIndex(int bucketId, Volume volume) {
       this.bucketId = bucketId;
@@ -126,23 +114,51 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
-    public List<byte @Nullable []> getAll(List<byte[]> keys) throws IOException {
+    public void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values)
+        throws IOException {
       State state = readState();
-      List<byte @Nullable []> values = new ArrayList<>();
-      keys.forEach(key -> values.add(state.rows().get(key)));
-      return values;
+      for (int i = 0; i < values.length; i++) {
+        if (values[i] == null) {
+          ByteWriter key = new ByteWriter();
+          keys.writeKey(firstKeyIndex + i, key);
+          values[i] = state.rows().get(new ByteReader(key.array()).readBytes());
+        }
+      }
     }
 
+    /** Like a file's new name, a write is durable only once a later call has synced it. */
     @Override
-    public void write(long snapshotId, List<Entry> entries) throws IOException {
+    public void write(long snapshotId, Overlay overlay) throws IOException {
       NavigableMap<byte[], byte[]> rows = new TreeMap<>(readState().rows());
-      entries.forEach(entry -> rows.put(entry.key(), entry.value()));
+      for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
+        rows.put(
+            Arrays.copyOfRange(cursor.array, cursor.keyOffset, cursor.keyEnd), cursor.copyValue());
+      }
       volume.current = new State(snapshotId, rows);
     }
 
     @Override
-    public void sync() throws IOException {
-      volume.synced = readState();
+    public void compact() throws IOException {
+      if (++compactCallCount % COMPACT_CALLS_PER_SYNC == 0) {
+        volume.synced = readState();
+      }
+    }
+
+    @Override
+    public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
+      IndexCheckpoints checkpoints = new IndexCheckpoints(lake, bucketId);
+      checkpoints.restore(
+          maxSnapshotId,
+          manifest -> {
+            StoredFile file = manifest.files().getFirst();
+            if (manifest.snapshotId() > getSnapshotId()
+                && file.digest().sizeBytes() <= maxDownloadBytes) {
+              byte[] content = lake.store().get(file.key());
+              checkpoints.verifyDownload(file, content == null ? null : computeDigest(content));
+              volume.current = decodeState(manifest.snapshotId(), Objects.requireNonNull(content));
+              volume.synced = volume.current;
+            }
+          });
     }
 
     @Override

@@ -1,0 +1,105 @@
+package io.snaproll.merge.index;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Size-tiered compaction. A row is rewritten once each time the data after it has grown by the
+ * fan-in, and a lookup probes fewer than fan-in runs for each such tier.
+ */
+final class Compaction {
+  private static final int MIN_FAN_IN = 5;
+  private static final int FAN_IN_COUNT = 4;
+
+  /** A smaller run is merged with whatever follows it, so that a slow stream leaves few files. */
+  private static final long MIN_RUN_BYTES = 256 << 10;
+
+  private static final long MAX_OUTPUT_BYTES = RunLayout.MAX_OFFSET / 4;
+  private static final long EXHAUSTED = Long.MAX_VALUE;
+
+  private Compaction() {}
+
+  /**
+   * Returns the newest of {@code runs} that are due to be merged: none, or at least two. Buckets
+   * grow at the same rate, so their fan-ins differ, or their largest compactions would coincide.
+   */
+  static List<Run> selectInputs(List<Run> runs, int bucketId) {
+    int fanIn = MIN_FAN_IN + bucketId % FAN_IN_COUNT;
+    int firstIndex = runs.size();
+    long newerBytes = 0;
+    for (int i = runs.size() - 1; i >= 0; i--) {
+      long sizeBytes = runs.get(i).sizeBytes();
+      if (newerBytes + sizeBytes > MAX_OUTPUT_BYTES) {
+        break;
+      }
+      if (newerBytes > 0 && (sizeBytes < MIN_RUN_BYTES || sizeBytes * (fanIn - 1) <= newerBytes)) {
+        firstIndex = i;
+      }
+      newerBytes += sizeBytes;
+    }
+    return runs.subList(firstIndex, runs.size());
+  }
+
+  /** Appends each key of {@code inputs}, which are ordered by age, with its newest value. */
+  static void merge(List<Run> inputs, RunWriter writer) throws IOException {
+    EntryCursor[] cursors =
+        inputs.reversed().stream().map(Run::openCursor).toArray(EntryCursor[]::new);
+    // The rank above the cursor's index: the minimum is the newest entry of the lowest rank.
+    long[] heads = new long[cursors.length];
+    for (int i = 0; i < cursors.length; i++) {
+      advance(cursors, heads, i);
+    }
+    while (true) {
+      long first = EXHAUSTED;
+      long second = EXHAUSTED;
+      for (long head : heads) {
+        second = min(second, head ^ first ^ min(first, head));
+        first = min(first, head);
+      }
+      if (first == EXHAUSTED) {
+        return;
+      }
+      int index =
+          getRank(first) == getRank(second) ? resolveTie(cursors, heads, first) : getIndex(first);
+      writer.append(cursors[index]);
+      advance(cursors, heads, index);
+    }
+  }
+
+  /** Returns the newest cursor with the lowest key, after the older ones have skipped that key. */
+  private static int resolveTie(EntryCursor[] cursors, long[] heads, long first)
+      throws IOException {
+    int index = getIndex(first);
+    for (int i = index + 1; i < cursors.length; i++) {
+      if (getRank(heads[i]) == getRank(first)) {
+        int order = cursors[i].compareKey(cursors[index]);
+        if (order == 0) {
+          advance(cursors, heads, i);
+        } else if (order < 0) {
+          index = i;
+        }
+      }
+    }
+    return index;
+  }
+
+  private static void advance(EntryCursor[] cursors, long[] heads, int index) throws IOException {
+    EntryCursor cursor = cursors[index];
+    heads[index] =
+        cursor.advance() ? (EntryCursor.getRank(cursor.hash) << Short.SIZE) | index : EXHAUSTED;
+  }
+
+  /** For values that are not negative. The order is random, so a branch would be mispredicted. */
+  private static long min(long first, long second) {
+    long difference = first - second;
+    return second + (difference & (difference >> (Long.SIZE - 1)));
+  }
+
+  private static long getRank(long head) {
+    return head >>> Short.SIZE;
+  }
+
+  private static int getIndex(long head) {
+    return (char) head;
+  }
+}

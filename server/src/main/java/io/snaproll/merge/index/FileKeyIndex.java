@@ -1,0 +1,260 @@
+package io.snaproll.merge.index;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Lake;
+import io.snaproll.merge.index.IndexCheckpoints.FileDigest;
+import io.snaproll.merge.index.IndexCheckpoints.Manifest;
+import io.snaproll.merge.index.IndexCheckpoints.StoredFile;
+import io.snaproll.merge.index.RunLayout.Identity;
+import io.snaproll.merge.index.RunLayout.Range;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A key index as a log-structured merge tree of run files in one directory.
+ *
+ * <p>A run is named by its range of snapshots, and any chain of runs from snapshot 0 is the index
+ * at the end of that chain. So there is no manifest and no write-ahead log, and a lost file only
+ * takes the index back. Merging is deterministic, so the runs of another replica continue the chain
+ * too: a restore downloads only those that end after the local snapshot.
+ */
+final class FileKeyIndex implements KeyIndex {
+  private static final Logger LOG = LoggerFactory.getLogger(FileKeyIndex.class);
+
+  private interface FileCreator {
+    void create(Path file) throws IOException;
+  }
+
+  private final Lake lake;
+  private final int bucketId;
+  private final Path directory;
+  private final IndexCheckpoints checkpoints;
+  private final RunSet runSet = new RunSet();
+
+  FileKeyIndex(Lake lake, int bucketId, Path directory) {
+    this.lake = lake;
+    this.bucketId = bucketId;
+    this.directory = directory;
+    checkpoints = new IndexCheckpoints(lake, bucketId);
+  }
+
+  /** Opens the longest chain of runs in the directory, and deletes the other files. */
+  void openRuns() throws IOException {
+    List<Range> ranges = new ArrayList<>();
+    for (Path file : MoreFiles.listFiles(Files.createDirectories(directory))) {
+      Range range = Range.parseFileName(file.getFileName().toString());
+      if (range == null) {
+        FileKeyIndexFactory.deleteRecursively(file);
+      } else {
+        ranges.add(range);
+      }
+    }
+    ranges.sort(
+        Comparator.comparingLong(Range::baseSnapshotId)
+            .thenComparingLong(range -> -range.lastSnapshotId()));
+    for (Range range : ranges) {
+      if (!range.continues(getSnapshotId()) || !tryAddRun(range)) {
+        Files.delete(getFile(range));
+      }
+    }
+    // A deleted run may be of another history, and must not return after a power loss.
+    syncFile(directory);
+  }
+
+  @Override
+  public long getSnapshotId() {
+    return runSet.getSnapshotId();
+  }
+
+  @Override
+  public void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values)
+      throws IOException {
+    try (RunSet.Lease lease = runSet.leaseAll()) {
+      for (int i = lease.runs.size() - 1; i >= 0; i--) {
+        lease.runs.get(i).getAll(keys, firstKeyIndex, values);
+      }
+    }
+  }
+
+  @Override
+  public void write(long snapshotId, Overlay overlay) throws IOException {
+    Range range = new Range(getSnapshotId(), snapshotId);
+    checkArgument(snapshotId > range.baseSnapshotId(), "%s is empty", range);
+    createRun(
+        range,
+        file -> {
+          try (RunWriter writer =
+              new RunWriter(
+                  file, getIdentity(range), overlay.getEntryCount(), overlay.getEntryBytes())) {
+            for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
+              writer.append(cursor);
+            }
+            writer.finish();
+          }
+        });
+  }
+
+  @Override
+  public void compact() throws IOException {
+    try (RunSet.Lease lease = runSet.leaseCompactionInputs(bucketId)) {
+      if (!lease.runs.isEmpty()) {
+        mergeRuns(lease.runs);
+      }
+    }
+    deleteUnusedRuns();
+  }
+
+  @Override
+  public void checkpoint() throws IOException {
+    try (RunSet.Lease lease = runSet.leaseAll()) {
+      Map<FileDigest, Run> runs = Maps.uniqueIndex(lease.runs, Run::getDigest);
+      checkpoints.upload(
+          lease.runs.getLast().range().lastSnapshotId(),
+          List.copyOf(runs.keySet()),
+          file -> {
+            Run run = Objects.requireNonNull(runs.get(file.digest()));
+            // Otherwise one damaged block would be in both retained checkpoints.
+            run.verify();
+            lake.store().putFile(file.key(), run.file());
+          });
+    }
+    deleteUnusedRuns();
+  }
+
+  @Override
+  public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
+    checkpoints.restore(maxSnapshotId, manifest -> download(manifest, maxDownloadBytes));
+    deleteUnusedRuns();
+  }
+
+  void close() throws IOException {
+    for (Run run : runSet.listOpenRuns()) {
+      run.close();
+    }
+  }
+
+  private boolean tryAddRun(Range range) throws IOException {
+    try {
+      runSet.add(Run.open(getFile(range), getIdentity(range)));
+      return true;
+    } catch (CorruptDataException e) {
+      LOG.warn("Discarding a part of the index of bucket {}: {}", bucketId, e.getMessage());
+      return false;
+    }
+  }
+
+  private void mergeRuns(List<Run> inputs) throws IOException {
+    Range range =
+        new Range(
+            inputs.getFirst().range().baseSnapshotId(), inputs.getLast().range().lastSnapshotId());
+    long entryCount = inputs.stream().mapToLong(run -> run.footer().entryCount()).sum();
+    long entryBytes = inputs.stream().mapToLong(run -> run.footer().entryBytes()).sum();
+    createRun(
+        range,
+        file -> {
+          try (RunWriter writer = new RunWriter(file, getIdentity(range), entryCount, entryBytes)) {
+            Compaction.merge(inputs, writer);
+            writer.finish();
+          }
+        });
+  }
+
+  private void download(Manifest manifest, long maxDownloadBytes) throws IOException {
+    List<StoredFile> files = new ArrayList<>();
+    for (StoredFile file : manifest.files()) {
+      if (parseRange(file).lastSnapshotId() > getSnapshotId()) {
+        files.add(file);
+      }
+    }
+    if (files.stream().mapToLong(file -> file.digest().sizeBytes()).sum() > maxDownloadBytes) {
+      return;
+    }
+    for (StoredFile file : files) {
+      Range range = parseRange(file);
+      if (!range.continues(getSnapshotId())) {
+        throw new CorruptDataException(file.key() + " does not continue " + getSnapshotId());
+      }
+      createRun(
+          range,
+          target -> {
+            boolean exists = lake.store().getFile(file.key(), target);
+            checkpoints.verifyDownload(file, exists ? verifyRun(target, range) : null);
+            syncFile(target);
+          });
+    }
+  }
+
+  /** Returns null if the file is damaged. */
+  private @Nullable FileDigest verifyRun(Path file, Range range) throws IOException {
+    try (Run run = Run.open(file, getIdentity(range))) {
+      run.verify();
+      return run.getDigest();
+    } catch (CorruptDataException e) {
+      return null;
+    }
+  }
+
+  /** {@code creator} syncs the content before the file gets its name. */
+  private void createRun(Range range, FileCreator creator) throws IOException {
+    Path temporaryFile = directory.resolve(range.formatFileName() + ".tmp");
+    try {
+      creator.create(temporaryFile);
+      Files.move(temporaryFile, getFile(range), ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    runSet.add(Run.open(getFile(range), getIdentity(range)));
+  }
+
+  private void deleteUnusedRuns() throws IOException {
+    List<Run> unused = runSet.takeUnusedRuns();
+    if (unused.isEmpty()) {
+      return;
+    }
+    for (Run run : unused) {
+      run.close();
+    }
+    // The name of their replacement must be durable first.
+    syncFile(directory);
+    for (Run run : unused) {
+      Files.delete(run.file());
+    }
+  }
+
+  private Path getFile(Range range) {
+    return directory.resolve(range.formatFileName());
+  }
+
+  private Identity getIdentity(Range range) {
+    return new Identity(lake.config().lakeId(), bucketId, range);
+  }
+
+  private static Range parseRange(StoredFile file) throws CorruptDataException {
+    Range range = Range.parseFileName(file.digest().name());
+    if (range == null) {
+      throw new CorruptDataException(file.key() + " is not a run");
+    }
+    return range;
+  }
+
+  private static void syncFile(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

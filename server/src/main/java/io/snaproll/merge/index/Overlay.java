@@ -1,0 +1,178 @@
+package io.snaproll.merge.index;
+
+import io.snaproll.common.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that are not yet in the key index. They live for seconds, so an object for each would be
+ * copied by every young collection; instead they are entries in one append-only array, behind a
+ * hash table with linear probing. One thread at a time calls its methods; once the writes have
+ * stopped, another may run a cursor.
+ */
+public final class Overlay {
+  private static final int MIN_SLOT_COUNT = 16;
+  private static final int SLOT_BYTES_PER_ENTRY = 3 * Long.BYTES;
+
+  /** Offset 0 is reserved. */
+  private final ByteWriter entries = new ByteWriter();
+
+  private final EntryView entry = new EntryView();
+
+  /**
+   * A slot is the key's rank in the high half and its entry's offset, or 0 if free. Probing starts
+   * in proportion to the rank, so the table is almost in index order.
+   */
+  private long[] slots = new long[MIN_SLOT_COUNT];
+
+  private int entryCount;
+
+  /** Keeps the compiler from removing the loads of {@link #getAll} that only fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
+  public Overlay() {
+    entries.writeByte(0);
+  }
+
+  /** Returns an empty overlay: this one, unless its arrays are far larger than its last content. */
+  public Overlay recycle() {
+    if (entries.size() < entries.array().length / 8) {
+      return new Overlay();
+    }
+    entries.clear();
+    entries.writeByte(0);
+    Arrays.fill(slots, 0);
+    entryCount = 0;
+    return this;
+  }
+
+  /** Counts overwritten entries too. Returns 0 only if the overlay is empty. */
+  public long estimateSizeBytes() {
+    return getEntryBytes() + (long) entryCount * SLOT_BYTES_PER_ENTRY;
+  }
+
+  public byte @Nullable [] get(KeyBatch keys, int keyIndex) {
+    return slots[findSlotIndex(keys, keyIndex)] == 0 ? null : entry.copyValue();
+  }
+
+  /** Like {@link KeyIndex#getAll}. */
+  public void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) {
+    // Without a branch between them, the cache misses of these loads overlap.
+    long bits = 0;
+    for (int i = 0; i < values.length; i++) {
+      bits |= slots[computeStartIndex(EntryCursor.getRank(keys.getHash(firstKeyIndex + i)))];
+    }
+    prefetchedBits = bits;
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == null) {
+        values[i] = get(keys, firstKeyIndex + i);
+      }
+    }
+  }
+
+  public void put(KeyBatch keys, int keyIndex, ByteWriter value) {
+    int slotIndex = findSlotIndex(keys, keyIndex);
+    boolean isNew = slots[slotIndex] == 0;
+    slots[slotIndex] = (keys.getHash(keyIndex) << Integer.SIZE) | entries.size();
+    keys.writeKey(keyIndex, entries);
+    entries.writeUnsigned(value.size());
+    entries.writeRaw(value.array(), 0, value.size());
+    if (isNew && ++entryCount > slots.length / 2) {
+      growSlots();
+    }
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  long getEntryBytes() {
+    return entries.size() - 1L;
+  }
+
+  EntryCursor openCursor() {
+    long[] sorted = sortSlots();
+    return new EntryCursor() {
+      private int nextIndex;
+
+      @Override
+      boolean advance() {
+        if (nextIndex == entryCount) {
+          return false;
+        }
+        moveAndHash(entries.array(), (int) sorted[nextIndex++]);
+        return true;
+      }
+    };
+  }
+
+  /** An insertion sort, which moves a slot no further than its probe did. */
+  private long[] sortSlots() {
+    long[] sorted = new long[entryCount + 1];
+    int count = 0;
+    for (long slot : slots) {
+      sorted[count] = slot;
+      count += slot == 0 ? 0 : 1;
+    }
+    for (int i = 1; i < count; i++) {
+      long slot = sorted[i];
+      int index = i;
+      for (; index > 0 && precedes(slot, sorted[index - 1]); index--) {
+        sorted[index] = sorted[index - 1];
+      }
+      sorted[index] = slot;
+    }
+    return sorted;
+  }
+
+  private boolean precedes(long slot, long otherSlot) {
+    if (getRank(slot) != getRank(otherSlot)) {
+      return getRank(slot) < getRank(otherSlot);
+    }
+    EntryView first = new EntryView();
+    EntryView second = new EntryView();
+    first.moveTo(entries.array(), (int) slot);
+    second.moveTo(entries.array(), (int) otherSlot);
+    return first.compareKey(second) < 0;
+  }
+
+  /** Returns the key's slot, leaving {@link #entry} on it, or the free slot that it would take. */
+  private int findSlotIndex(KeyBatch keys, int keyIndex) {
+    long rank = EntryCursor.getRank(keys.getHash(keyIndex));
+    for (int index = computeStartIndex(rank); ; index = (index + 1) & (slots.length - 1)) {
+      long slot = slots[index];
+      if (slot == 0) {
+        return index;
+      }
+      if (getRank(slot) == rank) {
+        entry.moveTo(entries.array(), (int) slot);
+        if (keys.matches(keyIndex, entry)) {
+          return index;
+        }
+      }
+    }
+  }
+
+  private void growSlots() {
+    long[] oldSlots = slots;
+    slots = new long[oldSlots.length * 2];
+    for (long slot : oldSlots) {
+      if (slot != 0) {
+        int index = computeStartIndex(getRank(slot));
+        while (slots[index] != 0) {
+          index = (index + 1) & (slots.length - 1);
+        }
+        slots[index] = slot;
+      }
+    }
+  }
+
+  private int computeStartIndex(long rank) {
+    return (int) ((rank * slots.length) >>> Integer.SIZE);
+  }
+
+  private static long getRank(long slot) {
+    return slot >>> Integer.SIZE;
+  }
+}

@@ -1,0 +1,146 @@
+package io.snaproll.merge.index;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.snaproll.common.ByteWriter;
+import io.snaproll.common.Json;
+import io.snaproll.merge.index.RunLayout.Footer;
+import io.snaproll.merge.index.RunLayout.Identity;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * Writes a run file in one pass and in constant memory. Entries arrive in index order, so the
+ * filters fill one after another too. One thread owns a writer.
+ */
+final class RunWriter implements AutoCloseable {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  /** Bounds the dirty data that a commit's fsync on the same disk can queue behind. */
+  private static final long SYNC_INTERVAL_BYTES = 8L << 20;
+
+  private final FileChannel channel;
+  private final Identity identity;
+  private final long seed;
+  private final int blockCount;
+  private final ByteBuffer slots = ByteBuffer.allocate(BUFFER_BYTES / 8).order(LITTLE_ENDIAN);
+  private final ByteWriter blocks = new ByteWriter(BUFFER_BYTES + BUFFER_BYTES / 8);
+  private long slotsFileOffset;
+  private long blocksFileOffset;
+  private long syncedFileOffset;
+  private int blockIndex;
+  private int blockStart;
+  private long filterWord0;
+  private long filterWord1;
+  private long filterWord2;
+  private long entryCount;
+  private long entryBytes;
+  private int checksum;
+
+  /** The limits size the directory; the run may have fewer entries. */
+  RunWriter(Path file, Identity identity, long maxEntryCount, long maxEntryBytes)
+      throws IOException {
+    this.identity = identity;
+    seed = identity.computeSeed();
+    blockCount = RunLayout.computeBlockCount(maxEntryCount, maxEntryBytes);
+    blocksFileOffset = (blockCount + 1L) * RunLayout.SLOT_BYTES;
+    channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
+  }
+
+  /** Appends the current entry of {@code cursor}. */
+  void append(EntryCursor cursor) throws IOException {
+    long hash = cursor.hash;
+    int targetIndex = RunLayout.computeBlockIndex(hash, blockCount);
+    while (blockIndex < targetIndex) {
+      finishBlock();
+    }
+    checkState(blockIndex == targetIndex, "an entry of block %s is out of order", targetIndex);
+    filterWord0 |= RunLayout.computeFilterBits(hash, 0);
+    filterWord1 |= RunLayout.computeFilterBits(hash, 1);
+    filterWord2 |= RunLayout.computeFilterBits(hash, 2);
+    blocks.writeRaw(cursor.array, cursor.offset, cursor.end - cursor.offset);
+    entryCount++;
+  }
+
+  /** Completes the file and makes its content durable. */
+  void finish() throws IOException {
+    while (blockIndex <= blockCount) {
+      finishBlock();
+    }
+    byte[] footer =
+        Json.encode(
+            RunLayout.FORMAT, new Footer(identity, blockCount, entryCount, entryBytes, checksum));
+    blocks.writeRaw(footer, 0, footer.length);
+    writeInt(footer.length);
+    flushSlots();
+    flushBlocks();
+    channel.force(false);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private void finishBlock() throws IOException {
+    long offset = blocksFileOffset + blockStart;
+    checkState(offset <= RunLayout.MAX_OFFSET, "%s exceeds the size limit of a run", identity);
+    slots.putLong(filterWord0).putLong(filterWord1).putLong(filterWord2);
+    slots.putLong(
+        RunLayout.sealSlot(seed, blockIndex, filterWord0, filterWord1, filterWord2, offset));
+    filterWord0 = 0;
+    filterWord1 = 0;
+    filterWord2 = 0;
+    int length = blocks.size() - blockStart;
+    if (length > 0) {
+      int blockChecksum =
+          RunLayout.computeBlockChecksum(seed, blockIndex, blocks.array(), blockStart, length);
+      writeInt(blockChecksum);
+      checksum = 31 * checksum + blockChecksum;
+      entryBytes += length;
+    }
+    blockIndex++;
+    if (!slots.hasRemaining()) {
+      flushSlots();
+    }
+    if (blocks.size() >= BUFFER_BYTES) {
+      flushBlocks();
+    }
+    blockStart = blocks.size();
+  }
+
+  private void writeInt(int value) {
+    for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
+      blocks.writeByte(value >>> shift);
+    }
+  }
+
+  private void flushSlots() throws IOException {
+    slotsFileOffset = writeFully(slots.flip(), slotsFileOffset);
+    slots.clear();
+  }
+
+  private void flushBlocks() throws IOException {
+    blocksFileOffset =
+        writeFully(ByteBuffer.wrap(blocks.array(), 0, blocks.size()), blocksFileOffset);
+    blocks.clear();
+    if (blocksFileOffset - syncedFileOffset >= SYNC_INTERVAL_BYTES) {
+      channel.force(false);
+      syncedFileOffset = blocksFileOffset;
+    }
+  }
+
+  /** Returns the offset after the written bytes. */
+  private long writeFully(ByteBuffer buffer, long fileOffset) throws IOException {
+    while (buffer.hasRemaining()) {
+      fileOffset += channel.write(buffer, fileOffset);
+    }
+    return fileOffset;
+  }
+}

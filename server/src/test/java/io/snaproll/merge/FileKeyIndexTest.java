@@ -1,0 +1,355 @@
+package io.snaproll.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.io.MoreFiles;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.LakeConfig;
+import io.snaproll.merge.index.FileKeyIndexFactory;
+import io.snaproll.merge.index.IndexCheckpoints;
+import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.Overlay;
+import io.snaproll.store.InterceptedStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class FileKeyIndexTest {
+  private static final int ROWS_PER_SNAPSHOT = 500;
+
+  private final HeapStore store = new HeapStore();
+  private final Path directory;
+  private final Lake lake;
+  private InterceptedStore.Interceptor interceptor = (_, _) -> {};
+  private FileKeyIndexFactory factory;
+
+  FileKeyIndexTest(@TempDir Path directory) throws IOException {
+    this.directory = directory;
+    lake =
+        MergeModel.createLake(
+            new InterceptedStore(store, (operation, key) -> interceptor.intercept(operation, key)));
+    factory = new FileKeyIndexFactory(directory, lake);
+  }
+
+  @AfterEach
+  void closeFactory() {
+    factory.close();
+  }
+
+  @Test
+  void reopensLocalIndexUntilDestroyed() throws IOException {
+    write(factory.open(0), 1);
+    restart(lake);
+    assertContent(factory.open(0), 1);
+    factory.destroy(0);
+    assertContent(factory.open(0), 0);
+  }
+
+  /** Among 400,000 keys, about 18 pairs have the same rank. */
+  @Test
+  void matchesMapDuringConcurrentCompactionsAndCheckpoints()
+      throws IOException, InterruptedException, ExecutionException {
+    Random random = new Random(1);
+    KeyIndex index = factory.open(0);
+    Map<String, String> expected = new HashMap<>();
+    List<Future<?>> tasks = new ArrayList<>();
+    try (ExecutorService compactor = Executors.newFixedThreadPool(2);
+        ExecutorService uploader = Executors.newSingleThreadExecutor()) {
+      for (int snapshotId = 1; snapshotId <= 50; snapshotId++) {
+        Map<String, String> rows = new HashMap<>();
+        for (int i = random.nextInt(4) == 0 ? 3 : 20_000; i > 0; i--) {
+          String padding = "x".repeat(random.nextInt(5_000) == 0 ? 70_000 : 0);
+          rows.put("k" + random.nextInt(600_000) + padding, snapshotId + padding);
+        }
+        assertValues(index, List.copyOf(rows.keySet()), expected);
+        expected.putAll(rows);
+        index.write(snapshotId, createOverlay(rows));
+        tasks.add(compactor.submit(() -> compact(index)));
+        if (snapshotId % 10 == 0) {
+          tasks.add(uploader.submit(() -> checkpoint(index)));
+        }
+      }
+    }
+    for (Future<?> task : tasks) {
+      task.get();
+    }
+    index.compact();
+    assertThat(listLocalFiles()).hasSizeLessThan(15);
+    assertValues(restore(50), List.copyOf(expected.keySet()), expected);
+  }
+
+  @Test
+  void uploadsEachRunOnceAndRestoresEitherCheckpoint() throws IOException {
+    createCheckpoints(2);
+    restart(lake);
+    KeyIndex index = factory.open(0);
+    write(index, 3);
+    index.checkpoint();
+    assertThat(listRunKeys()).hasSize(3);
+    IndexCheckpoints.listExpiredKeys(lake).forEach(store::delete);
+    assertThat(store.list("index/0/manifests/")).hasSize(2);
+    assertContent(restore(9), 3);
+    assertContent(restore(2), 2);
+    assertContent(restore(1), 0);
+  }
+
+  @Test
+  void expiresRunsThatCompactionReplaced() throws IOException {
+    KeyIndex index = createCheckpoints(3);
+    for (int snapshotId = 4; snapshotId <= 5; snapshotId++) {
+      write(index, snapshotId);
+      index.compact();
+      index.checkpoint();
+    }
+    IndexCheckpoints.listExpiredKeys(lake).forEach(store::delete);
+    assertThat(listRunKeys()).hasSize(2);
+    assertContent(restore(4), 4);
+  }
+
+  @Test
+  void downloadsOnlyWhatAnOldDiskLacks() throws IOException {
+    KeyIndex otherReplica = factory.open(0);
+    for (int snapshotId : new int[] {2, 5, 6}) {
+      write(otherReplica, snapshotId);
+    }
+    otherReplica.checkpoint();
+    factory.destroy(0);
+    KeyIndex index = factory.open(0);
+    write(index, 1);
+    write(index, 3);
+    index.restore(9, 1_000);
+    assertContent(index, 3);
+
+    List<String> readKeys = new ArrayList<>();
+    interceptor = (_, key) -> readKeys.add(key);
+    index.restore(9, Long.MAX_VALUE);
+    assertThat(readKeys).filteredOn(key -> key.endsWith(".run")).hasSize(2);
+    assertContent(index, 6);
+    assertContent(factory.open(0), 6);
+    index = factory.open(0);
+    index.compact();
+    assertContent(index, 6);
+  }
+
+  @Test
+  void fallsBackFromDamagedCheckpoints() throws IOException {
+    createCheckpoints(3);
+    store.put(store.list("index/0/manifests/").getLast(), new byte[30]);
+    byte[] content = requireNonNull(store.get(listRunKeys().get(1)));
+    content[content.length / 3] ^= 1;
+    assertContent(restore(9), 1);
+    assertThat(store.list("index/0/manifests/")).hasSize(1);
+    store.delete(listRunKeys().getFirst());
+    assertContent(restore(9), 0);
+  }
+
+  @Test
+  void keepsCheckpointAndProgressWhenDownloadFails() throws IOException {
+    createCheckpoints(2);
+    String secondKey = listRunKeys().getLast();
+    interceptor =
+        (_, key) -> {
+          if (key.equals(secondKey)) {
+            throw new IOException("injected failure");
+          }
+        };
+    assertThatThrownBy(() -> restore(9)).hasMessage("injected failure");
+    assertContent(factory.open(0), 1);
+    interceptor = (_, _) -> {};
+    assertContent(restore(9), 2);
+  }
+
+  @Test
+  void keepsFilesOfRunningUploadFromExpiry() throws IOException {
+    KeyIndex index = createCheckpoints(1);
+    write(index, 4);
+    interceptor =
+        (operation, key) -> {
+          if (operation.equals("put") && key.contains("/manifests/")) {
+            interceptor = (_, _) -> {};
+            IndexCheckpoints otherReplica = new IndexCheckpoints(lake, 0);
+            otherReplica.upload(2, List.of(), _ -> {});
+            otherReplica.upload(3, List.of(), _ -> {});
+            IndexCheckpoints.listExpiredKeys(lake).forEach(store::delete);
+          }
+        };
+    index.checkpoint();
+    assertContent(restore(9), 4);
+  }
+
+  @Test
+  void rejectsIndexOfAnotherLakeOrBucket() throws IOException {
+    write(factory.open(0), 1);
+    write(factory.open(1), 1);
+    LakeConfig config = lake.config();
+    LakeConfig otherConfig = new LakeConfig("other", 0, config.schema(), 1, 1, 3, 1, 0, "UTC", 0);
+    restart(new Lake(store, otherConfig, lake.schema()));
+    assertContent(factory.open(0), 0);
+    restart(lake);
+    Files.move(directory.resolve("index/1"), directory.resolve("index/2"));
+    assertContent(factory.open(2), 0);
+  }
+
+  @Test
+  void detectsAnyFlippedBitAndNeverUploadsIt() throws IOException {
+    write(factory.open(0), 1);
+    Path file = listLocalFiles().getFirst();
+    byte[] content = Files.readAllBytes(file);
+    for (int offset = content.length - 1; offset >= 0; offset -= 67) {
+      restart(lake);
+      byte[] damaged = content.clone();
+      damaged[offset] ^= (byte) (1 << (offset % Byte.SIZE));
+      Files.write(file, damaged);
+      KeyIndex index = factory.open(0);
+      if (index.getSnapshotId() > 0) {
+        assertThatThrownBy(() -> assertContent(index, 1)).isInstanceOf(CorruptDataException.class);
+        assertThatThrownBy(index::checkpoint).isInstanceOf(CorruptDataException.class);
+      }
+    }
+    assertThat(store.list("index/")).allMatch(key -> key.contains("/uploads/"));
+  }
+
+  @Test
+  void opensTheRunsBeforeATruncatedOrMissingOne() throws IOException {
+    for (int fileIndex = 0; fileIndex < 3; fileIndex++) {
+      for (boolean deletes : List.of(false, true)) {
+        factory.destroy(0);
+        createCheckpoints(3);
+        restart(lake);
+        Path file = listLocalFiles().get(fileIndex);
+        byte[] content = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(content, content.length * 3 / 4));
+        if (deletes) {
+          Files.delete(file);
+        }
+        assertContent(factory.open(0), fileIndex);
+        assertThat(listLocalFiles()).hasSize(fileIndex);
+      }
+    }
+  }
+
+  @Test
+  void deletesTheLeftoversOfAnInterruptedCompaction() throws IOException {
+    KeyIndex index = createCheckpoints(3);
+    Map<Path, byte[]> leftovers = new HashMap<>();
+    for (Path file : listLocalFiles()) {
+      leftovers.put(file, Files.readAllBytes(file));
+      leftovers.put(file.resolveSibling(file.getFileName() + ".tmp"), new byte[5]);
+    }
+    index.compact();
+    for (Map.Entry<Path, byte[]> leftover : leftovers.entrySet()) {
+      Files.write(leftover.getKey(), leftover.getValue());
+    }
+    assertContent(factory.open(0), 3);
+    assertThat(listLocalFiles()).hasSize(1);
+  }
+
+  private KeyIndex createCheckpoints(int count) throws IOException {
+    KeyIndex index = factory.open(0);
+    for (int snapshotId = 1; snapshotId <= count; snapshotId++) {
+      write(index, snapshotId);
+      index.checkpoint();
+    }
+    return index;
+  }
+
+  private KeyIndex restore(long maxSnapshotId) throws IOException {
+    factory.destroy(0);
+    KeyIndex index = factory.open(0);
+    index.restore(maxSnapshotId, Long.MAX_VALUE);
+    return index;
+  }
+
+  private void restart(Lake newLake) {
+    factory.close();
+    factory = new FileKeyIndexFactory(directory, newLake);
+  }
+
+  private List<String> listRunKeys() {
+    return store.list("index/0/files/");
+  }
+
+  private List<Path> listLocalFiles() throws IOException {
+    return MoreFiles.listFiles(directory.resolve("index/0")).stream().sorted().toList();
+  }
+
+  private static KeyIndex compact(KeyIndex index) throws IOException {
+    index.compact();
+    return index;
+  }
+
+  private static KeyIndex checkpoint(KeyIndex index) throws IOException {
+    index.checkpoint();
+    return index;
+  }
+
+  /** Each snapshot overwrites half of the keys of the one before. */
+  private static Map<String, String> createRows(long baseSnapshotId, long lastSnapshotId) {
+    Map<String, String> rows = new LinkedHashMap<>();
+    for (long snapshotId = baseSnapshotId + 1; snapshotId <= lastSnapshotId; snapshotId++) {
+      for (int i = 0; i < ROWS_PER_SNAPSHOT; i++) {
+        rows.put("k" + (snapshotId * ROWS_PER_SNAPSHOT / 2 + i), "v" + snapshotId);
+      }
+    }
+    return rows;
+  }
+
+  private static Overlay createOverlay(Map<String, String> rows) {
+    Overlay overlay = new Overlay();
+    rows.forEach(
+        (key, value) -> {
+          ByteWriter writer = new ByteWriter();
+          writer.writeRaw(value.getBytes(UTF_8), 0, value.length());
+          overlay.put(KeyBatch.of(key.getBytes(UTF_8)), 0, writer);
+        });
+    return overlay;
+  }
+
+  private static void write(KeyIndex index, int snapshotId) throws IOException {
+    index.write(snapshotId, createOverlay(createRows(index.getSnapshotId(), snapshotId)));
+  }
+
+  /** Checks that the index has the writes up to {@code snapshotId}, and not the next one. */
+  private static void assertContent(KeyIndex index, int snapshotId) throws IOException {
+    assertThat(index.getSnapshotId()).isEqualTo(snapshotId);
+    assertValues(
+        index, List.copyOf(createRows(0, snapshotId + 1).keySet()), createRows(0, snapshotId));
+  }
+
+  private static void assertValues(KeyIndex index, List<String> keys, Map<String, String> expected)
+      throws IOException {
+    KeyBatch batch = new KeyBatch(0, 0);
+    for (String key : keys) {
+      byte[] bytes = key.getBytes(UTF_8);
+      batch.add(bytes, bytes.length, KeyBatch.computeHash(bytes, 0, bytes.length));
+    }
+    byte[] @Nullable [] values = new byte[keys.size()][];
+    index.getAll(batch, 0, values);
+    assertThat(
+            Arrays.stream(values)
+                .map(value -> value == null ? null : new String(value, UTF_8))
+                .toList())
+        .isEqualTo(keys.stream().map(expected::get).toList());
+  }
+}
