@@ -55,6 +55,11 @@ public record ColumnType(Kind kind, int precision, int scale) {
     return kind == Kind.DATE || kind == Kind.TIMESTAMPTZ || kind == Kind.TIMESTAMP;
   }
 
+  /** Returns whether the unscaled {@code value} is within the range of this numeric type. */
+  public boolean canHold(long value) {
+    return value >= minValue() && value <= maxValue();
+  }
+
   /** Returns the largest value of a numeric type that a {@code long} can represent. */
   long maxValue() {
     return switch (kind) {

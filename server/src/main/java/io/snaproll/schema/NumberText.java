@@ -13,7 +13,7 @@ final class NumberText {
 
   static long parse(ColumnType type, char[] text, int start, int end) {
     long value = parseUnscaled(type, text, start, end);
-    if (value < type.minValue() || value > type.maxValue()) {
+    if (!type.canHold(value)) {
       throw createRangeError(type);
     }
     return value;

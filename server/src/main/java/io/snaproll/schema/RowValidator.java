@@ -1,6 +1,6 @@
 package io.snaproll.schema;
 
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * Applies a table's constraints to rows whose values already have the right types. No view
@@ -8,15 +8,17 @@ import java.util.List;
  */
 public final class RowValidator {
   private final Table table;
-  private final List<View> views;
+  private final Check[] checks;
+  private final View[] views;
   private final Contribution[] contributions;
   private final boolean[] keptByDelete;
   private final Register register = new Register();
 
   public RowValidator(Schema schema, Table table) {
     this.table = table;
-    views = schema.viewsOf(table);
-    contributions = views.stream().map(Contribution::new).toArray(Contribution[]::new);
+    checks = table.checks().toArray(Check[]::new);
+    views = schema.viewsOf(table).toArray(View[]::new);
+    contributions = Arrays.stream(views).map(Contribution::new).toArray(Contribution[]::new);
     keptByDelete = new boolean[table.columns().size()];
     table.keyColumnIndexes().forEach(columnIndex -> keptByDelete[columnIndex] = true);
     keptByDelete[table.versionColumnIndex()] = true;
@@ -49,7 +51,7 @@ public final class RowValidator {
   }
 
   private void validateChecks(RowBatch rows, int rowIndex, boolean deleted) {
-    for (Check check : table.checks()) {
+    for (Check check : checks) {
       SqlFragment source = check.source();
       if (deleted && source.columnIndexes().stream().anyMatch(i -> rows.isNull(i, rowIndex))) {
         continue;
@@ -68,9 +70,9 @@ public final class RowValidator {
   private void validateViews(RowBatch rows, int rowIndex) {
     for (int i = 0; i < contributions.length; i++) {
       try {
-        views.get(i).evaluate(rows, rowIndex, contributions[i]);
+        views[i].evaluate(rows, rowIndex, contributions[i]);
       } catch (ArithmeticException e) {
-        throw new IllegalArgumentException("view " + views.get(i) + ": " + e.getMessage(), e);
+        throw new IllegalArgumentException("view " + views[i] + ": " + e.getMessage(), e);
       }
     }
   }

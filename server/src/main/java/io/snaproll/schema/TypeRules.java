@@ -118,8 +118,7 @@ final class TypeRules {
             && target.literal() == null
             && !target.isNullLiteral()
             && type.isInteger()
-            && value >= type.minValue()
-            && value <= type.maxValue());
+            && type.canHold(value));
   }
 
   private static boolean fitInLong(TypedExpression left, TypedExpression right) {

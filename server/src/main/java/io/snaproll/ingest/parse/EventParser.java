@@ -6,7 +6,8 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Reader;
+import java.io.PushbackInputStream;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ public final class EventParser {
   /** The longest VARCHAR value, in UTF-8 bytes. */
   public static final int MAX_STRING_BYTES = 65_535;
 
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
   private final Schema schema;
 
   public EventParser(Schema schema) {
@@ -28,7 +31,7 @@ public final class EventParser {
 
   /**
    * Returns one batch for each table that has rows, in order of first appearance, with the rows in
-   * request order. Exceptions of {@code body} pass through, and it is not closed.
+   * request order. Exceptions of {@code body} pass through.
    *
    * @param table the table of all rows, or null if each row names its own in {@code _table}
    * @throws RequestException INVALID_REQUEST for an invalid row, TOO_LARGE for too many rows
@@ -36,18 +39,27 @@ public final class EventParser {
   public List<RowBatch> parse(InputStream body, EventFormat format, @Nullable Table table)
       throws IOException {
     RequestRows rows = new RequestRows(schema);
-    Reader text = new StrictUtf8Reader(body);
+    InputStream text = skipByteOrderMark(body);
     switch (format) {
-      case JSON_LINES -> JsonLinesReader.read(text, rows, table);
+      case JSON_LINES -> ScanningJsonReader.read(text, rows, table);
       case CSV -> {
         if (table == null) {
           throw RequestException.invalid(
               "CSV holds the rows of one table; send it to /v1/tables/TABLE/events");
         }
-        CsvRowReader.read(text, rows, table);
+        CsvRowReader.read(new StrictUtf8Reader(text), rows, table);
       }
     }
     return rows.listBatches();
+  }
+
+  private static InputStream skipByteOrderMark(InputStream body) throws IOException {
+    PushbackInputStream text = new PushbackInputStream(body, BYTE_ORDER_MARK.length);
+    byte[] prefix = text.readNBytes(BYTE_ORDER_MARK.length);
+    if (!Arrays.equals(prefix, BYTE_ORDER_MARK)) {
+      text.unread(prefix);
+    }
+    return text;
   }
 
   static RequestException createRowError(long lineNumber, @Nullable String reason) {

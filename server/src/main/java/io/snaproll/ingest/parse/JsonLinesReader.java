@@ -18,14 +18,14 @@ import tools.jackson.core.exc.UnexpectedEndOfInputException;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Reads JSON Lines. Numbers go from the parser's character buffer straight to their column's type,
- * never through a double. The parsing thread owns it.
+ * Reads any JSON Lines with Jackson. Numbers go from the parser's character buffer straight to
+ * their column's type, never through a double. The parsing thread owns it.
  */
 final class JsonLinesReader {
-  private static final String TABLE_FIELD = "_table";
+  static final String TABLE_FIELD = "_table";
 
   /** Bounds the memory of one token; RowBuilder applies the exact limit with a better message. */
-  private static final JsonFactory JSON =
+  static final JsonFactory JSON =
       JsonFactory.builder()
           .streamReadConstraints(
               StreamReadConstraints.builder()
@@ -40,6 +40,7 @@ final class JsonLinesReader {
   private final RequestRows rows;
   private final @Nullable RowBuilder fixedBuilder;
   private final int maxFieldCount;
+  private final int skippedLineCount;
   private final List<PendingField> pendingFields = new ArrayList<>();
 
   /** The line of the row being read, or 0 between rows. */
@@ -48,16 +49,20 @@ final class JsonLinesReader {
   /** The field whose value Jackson is reading, for its errors. */
   private @Nullable String fieldName;
 
-  private JsonLinesReader(JsonParser parser, RequestRows rows, @Nullable Table table) {
+  private JsonLinesReader(
+      JsonParser parser, RequestRows rows, @Nullable Table table, int skippedLineCount) {
+    this.skippedLineCount = skippedLineCount;
     this.parser = parser;
     this.rows = rows;
     this.fixedBuilder = table == null ? null : rows.getBuilder(table.name());
     this.maxFieldCount = rows.findMaxFieldCount();
   }
 
-  static void read(Reader text, RequestRows rows, @Nullable Table table) throws IOException {
+  /** {@code text} is the part of a body that follows its first {@code skippedLineCount} lines. */
+  static void read(Reader text, RequestRows rows, @Nullable Table table, int skippedLineCount)
+      throws IOException {
     try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), text)) {
-      new JsonLinesReader(parser, rows, table).readRows();
+      new JsonLinesReader(parser, rows, table, skippedLineCount).readRows();
     }
   }
 
@@ -89,7 +94,8 @@ final class JsonLinesReader {
   }
 
   private int findLineNumber() {
-    return rowLineNumber > 0 ? rowLineNumber : parser.currentLocation().getLineNr();
+    return skippedLineCount
+        + (rowLineNumber > 0 ? rowLineNumber : parser.currentLocation().getLineNr());
   }
 
   private void readRow() {
@@ -97,7 +103,13 @@ final class JsonLinesReader {
     RowBuilder builder = fixedBuilder != null ? fixedBuilder : readUntilTable();
     builder.beginRow();
     for (PendingField field : pendingFields) {
-      setField(builder, field.name(), field.token(), field.text(), 0, field.text().length);
+      setValue(
+          builder,
+          builder.claimField(field.name()),
+          field.token(),
+          field.text(),
+          0,
+          field.text().length);
     }
     pendingFields.clear();
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
@@ -106,7 +118,13 @@ final class JsonLinesReader {
       }
       JsonToken token = readScalar(name);
       char[] text = parser.getStringCharacters();
-      setField(builder, name, token, text, parser.getStringOffset(), parser.getStringLength());
+      setValue(
+          builder,
+          builder.claimField(name),
+          token,
+          text,
+          parser.getStringOffset(),
+          parser.getStringLength());
     }
     if (parser.currentLocation().getLineNr() != rowLineNumber) {
       throw new IllegalArgumentException("a JSON object must end on the line on which it starts");
@@ -142,25 +160,28 @@ final class JsonLinesReader {
     return token;
   }
 
-  private static void setField(
-      RowBuilder builder, String name, JsonToken token, char[] text, int offset, int length) {
-    int fieldIndex = builder.claimField(name);
+  static void setValue(
+      RowBuilder builder, int fieldIndex, JsonToken token, char[] text, int offset, int length) {
     if (token == JsonToken.VALUE_NULL) {
       return;
     }
     ColumnType type = builder.getType(fieldIndex);
-    String expectedJsonType =
-        switch (type.kind()) {
-          case BOOLEAN -> token.isBoolean() ? null : "boolean";
-          case SMALLINT, INTEGER, BIGINT -> token.isNumeric() ? null : "number";
-          case DECIMAL -> token.isBoolean() ? "number or string" : null;
-          case DATE, TIMESTAMPTZ, TIMESTAMP, VARCHAR ->
-              token == JsonToken.VALUE_STRING ? null : "string";
-        };
+    String expectedJsonType = findExpectedJsonType(type, token);
     if (expectedJsonType != null) {
       throw builder.createValueError(
           fieldIndex, new String(text, offset, length), type + " needs a JSON " + expectedJsonType);
     }
     builder.setField(fieldIndex, text, offset, length);
+  }
+
+  /** Returns null if a column of {@code type} accepts {@code token}. */
+  static @Nullable String findExpectedJsonType(ColumnType type, JsonToken token) {
+    return switch (type.kind()) {
+      case BOOLEAN -> token.isBoolean() ? null : "boolean";
+      case SMALLINT, INTEGER, BIGINT -> token.isNumeric() ? null : "number";
+      case DECIMAL -> token.isBoolean() ? "number or string" : null;
+      case DATE, TIMESTAMPTZ, TIMESTAMP, VARCHAR ->
+          token == JsonToken.VALUE_STRING ? null : "string";
+    };
   }
 }

@@ -22,11 +22,20 @@ import java.util.List;
  * caller adds the line. The parsing thread owns it.
  */
 final class RowBuilder {
+  private static final int MAX_ASCII_VALUE_LENGTH = 48;
+
   private final RowBatch batch;
   private final RowValidator validator;
   private final Column[] fields;
   private final Object2IntOpenHashMap<String> fieldIndexes = new Object2IntOpenHashMap<>();
   private final boolean[] claimed;
+  private final byte[][] fieldNames;
+  private final char[] asciiText = new char[MAX_ASCII_VALUE_LENGTH];
+
+  /** At {@code i + 1}, the field that last followed field {@code i}; at 0, the last first field. */
+  private final int[] successors;
+
+  private int previousFieldIndex = -1;
   private int rowIndex;
 
   RowBuilder(Schema schema, Table table) {
@@ -36,7 +45,11 @@ final class RowBuilder {
     columns.add(new Column("_deleted", ColumnType.BOOLEAN, true));
     fields = columns.toArray(Column[]::new);
     claimed = new boolean[fields.length];
+    fieldNames = new byte[fields.length][];
+    successors = new int[fields.length + 1];
     for (int i = 0; i < fields.length; i++) {
+      fieldNames[i] = fields[i].name().getBytes(UTF_8);
+      successors[i] = i;
       fieldIndexes.put(fields[i].name(), i);
     }
   }
@@ -52,20 +65,76 @@ final class RowBuilder {
   void beginRow() {
     rowIndex = batch.addRow();
     Arrays.fill(claimed, false);
+    previousFieldIndex = -1;
   }
 
   /** Returns the index of a field, which may be named once in a row. */
   int claimField(String name) {
+    return claim(findField(name));
+  }
+
+  /** Like {@link #claimField(String)}; it allocates nothing while rows keep their field order. */
+  int claimField(byte[] utf8, int start, int end) {
+    int fieldIndex = successors[previousFieldIndex + 1];
+    byte[] expected = fieldNames[fieldIndex];
+    if (!Arrays.equals(utf8, start, end, expected, 0, expected.length)) {
+      fieldIndex = findField(new String(utf8, start, end - start, UTF_8));
+      successors[previousFieldIndex + 1] = fieldIndex;
+    }
+    previousFieldIndex = fieldIndex;
+    return claim(fieldIndex);
+  }
+
+  private int findField(String name) {
     int fieldIndex = fieldIndexes.getOrDefault(name, -1);
     if (fieldIndex < 0) {
       throw new IllegalArgumentException(
           "column " + ValueText.quote(name) + " is unknown in table " + batch.table());
     }
+    return fieldIndex;
+  }
+
+  private int claim(int fieldIndex) {
     if (claimed[fieldIndex]) {
-      throw new IllegalArgumentException("column " + name + " is repeated");
+      throw new IllegalArgumentException("column " + fields[fieldIndex].name() + " is repeated");
     }
     claimed[fieldIndex] = true;
     return fieldIndex;
+  }
+
+  /** Returns false, and sets nothing, unless the field is of an integer type that holds it. */
+  boolean trySetInteger(int fieldIndex, long value) {
+    ColumnType type = getType(fieldIndex);
+    if (!type.isInteger() || !type.canHold(value)) {
+      return false;
+    }
+    batch.setLong(fieldIndex, rowIndex, value);
+    return true;
+  }
+
+  /** Sets a field from valid UTF-8 of at most {@link EventParser#MAX_STRING_BYTES}. */
+  void setField(int fieldIndex, byte[] utf8, int start, int end) {
+    int length = end - start;
+    if (getType(fieldIndex).isVarchar()) {
+      batch.setBytes(fieldIndex, rowIndex, Arrays.copyOfRange(utf8, start, end));
+    } else if (tryCopyAscii(utf8, start, length)) {
+      setField(fieldIndex, asciiText, 0, length);
+    } else {
+      char[] text = new String(utf8, start, length, UTF_8).toCharArray();
+      setField(fieldIndex, text, 0, text.length);
+    }
+  }
+
+  private boolean tryCopyAscii(byte[] utf8, int start, int length) {
+    if (length > asciiText.length) {
+      return false;
+    }
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      allBits |= utf8[start + i];
+      asciiText[i] = (char) utf8[start + i];
+    }
+    return allBits >= 0;
   }
 
   void setField(int fieldIndex, char[] text, int offset, int length) {

@@ -11,20 +11,18 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
 
 /**
- * Decodes UTF-8 and drops a leading byte order mark. Unlike InputStreamReader, it delivers all the
- * text before an invalid byte and throws IllegalArgumentException only on the next read, so the
- * parser is at the line that has the error.
+ * Decodes UTF-8. Unlike InputStreamReader, it delivers all the text before an invalid byte and
+ * throws IllegalArgumentException only on the next read, so the parser is at the line that has the
+ * error.
  */
 final class StrictUtf8Reader extends Reader {
   private static final int BUFFER_SIZE = 4096;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   private final InputStream input;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final byte[] byteArray = new byte[BUFFER_SIZE];
   private final ByteBuffer bytes = ByteBuffer.wrap(byteArray).flip();
   private final CharBuffer chars = CharBuffer.allocate(BUFFER_SIZE).flip();
-  private boolean atStart = true;
   private boolean atEnd;
 
   StrictUtf8Reader(InputStream input) {
@@ -36,15 +34,15 @@ final class StrictUtf8Reader extends Reader {
     while (!chars.hasRemaining()) {
       CoderResult result = decoder.decode(bytes, chars.clear(), atEnd);
       if (chars.flip().hasRemaining()) {
-        chars.position(atStart && chars.get(0) == BYTE_ORDER_MARK ? 1 : 0);
-        atStart = false;
-      } else if (result.isError()) {
-        throw new IllegalArgumentException("byte 0x%02X is not valid UTF-8".formatted(bytes.get()));
-      } else if (atEnd) {
-        return -1;
-      } else {
-        fillBytes();
+        break;
       }
+      if (result.isError()) {
+        throw new IllegalArgumentException("byte 0x%02X is not valid UTF-8".formatted(bytes.get()));
+      }
+      if (atEnd) {
+        return -1;
+      }
+      fillBytes();
     }
     int count = Math.min(length, chars.remaining());
     chars.get(target, offset, count);

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -266,6 +267,67 @@ class EventParserTest {
       }
     }
     assertThat(refusalCount).isGreaterThan(4_000);
+  }
+
+  @Test
+  void scannerAndJacksonGiveTheSameRowsAndErrors() {
+    List<String> lines =
+        List.of(
+            "{\"_table\":\"marks\",\"id\":-2147483648,\"v\":0,\"_deleted\":false}\n",
+            "{ \"id\": 10,\t\"v\" :922337203685477580, \"quantity\":1.0,\"_table\":\"items\" }\r\n",
+            "{\"_table\":\"items\",\"id\":1,\"v\":2,\"quantity\":3,\"note\":\"a\\\"é\\u00e9\\n"
+                + "😀\"}\n",
+            "{\"_table\":\"items\",\"id\":1,\"v\":2,\"price\":-10.25,\"paid\":null,\"_deleted\":true}\n",
+            "{\"_table\":\"items\",\"id\":1,\"v\":2,\"quantity\":0,\"code\":\"é\","
+                + "\"at_time\":\"2027-01-05T11:15:00.5+01:00\",\"price\":\"1\"}\n",
+            " \n");
+    byte[] alphabet = "{}[]\",:\\ \t\r\n-+.019eEtu_é\0".getBytes(UTF_8);
+    Random random = new Random(1);
+    int acceptedCount = 0;
+    for (int i = 0; i < 30_000; i++) {
+      StringBuilder text = new StringBuilder();
+      // A few bodies are long enough to refill the largest buffer.
+      random
+          .ints(i % 500 == 0 ? 3_000 : 3, 0, lines.size())
+          .forEach(index -> text.append(lines.get(index)));
+      byte[] body = text.toString().getBytes(UTF_8);
+      body[random.nextInt(body.length)] =
+          i % 8 == 0 ? (byte) random.nextInt() : alphabet[random.nextInt(alphabet.length)];
+      int length = body.length - i % 3;
+
+      List<String> expected =
+          describeResult(
+              () -> {
+                RequestRows rows = new RequestRows(SCHEMA);
+                InputStream input = new ByteArrayInputStream(body, 0, length);
+                JsonLinesReader.read(new StrictUtf8Reader(input), rows, null, 0);
+                return rows.listBatches();
+              });
+      assertThat(
+              describeResult(
+                  () -> PARSER.parse(new ByteArrayInputStream(body, 0, length), JSON_LINES, null)))
+          .as(() -> new String(body, 0, length, UTF_8))
+          .isEqualTo(expected);
+      acceptedCount += expected.isEmpty() || expected.getFirst().startsWith("line ") ? 0 : 1;
+    }
+    assertThat(acceptedCount).isGreaterThan(1_000);
+  }
+
+  @Test
+  void lineNumbersContinueAfterADeclinedLine() {
+    String body = VALID_JSON.repeat(5_000) + VALID_JSON.replace("1}", "1e0}") + "{\"id\":1.5}";
+    assertInvalid(body, JSON_LINES, ITEMS, "line 5002: ", "cannot hold a fraction");
+  }
+
+  /** Returns the formatted rows, or the error. */
+  private static List<String> describeResult(Callable<List<RowBatch>> parsing) {
+    try {
+      return formatRows(parsing.call());
+    } catch (RequestException e) {
+      return List.of(e.detail());
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
   }
 
   /** Returns a body whose second row has this note. */
