@@ -13,6 +13,7 @@ public final class ChangeReader {
   private int recordEnd;
   private int shardId;
   private int header;
+  private int seriesKeyOffset;
 
   public ChangeReader(byte[] changes) {
     reader = new ByteReader(changes);
@@ -44,8 +45,21 @@ public final class ChangeReader {
     return (header & Changes.RETRACTION_FLAG) != 0;
   }
 
-  public byte[] readSeriesKey() {
-    return reader.readBytes();
+  /** Returns the length of the series key, which is at {@link #seriesKeyOffset}. */
+  public int readSeriesKey() {
+    int length = reader.readUnsignedInt();
+    seriesKeyOffset = reader.position();
+    reader.skip(length);
+    return length;
+  }
+
+  public byte[] array() {
+    return reader.array();
+  }
+
+  /** Returns the offset in {@link #array} of the key that was read last. */
+  public int seriesKeyOffset() {
+    return seriesKeyOffset;
   }
 
   /** Returns the time or {@link Changes#NULL_TIME}. */

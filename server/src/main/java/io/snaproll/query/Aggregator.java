@@ -51,8 +51,28 @@ final class Aggregator {
     return keyIndex;
   }
 
+  /** Adds one term to the row of a key that is not grouped by time. */
+  void addTotal(int keyIndex, long[] addends, int shift) {
+    int width = rows.accumulatorCount();
+    int row = findRow(keyIndex, 0);
+    rows.sums().addAll(row * width, addends, 0, width, shift);
+  }
+
   /** Adds terms in the form of {@link io.snaproll.rollup.CellConsumer} to the rows of a key. */
-  void addCells(int keyIndex, long time, int cellCount, long[] addends, int offset, int shift) {
+  void addTerms(int keyIndex, long startTime, int slotMask, long[] addends, int shift) {
+    int offset = 0;
+    for (long slots = Integer.toUnsignedLong(slotMask); slots != 0; ) {
+      int slot = Long.numberOfTrailingZeros(slots);
+      int cellCount = Long.numberOfTrailingZeros(~(slots >>> slot));
+      addCells(keyIndex, startTime + slot * rows.bucketWidth(), cellCount, addends, offset, shift);
+      offset += cellCount * rows.accumulatorCount();
+      slots &= -1L << (slot + cellCount);
+    }
+  }
+
+  /** Adds the terms of {@code cellCount} consecutive time buckets. */
+  private void addCells(
+      int keyIndex, long time, int cellCount, long[] addends, int offset, int shift) {
     int width = rows.accumulatorCount();
     while (cellCount > 0) {
       int row = findRow(keyIndex, time);

@@ -1,15 +1,19 @@
 package io.snaproll.query;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.SeriesPruner;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
 /** Runs one query on local shards, in the calling thread and without blocking. */
 public final class QueryExecutor {
   private final Query query;
+  private final SeriesFilter filter;
   private final Rows rows;
   private final boolean seriesLocal;
 
@@ -18,6 +22,7 @@ public final class QueryExecutor {
 
   private QueryExecutor(Query query) {
     this.query = query;
+    filter = new SeriesFilter(query.view(), query.filters());
     rows = new Rows(query);
     seriesLocal = query.hasSeriesLocalRows();
   }
@@ -29,18 +34,26 @@ public final class QueryExecutor {
    */
   public static PartialResult execute(Query query, List<Shard> shards, long snapshotId) {
     QueryExecutor executor = new QueryExecutor(query);
-    if (query.hasShardLocalRows()) {
-      executor.readEachShard(shards, snapshotId);
-    } else {
+    RowOrder.Key measure = query.order().findLeadingMeasure();
+    if (!query.hasShardLocalRows()) {
       executor.sumShards(shards, snapshotId);
+    } else if (measure != null
+        && executor.seriesLocal
+        && !query.isByTime()
+        && query.limit() < Long.MAX_VALUE) {
+      executor.rankSeries(shards, snapshotId, measure);
+    } else {
+      executor.readEachShard(shards, snapshotId);
     }
     return new PartialResult(executor.rows);
   }
 
   private void sumShards(List<Shard> shards, long snapshotId) {
-    Aggregator aggregator = new Aggregator(rows, shards.size() == 1 && seriesLocal);
+    boolean distinct = shards.size() == 1 && seriesLocal;
+    Aggregator aggregator = new Aggregator(rows, distinct);
     for (Shard shard : shards) {
-      scanShard(shard, snapshotId, aggregator);
+      TableReader reader = openReader(shard, snapshotId);
+      scanSeries(reader, reader.selectSeries(filter), aggregator, distinct);
     }
     rows.retainRows(0, rows::hasLiveRows);
   }
@@ -48,17 +61,65 @@ public final class QueryExecutor {
   /** A row is complete once its shard is read, so the limit can be applied on the way. */
   private void readEachShard(List<Shard> shards, long snapshotId) {
     for (Shard shard : shards) {
-      int firstRow = rows.size();
-      scanShard(shard, snapshotId, new Aggregator(rows, seriesLocal));
-      rows.retainRows(firstRow, this::isCandidate);
-      if (rows.size() / 2 >= query.limit()) {
-        applyLimit();
-      }
+      TableReader reader = openReader(shard, snapshotId);
+      addCompleteRows(reader, reader.selectSeries(filter));
       if (QueryResult.exceedsJsonLimit(query, rows.size())) {
         return; // These rows are enough for the merge to refuse the query.
       }
     }
     if (rows.size() > query.limit()) {
+      applyLimit();
+    }
+  }
+
+  /**
+   * Reads the first rows by a measure, where each row is a series. The leaders of all shards set
+   * the cutoff; a shard's other series are read only if their bound reaches it.
+   */
+  private void rankSeries(List<Shard> shards, long snapshotId, RowOrder.Key measure) {
+    SeriesPruner pruner = new SeriesPruner(filter, measure.column().index(), measure.descending());
+    TableReader[] readers = new TableReader[shards.size()];
+    Arrays.setAll(readers, i -> openReader(shards.get(i), snapshotId));
+    SeriesPruner.Leaders[] leaders = new SeriesPruner.Leaders[readers.length];
+    for (int i = 0; i < readers.length; i++) {
+      long threshold = getThreshold(measure);
+      leaders[i] = pruner.findLeaders(readers[i], threshold);
+      addCompleteRows(readers[i], pruner.pruneSeries(readers[i], leaders[i].series(), threshold));
+    }
+    for (int i = 0; i < readers.length; i++) {
+      long threshold = getThreshold(measure);
+      if (leaders[i].otherBound() >= threshold) {
+        int[] series = pruner.pruneSeries(readers[i], readers[i].selectSeries(filter), threshold);
+        addCompleteRows(readers[i], leaders[i].removeFrom(series));
+      }
+    }
+    if (rows.size() > query.limit()) {
+      applyLimit();
+    }
+  }
+
+  /** Returns the cutoff row's measure, or else a value that every sum reaches. */
+  private long getThreshold(RowOrder.Key measure) {
+    if (cutoffRow >= 0 && !rows.isNull(cutoffRow, measure.column())) {
+      int sumIndex = rows.getSumIndex(cutoffRow, measure.column().index());
+      if (rows.sums().getCarry(sumIndex) == 0) {
+        return rows.sums().getValue(sumIndex);
+      }
+    }
+    return measure.descending() ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+
+  /** Adds the rows that {@code series} alone make up, and drops rows that are beyond the limit. */
+  private void addCompleteRows(TableReader reader, int[] series) {
+    if (series.length == 0) {
+      return;
+    }
+    int firstRow = rows.size();
+    scanSeries(reader, series, new Aggregator(rows, seriesLocal), seriesLocal);
+    if (cutoffRow >= 0 || !reader.hasOneTermPerCell()) {
+      rows.retainRows(firstRow, this::isCandidate);
+    }
+    if (rows.size() - rows.size() / 4 > query.limit()) {
       applyLimit();
     }
   }
@@ -78,36 +139,38 @@ public final class QueryExecutor {
     cutoffRow = order.length == 0 ? -1 : keptRows.get(0, order[order.length - 1]).cardinality();
   }
 
-  private void scanShard(Shard shard, long snapshotId, Aggregator aggregator) {
-    TableReader reader =
-        shard.openReader(query.view(), query.readsTotals(), query.timeRanges(), snapshotId);
-    int[] series = pruneSeries(reader, reader.selectSeries(query.filters()));
-    int[] keyIndexes = findKeys(reader, series, aggregator);
-    boolean byTime = query.isByTime();
-    if (seriesLocal && rows.size() == 0) {
-      rows.reserve(byTime ? reader.countCells(series) : series.length);
-    }
-    reader.scan(
-        series,
-        byTime,
-        (position, time, cellCount, addends, offset, shift) ->
-            aggregator.addCells(
-                keyIndexes[position], byTime ? time : 0, cellCount, addends, offset, shift));
+  private TableReader openReader(Shard shard, long snapshotId) {
+    return shard.openReader(query.view(), query.readsTotals(), query.timeRanges(), snapshotId);
   }
 
-  /** When the rows are series ranked by a measure, drops those that cannot reach the cutoff. */
-  private int[] pruneSeries(TableReader reader, int[] series) {
-    if (cutoffRow < 0 || query.isByTime() || !seriesLocal) {
-      return series;
+  /** With {@code distinct}, no two series share a row. */
+  private void scanSeries(
+      TableReader reader, int[] series, Aggregator aggregator, boolean distinct) {
+    int cellCount = reader.prepareScan(series);
+    int[] keyIndexes = findKeys(reader, series, aggregator);
+    boolean byTime = query.isByTime();
+    if (distinct) {
+      rows.reserve(byTime ? cellCount : series.length);
     }
-    ResultColumn measure = query.order().findLeadingDescendingMeasure();
-    if (measure == null || rows.isNull(cutoffRow, measure)) {
-      return series;
+    if (!byTime) {
+      reader.scan(
+          series,
+          false,
+          (position, _, _, addends, shift) ->
+              aggregator.addTotal(keyIndexes[position], addends, shift));
+    } else if (distinct && reader.hasOneTermPerCell()) {
+      reader.scan(
+          series,
+          true,
+          (position, startTime, slotMask, addends, _) ->
+              rows.addRows(keyIndexes[position], startTime, slotMask, addends));
+    } else {
+      reader.scan(
+          series,
+          true,
+          (position, startTime, slotMask, addends, shift) ->
+              aggregator.addTerms(keyIndexes[position], startTime, slotMask, addends, shift));
     }
-    int sumIndex = rows.getSumIndex(cutoffRow, measure.index());
-    return rows.sums().getCarry(sumIndex) != 0
-        ? series
-        : reader.pruneSeries(series, measure.index(), rows.sums().getValue(sumIndex));
   }
 
   private int[] findKeys(TableReader reader, int[] series, Aggregator aggregator) {

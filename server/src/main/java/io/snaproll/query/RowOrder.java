@@ -49,10 +49,8 @@ final class RowOrder {
                 .orElse(null);
   }
 
-  @Nullable ResultColumn findLeadingDescendingMeasure() {
-    return keys.length > 0 && keys[0].descending && keys[0].column.kind() == Kind.MEASURE
-        ? keys[0].column
-        : null;
+  @Nullable Key findLeadingMeasure() {
+    return keys.length > 0 && keys[0].column.kind() == Kind.MEASURE ? keys[0] : null;
   }
 
   /** Returns the indexes of the first {@code limit} rows, in order. */

@@ -80,6 +80,18 @@ final class Rows {
     return size++;
   }
 
+  /** Appends a row for each term, in the form of {@link io.snaproll.rollup.CellConsumer}. */
+  void addRows(int keyIndex, long startTime, int slotMask, long[] addends) {
+    int count = Integer.bitCount(slotMask);
+    reserve(count);
+    sums.setAll(size * accumulatorCount, addends, count * accumulatorCount);
+    for (int row = size, slots = slotMask; slots != 0; row++, slots &= slots - 1) {
+      keyIndexes[row] = keyIndex;
+      times[row] = startTime + Integer.numberOfTrailingZeros(slots) * bucketWidth;
+    }
+    size += count;
+  }
+
   /** Appends rows for the {@code count} time buckets after that of the last row, with its key. */
   void addAdjacentRows(int count) {
     reserve(count);

@@ -48,6 +48,11 @@ final class Sums {
     }
   }
 
+  /** Sets {@code count} sums from {@code index} on, which are 0. */
+  void setAll(int index, long[] source, int count) {
+    System.arraycopy(source, 0, values, index, count);
+  }
+
   /** Adds {@code count} addends, each times 2^{@code shift}, to the sums from {@code index} on. */
   void addAll(int index, long[] addends, int offset, int count, int shift) {
     long overflowBits = 0;

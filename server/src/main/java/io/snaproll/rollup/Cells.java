@@ -1,43 +1,137 @@
 package io.snaproll.rollup;
 
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The accumulators of every (series, time) cell of a table at one snapshot. Immutable: {@link
- * CellsEditor} derives the next value and shares what did not change.
- *
- * @param excess a run of {@link Deltas} in units of 2^{@link Blocks#CELL_BITS}, with the part of a
- *     cell that is too large for its block; nearly always empty
- * @param maxima by series and accumulator, an upper bound of 0 and every cell in the blocks. The
- *     one mutable part: the writer raises elements for later snapshots, which leaves them upper
- *     bounds.
- * @param blockElementCount the total length of the blocks
- * @param freedBlockCount how many blocks became empty; each leaves an unused reference behind
+ * The accumulators of (series, time) cells: their newest values in pages, and their earlier ones in
+ * an {@link UndoLog}. The writer publishes a snapshot's undo records before it changes a page. Any
+ * thread may call {@link #pages}, {@link #undoLog} and {@link #estimateSizeBytes}.
  */
-record Cells(
-    PageTree pages,
-    long[] excess,
-    AtomicLongArray maxima,
-    long blockCount,
-    long blockElementCount,
-    long freedBlockCount) {
-  static final Cells EMPTY =
-      new Cells(PageTree.EMPTY, Deltas.EMPTY_RUN, new AtomicLongArray(0), 0, 0, 0);
+final class Cells {
+  private final TableLayout layout;
+  private volatile PageTree pages = PageTree.EMPTY;
+  private volatile UndoLog undoLog;
+  private @Nullable Page lastPage;
+  private long entryCount;
+  private long blockCount;
 
-  /** An array header, and a reference in a page that is about two thirds full. */
-  private static final int BLOCK_OVERHEAD_BYTES = 28;
-
-  long getMaximum(int index) {
-    return index < maxima.length() ? maxima.getOpaque(index) : 0;
+  Cells(TableLayout layout, long snapshotId) {
+    this.layout = layout;
+    undoLog = UndoLog.createEmpty(layout.accumulatorCount(), snapshotId);
   }
 
-  /** Returns cells that a thread other than the writer may edit, but that cannot be pruned. */
-  Cells withoutMaxima() {
-    return new Cells(pages, excess, EMPTY.maxima, blockCount, blockElementCount, freedBlockCount);
+  PageTree pages() {
+    return pages;
+  }
+
+  UndoLog undoLog() {
+    return undoLog;
+  }
+
+  void publishUndoLog(UndoLog newLog) {
+    undoLog = newLog;
+  }
+
+  /** Returns the number of directory entries, whose blocks may be empty. */
+  long entryCount() {
+    return entryCount;
+  }
+
+  long blockCount() {
+    return blockCount;
+  }
+
+  /** Sets {@code cell} to the newest accumulators, which are zeros if the cell does not exist. */
+  void readCell(int seriesIndex, long time, long[] cell) {
+    Page page = findPage(layout.computeStartTime(time));
+    if (page == null) {
+      Arrays.fill(cell, 0);
+    } else {
+      page.readCell(seriesIndex, layout.computeSlot(time), cell);
+    }
+  }
+
+  /** Stores a cell whose undo record is published, and returns its page. */
+  @SuppressWarnings("ReferenceEquality") // A page that had room is modified in place.
+  Page setCell(int seriesIndex, long time, long[] cell, long snapshotId) {
+    long startTime = layout.computeStartTime(time);
+    Page page = findPage(startTime);
+    if (page == null) {
+      page = new Page(startTime, cell.length, 1, cell.length, new SeriesBounds(cell.length));
+      addPage(page);
+    }
+    countBlocks(page, -1);
+    Page updated = page.setCell(seriesIndex, layout.computeSlot(time), cell, snapshotId);
+    if (updated == page) {
+      countBlocks(page, 1);
+    } else {
+      addPage(updated);
+    }
+    return updated;
+  }
+
+  /** Adds a page, or replaces one whose blocks are no longer counted. */
+  void addPage(Page page) {
+    pages = pages.with(page);
+    lastPage = page;
+    countBlocks(page, 1);
+  }
+
+  /** Returns the series and the start times of the blocks that some readable snapshot has. */
+  CellIndex findVisibleBlocks(int seriesCount) {
+    CellIndex blocks = new CellIndex();
+    for (Page page : pages.listPages()) {
+      for (int entry = 0; entry < page.entryCapacity(); entry++) {
+        if (page.getLocation(entry) != 0) {
+          blocks.intern(page.getSeriesIndex(entry), page.startTime());
+        }
+      }
+    }
+    BitSet allSeries = new BitSet();
+    allSeries.set(0, seriesCount);
+    undoLog.scanRecords(
+        -1,
+        allSeries,
+        (seriesIndex, time, records, imageOffset) -> {
+          if (!Blocks.isZero(records, imageOffset, layout.accumulatorCount())) {
+            blocks.intern(seriesIndex, layout.computeStartTime(time));
+          }
+        });
+    return blocks;
+  }
+
+  /** Fills {@code target} with the {@code blocks} and their undo records, renumbered. */
+  void copyBlocks(CellIndex blocks, int[] newIndexes, Cells target) {
+    UndoLog.SeriesRenumbering renumbering =
+        (seriesIndex, time) ->
+            blocks.find(seriesIndex, layout.computeStartTime(time)) < 0
+                ? Page.ABSENT
+                : newIndexes[seriesIndex];
+    for (Page page : pages.listPages()) {
+      Page copy = page.renumberSeries(index -> renumbering.mapSeries(index, page.startTime()));
+      if (copy != null) {
+        target.addPage(copy);
+      }
+    }
+    target.undoLog = undoLog.renumberSeries(renumbering);
   }
 
   long estimateSizeBytes() {
-    return blockCount * BLOCK_OVERHEAD_BYTES
-        + (blockElementCount + excess.length + maxima.length()) * Long.BYTES;
+    return pages.listPages().stream().mapToLong(Page::estimateSizeBytes).sum()
+        + undoLog.estimateSizeBytes();
+  }
+
+  private @Nullable Page findPage(long startTime) {
+    if (lastPage == null || lastPage.startTime() != startTime) {
+      lastPage = pages.find(startTime);
+    }
+    return lastPage;
+  }
+
+  private void countBlocks(Page page, int sign) {
+    entryCount += (long) sign * page.entryCount();
+    blockCount += (long) sign * page.blockCount();
   }
 }

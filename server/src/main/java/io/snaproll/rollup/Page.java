@@ -1,89 +1,304 @@
 package io.snaproll.rollup;
 
+import static io.snaproll.rollup.Blocks.computeRowCapacity;
+import static io.snaproll.rollup.Blocks.countRows;
+import static io.snaproll.rollup.Blocks.countRowsBefore;
+import static io.snaproll.rollup.Blocks.getOffset;
+import static io.snaproll.rollup.Blocks.getSlotMask;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.function.ObjIntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blocks of all series for {@link Blocks#SLOT_COUNT} time buckets, as a persistent radix tree
- * over the series index. Element 0 of a node is the token of the edit that created it. Only that
- * edit may modify the node, and it ends before the node is published, so readers see immutable
- * nodes.
+ * The {@link Blocks} of all series for one run of time buckets, in one slab. A hash table, the
+ * directory, has an entry of two longs for each series that has or had a block: the series and the
+ * low bits of the snapshot that last modified it, then the block's location.
  *
- * @param rootShift the number of low bits of a series index that the levels below the root consume
+ * <p>The writer modifies a page while readers read it. It stamps an entry before it changes the
+ * block, so what a reader has read is valid if {@link #isModifiedAfter} is false afterwards.
+ * Otherwise the reader takes {@link #copyCells} and corrects it from the {@link UndoLog}. Only a
+ * block's last row changes in place, so only a cell that has an undo record can be torn; any other
+ * change moves the block. A full page is replaced by a copy and never changes again.
  */
-@SuppressWarnings("ReferenceEquality") // Nodes and edit tokens are compared by identity.
-record Page(long startTime, @Nullable Object[] root, int rootShift) {
-  private static final int LEVEL_BITS = 5;
-  private static final int LEVEL_MASK = (1 << LEVEL_BITS) - 1;
-  private static final Object[] EMPTY_NODE = {new Object()};
+final class Page {
+  static final int ABSENT = -1;
 
-  static Page createEmpty(long startTime) {
-    return new Page(startTime, EMPTY_NODE, 0);
+  private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final int ENTRY_LENGTH = 2;
+  private static final int GOLDEN_RATIO = 0x9E3779B9;
+  private static final int OBJECT_BYTES = 160;
+
+  private final long startTime;
+  private final int width;
+  private final long[] directory;
+  private final int entryCapacity;
+  private final long[] slab;
+  private final SeriesBounds bounds;
+  private volatile int freedBlockCount;
+
+  /** By row capacity, 1 + the offset of a free block, whose first element continues the list. */
+  private int[] freeLists = IntArrays.EMPTY_ARRAY;
+
+  private int entryCount;
+  private int blockCount;
+  private int usedLength;
+  private int liveLength;
+
+  /** Creates a page with room for {@code blockCount} blocks of {@code slabLength} in total. */
+  Page(long startTime, int width, int blockCount, int slabLength, SeriesBounds bounds) {
+    this.startTime = startTime;
+    this.width = width;
+    this.bounds = bounds;
+    entryCapacity = blockCount + blockCount / 2 + 1;
+    directory = new long[Math.multiplyExact(entryCapacity, ENTRY_LENGTH)];
+    slab = new long[slabLength];
   }
 
-  /** Returns the block of a series, or {@link Blocks#EMPTY}. */
-  long[] getBlock(int seriesIndex) {
-    if (seriesIndex >>> rootShift > LEVEL_MASK) {
-      return Blocks.EMPTY;
-    }
-    Object child = root;
-    for (int shift = rootShift; shift >= 0; shift -= LEVEL_BITS) {
-      @Nullable Object[] node = (Object[]) child;
-      int index = computeChildIndex(seriesIndex, shift);
-      child = index < node.length ? node[index] : null;
-      if (child == null) {
-        return Blocks.EMPTY;
+  long startTime() {
+    return startTime;
+  }
+
+  long[] slab() {
+    return slab;
+  }
+
+  SeriesBounds bounds() {
+    return bounds;
+  }
+
+  /** Returns the size of the directory; entries are numbered from 0. */
+  int entryCapacity() {
+    return entryCapacity;
+  }
+
+  /** Returns the number of entries in use. Writer only. */
+  int entryCount() {
+    return entryCount;
+  }
+
+  /** Returns the number of blocks that are not empty. Writer only. */
+  int blockCount() {
+    return blockCount;
+  }
+
+  /** Returns the entry of a series, or {@link #ABSENT}. */
+  int findEntry(int seriesIndex) {
+    for (int entry = computeHomeEntry(seriesIndex); ; entry = getNextEntry(entry)) {
+      int storedIndex = getSeriesIndex(entry);
+      if (storedIndex == seriesIndex) {
+        return entry;
+      }
+      if (storedIndex == ABSENT) {
+        return ABSENT;
       }
     }
-    return (long[]) child;
   }
 
-  /** Passes each block and its series index to {@code action}. */
-  void forEachBlock(ObjIntConsumer<long[]> action) {
-    visitBlocks(root, 0, action);
+  /** Loads the cache line of a series' entry, without a branch that depends on it. */
+  long prefetchEntry(int seriesIndex) {
+    return directory[computeHomeEntry(seriesIndex) * ENTRY_LENGTH];
   }
 
-  /** Returns the page with one block replaced: this page, if {@code editToken} owns its root. */
-  Page withBlock(int seriesIndex, long[] block, Object editToken) {
-    @Nullable Object[] node = root;
-    int shift = rootShift;
-    for (; seriesIndex >>> shift > LEVEL_MASK; shift += LEVEL_BITS) {
-      node = new Object[] {editToken, node};
+  /** Returns {@link #ABSENT} for an unused entry. */
+  int getSeriesIndex(int entry) {
+    return (int) (long) ELEMENTS.getOpaque(directory, entry * ENTRY_LENGTH) - 1;
+  }
+
+  long getLocation(int entry) {
+    return (long) ELEMENTS.getAcquire(directory, entry * ENTRY_LENGTH + 1);
+  }
+
+  /** Is exact within 2^31 snapshots of {@code snapshotId}. */
+  boolean isModifiedAfter(int entry, long snapshotId) {
+    VarHandle.acquireFence();
+    long key = (long) ELEMENTS.getAcquire(directory, entry * ENTRY_LENGTH);
+    return (int) (key >>> Integer.SIZE) - (int) snapshotId > 0;
+  }
+
+  /** Copies the cells of a block that may be changing to {@code cells}; returns their slot mask. */
+  int copyCells(int entry, long[] cells) {
+    while (true) {
+      int expectedCount = freedBlockCount;
+      long location = getLocation(entry);
+      if (location != 0) {
+        Blocks.readCells(slab, getOffset(location), width, 0, countRows(location), cells);
+      }
+      VarHandle.acquireFence();
+      if (freedBlockCount == expectedCount) {
+        return getSlotMask(location);
+      }
     }
-    node = setBlock(node, shift, seriesIndex, block, editToken);
-    return node == root ? this : new Page(startTime, node, shift);
   }
 
-  private static @Nullable Object[] setBlock(
-      @Nullable Object[] node, int shift, int seriesIndex, long[] block, Object editToken) {
-    int index = computeChildIndex(seriesIndex, shift);
-    if (node[0] != editToken || index >= node.length) {
-      node = Arrays.copyOf(node, Math.max(node.length, index + 1));
-      node[0] = editToken;
-    }
-    if (shift == 0) {
-      node[index] = Blocks.getSlotMask(block) == 0 ? null : block;
+  /** Sets {@code cell} to the accumulators in a slot, or to zeros. Writer only. */
+  void readCell(int seriesIndex, int slot, long[] cell) {
+    int entry = findEntry(seriesIndex);
+    long location = entry == ABSENT ? 0 : getLocation(entry);
+    if ((getSlotMask(location) & (1 << slot)) == 0) {
+      Arrays.fill(cell, 0);
     } else {
-      @Nullable Object[] child = node[index] instanceof Object[] existing ? existing : EMPTY_NODE;
-      node[index] = setBlock(child, shift - LEVEL_BITS, seriesIndex, block, editToken);
+      int row = countRowsBefore(getSlotMask(location), slot);
+      Blocks.sumRows(slab, getOffset(location), width, row, row + 1, cell);
     }
-    return node;
   }
 
-  private static void visitBlocks(
-      @Nullable Object[] node, int prefix, ObjIntConsumer<long[]> action) {
-    for (int i = 1; i < node.length; i++) {
-      int path = (prefix << LEVEL_BITS) | (i - 1);
-      if (node[i] instanceof long[] block) {
-        action.accept(block, path);
-      } else if (node[i] instanceof Object[] child) {
-        visitBlocks(child, path, action);
+  /**
+   * Stores a cell; zeros free the slot. Returns this page, or its replacement if it was full.
+   * Writer only.
+   */
+  Page setCell(int seriesIndex, int slot, long[] cell, long snapshotId) {
+    int entry = findEntry(seriesIndex);
+    long location = entry == ABSENT ? 0 : getLocation(entry);
+    int oldMask = getSlotMask(location);
+    int newMask = Blocks.isZero(cell, 0, width) ? oldMask & ~(1 << slot) : oldMask | (1 << slot);
+    int rowCapacity = computeRowCapacity(Integer.bitCount(newMask));
+    boolean inPlace =
+        newMask >>> slot == 1 && rowCapacity == computeRowCapacity(countRows(location));
+    boolean directoryFull = entry == ABSENT && entryCount >= entryCapacity - entryCapacity / 5 - 1;
+    if (directoryFull || !(inPlace || canAllocate(rowCapacity))) {
+      return copy(IntUnaryOperator.identity(), rowCapacity * width, bounds)
+          .setCell(seriesIndex, slot, cell, snapshotId);
+    }
+    entry = entry == ABSENT ? claimEntry(seriesIndex) : entry;
+    ELEMENTS.setRelease(directory, entry * ENTRY_LENGTH, createKey(seriesIndex, snapshotId));
+    VarHandle.storeStoreFence();
+    int offset = inPlace ? getOffset(location) : allocateBlock(rowCapacity);
+    writeBlock(location, newMask, offset, slot, cell, inPlace);
+    ELEMENTS.setRelease(
+        directory, entry * ENTRY_LENGTH + 1, Blocks.createLocation(newMask, offset));
+    if (!inPlace && location != 0) {
+      freeBlock(location);
+    }
+    return this;
+  }
+
+  /** Adds the block of a new series to an unpublished page that has room for it. */
+  void addBlock(int seriesIndex, int slotMask, long[] rows, long snapshotId) {
+    addBlock(createKey(seriesIndex, snapshotId), slotMask, rows, 0);
+  }
+
+  /**
+   * Returns a copy in which series have new indexes, without those that are mapped to {@link
+   * #ABSENT}, or null if none is left. Writer only.
+   */
+  @Nullable Page renumberSeries(IntUnaryOperator mapping) {
+    Page page = copy(mapping, 0, bounds.renumberSeries(mapping));
+    return page.entryCount == 0 ? null : page;
+  }
+
+  long estimateSizeBytes() {
+    return OBJECT_BYTES
+        + ((long) directory.length + slab.length) * Long.BYTES
+        + bounds.estimateSizeBytes();
+  }
+
+  /** Writes the rows of the block at {@code location}, with a new cell, at {@code offset}. */
+  private void writeBlock(
+      long location, int newMask, int offset, int slot, long[] cell, boolean inPlace) {
+    int oldMask = getSlotMask(location);
+    int source = getOffset(location);
+    int start = countRowsBefore(oldMask, slot) * width;
+    int oldEnd = countRowsBefore(oldMask, slot + 1) * width;
+    int newEnd = countRowsBefore(newMask, slot + 1) * width;
+    int oldLength = countRows(location) * width;
+    if (!inPlace) {
+      System.arraycopy(slab, source, slab, offset, start);
+    }
+    for (int i = 0; i < width; i++) {
+      long newTotal = (start == 0 ? 0 : slab[source + start - width + i]) + cell[i];
+      long change = newTotal - (oldEnd == 0 ? 0 : slab[source + oldEnd - width + i]);
+      if (newEnd > start) {
+        slab[offset + start + i] = newTotal;
+      }
+      for (int index = oldEnd + i; index < oldLength; index += width) {
+        slab[offset + index + newEnd - oldEnd] = slab[source + index] + change;
       }
     }
   }
 
-  private static int computeChildIndex(int seriesIndex, int shift) {
-    return 1 + ((seriesIndex >>> shift) & LEVEL_MASK);
+  /** The copy has a quarter more room than its contents need, and {@code extraLength} beyond. */
+  private Page copy(IntUnaryOperator mapping, int extraLength, SeriesBounds newBounds) {
+    int slabLength = Math.addExact(liveLength, liveLength / 4 + extraLength);
+    Page page = new Page(startTime, width, entryCount + entryCount / 8 + 2, slabLength, newBounds);
+    for (int entry = 0; entry < entryCapacity; entry++) {
+      int oldIndex = getSeriesIndex(entry);
+      int newIndex = oldIndex == ABSENT ? ABSENT : mapping.applyAsInt(oldIndex);
+      if (newIndex != ABSENT) {
+        long key = createKey(newIndex, directory[entry * ENTRY_LENGTH] >>> Integer.SIZE);
+        long location = getLocation(entry);
+        page.addBlock(key, getSlotMask(location), slab, getOffset(location));
+      }
+    }
+    return page;
+  }
+
+  private void addBlock(long key, int slotMask, long[] rows, int rowsOffset) {
+    int entry = claimEntry((int) key - 1);
+    int offset = allocateBlock(computeRowCapacity(Integer.bitCount(slotMask)));
+    System.arraycopy(rows, rowsOffset, slab, offset, Integer.bitCount(slotMask) * width);
+    directory[entry * ENTRY_LENGTH] = key;
+    directory[entry * ENTRY_LENGTH + 1] = Blocks.createLocation(slotMask, offset);
+  }
+
+  private int claimEntry(int seriesIndex) {
+    int entry = computeHomeEntry(seriesIndex);
+    while (getSeriesIndex(entry) != ABSENT) {
+      entry = getNextEntry(entry);
+    }
+    entryCount++;
+    return entry;
+  }
+
+  private boolean canAllocate(int rowCapacity) {
+    return hasFreeBlock(rowCapacity) || rowCapacity * width <= slab.length - usedLength;
+  }
+
+  private boolean hasFreeBlock(int rowCapacity) {
+    return rowCapacity < freeLists.length && freeLists[rowCapacity] != 0;
+  }
+
+  private int allocateBlock(int rowCapacity) {
+    if (rowCapacity == 0) {
+      return 0;
+    }
+    blockCount++;
+    liveLength += rowCapacity * width;
+    if (hasFreeBlock(rowCapacity)) {
+      int offset = freeLists[rowCapacity] - 1;
+      freeLists[rowCapacity] = (int) slab[offset];
+      return offset;
+    }
+    usedLength += rowCapacity * width;
+    return usedLength - rowCapacity * width;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+  private void freeBlock(long location) {
+    int rowCapacity = computeRowCapacity(countRows(location));
+    blockCount--;
+    liveLength -= rowCapacity * width;
+    freedBlockCount++;
+    VarHandle.storeStoreFence();
+    freeLists = IntArrays.ensureCapacity(freeLists, rowCapacity + 1);
+    slab[getOffset(location)] = freeLists[rowCapacity];
+    freeLists[rowCapacity] = getOffset(location) + 1;
+  }
+
+  private static long createKey(int seriesIndex, long snapshotId) {
+    return (snapshotId << Integer.SIZE) | (seriesIndex + 1L);
+  }
+
+  /** Fibonacci hashing, which spreads consecutive indexes almost without collisions. */
+  private int computeHomeEntry(int seriesIndex) {
+    return (int)
+        ((Integer.toUnsignedLong(seriesIndex * GOLDEN_RATIO) * entryCapacity) >>> Integer.SIZE);
+  }
+
+  private int getNextEntry(int entry) {
+    return entry + 1 == entryCapacity ? 0 : entry + 1;
   }
 }

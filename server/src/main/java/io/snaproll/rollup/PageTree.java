@@ -18,6 +18,10 @@ record PageTree(long[] keys, Object[] children) {
 
   private static final int MAX_CHILD_COUNT = 64;
 
+  boolean isEmpty() {
+    return keys.length == 0;
+  }
+
   @Nullable Page find(long startTime) {
     int index = findFloorIndex(startTime);
     if (index < 0) {

@@ -4,106 +4,107 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each series key of a table a dense index. It only grows; a compaction replaces it. The
- * writer thread owns it, and readers use the {@link SeriesCatalog} that was published with their
- * version of the table.
+ * writer thread owns it, and readers use its {@link SeriesCatalog}.
  */
 final class SeriesDictionary {
   private static final Hasher64 KEY_HASHER = Hashing.komihash5_0();
-  private static final Hash.Strategy<byte[]> KEY_STRATEGY =
-      new Hash.Strategy<>() {
-        @Override
-        public int hashCode(byte[] key) {
-          return KEY_HASHER.hashBytesToInt(key);
-        }
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
-        @Override
-        public boolean equals(byte @Nullable [] left, byte @Nullable [] right) {
-          return Arrays.equals(left, right);
-        }
-      };
+  private final TableLayout layout;
 
-  private final int[] seriesDimensions;
-  private final int shardDimension;
+  /** Each of the first units has its own partition, and all later ones share the last. */
+  private final Object2IntOpenHashMap<DimensionValue> partitionsByUnit;
 
-  @SuppressWarnings("UndefinedEquals") // KEY_STRATEGY compares the contents.
-  private final Object2IntOpenCustomHashMap<byte[]> indexesByKey =
-      new Object2IntOpenCustomHashMap<>(KEY_STRATEGY);
+  /** {@link HashBuckets} of offsets in {@code entries}. */
+  private long[] buckets = HashBuckets.create();
 
-  private final List<Map<DimensionValue, int[]>> postings = new ArrayList<>();
-  private DimensionValue[][] columns;
-  private SeriesCatalog catalog;
+  /** For each series, its index and its key. No key is a prefix of another. */
+  private byte[] entries = ByteArrays.EMPTY_ARRAY;
+
+  private int entriesLength;
+  private volatile SeriesCatalog catalog;
 
   SeriesDictionary(TableLayout layout) {
-    seriesDimensions = layout.seriesDimensions();
-    shardDimension = layout.view().shardDimensionIndex();
-    columns = new DimensionValue[layout.view().dimensions().size()][0];
-    for (int i = 0; i < columns.length; i++) {
-      postings.add(new ConcurrentHashMap<>());
-    }
-    indexesByKey.defaultReturnValue(-1);
-    catalog =
-        new SeriesCatalog(seriesDimensions, columns, postings, Long.MAX_VALUE, Long.MIN_VALUE, 0);
+    this(layout, new Object2IntOpenHashMap<>());
   }
 
+  private SeriesDictionary(
+      TableLayout layout, Object2IntOpenHashMap<DimensionValue> partitionsByUnit) {
+    this.layout = layout;
+    this.partitionsByUnit = partitionsByUnit;
+    catalog = new SeriesCatalog(layout);
+  }
+
+  /** Returns an empty dictionary that assigns the same partitions. */
+  SeriesDictionary createSuccessor() {
+    return new SeriesDictionary(layout, partitionsByUnit);
+  }
+
+  /** Returns a catalog with at least the series of all published snapshots, in any thread. */
   SeriesCatalog catalog() {
     return catalog;
   }
 
-  /** Returns the index of the series, which is added if it is new. Keeps {@code key}. */
   int intern(byte[] key) {
-    int seriesIndex = indexesByKey.getInt(key);
-    return seriesIndex >= 0 ? seriesIndex : addSeries(key);
+    return intern(key, 0, key.length);
+  }
+
+  /** Returns the index of the series, which is added if it is new. */
+  int intern(byte[] bytes, int offset, int length) {
+    int hash = KEY_HASHER.hashBytesToInt(bytes, offset, length);
+    int bucket = HashBuckets.getHomeBucket(buckets, hash);
+    for (; buckets[bucket] != 0; bucket = HashBuckets.getNextBucket(buckets, bucket)) {
+      int keyOffset = HashBuckets.getValue(buckets[bucket]) + Integer.BYTES;
+      if (HashBuckets.getHash(buckets[bucket]) == hash
+          && length <= entriesLength - keyOffset
+          && Arrays.equals(
+              entries, keyOffset, keyOffset + length, bytes, offset, offset + length)) {
+        return (int) INTS.get(entries, keyOffset - Integer.BYTES);
+      }
+    }
+    buckets[bucket] = HashBuckets.createElement(hash, entriesLength);
+    return addSeries(Arrays.copyOfRange(bytes, offset, offset + length));
+  }
+
+  long estimateSizeBytes() {
+    return (long) buckets.length * Long.BYTES + entries.length + catalog.estimateSizeBytes();
   }
 
   private int addSeries(byte[] key) {
-    int seriesIndex = indexesByKey.size();
-    indexesByKey.put(key, seriesIndex);
-    ByteReader reader = new ByteReader(key);
-    long minHash = catalog.minShardHash();
-    long maxHash = catalog.maxShardHash();
-    for (int dimension : seriesDimensions) {
-      if (seriesIndex == columns[dimension].length) {
-        columns = columns.clone();
-        columns[dimension] = Arrays.copyOf(columns[dimension], seriesIndex + seriesIndex / 2 + 4);
-      }
-      columns[dimension][seriesIndex] =
-          addPosting(dimension, DimensionValue.read(reader), seriesIndex);
-      if (dimension == shardDimension) {
-        long hash = columns[dimension][seriesIndex].computeShardHash();
-        minHash = Math.min(minHash, hash);
-        maxHash = Math.max(maxHash, hash);
-      }
+    int seriesIndex = catalog.seriesCount();
+    int offset = entriesLength;
+    entriesLength = Math.addExact(offset, Integer.BYTES + key.length);
+    entries = ByteArrays.grow(entries, entriesLength);
+    INTS.set(entries, offset, seriesIndex);
+    System.arraycopy(key, 0, entries, offset + Integer.BYTES, key.length);
+    if (HashBuckets.isFull(buckets, seriesIndex + 1)) {
+      buckets = HashBuckets.grow(buckets);
     }
+    DimensionValue[] values = new DimensionValue[layout.view().dimensions().size()];
+    ByteReader reader = new ByteReader(key);
+    for (int dimension : layout.seriesDimensions()) {
+      values[dimension] = DimensionValue.read(reader);
+    }
+    int unitDimension = layout.findUnitDimension();
     catalog =
-        new SeriesCatalog(seriesDimensions, columns, postings, minHash, maxHash, seriesIndex + 1);
+        catalog.addSeries(values, unitDimension < 0 ? 0 : findPartition(values[unitDimension]));
     return seriesIndex;
   }
 
-  /** Returns the one instance of {@code value} that all series share. */
-  private DimensionValue addPosting(int dimension, DimensionValue value, int seriesIndex) {
-    int[] posting = postings.get(dimension).get(value);
-    if (posting == null) {
-      postings.get(dimension).put(value, new int[] {seriesIndex, SeriesCatalog.UNUSED});
-      return value;
+  private int findPartition(DimensionValue unit) {
+    if (partitionsByUnit.size() < SeriesCatalog.MAX_PARTITION) {
+      partitionsByUnit.putIfAbsent(unit, partitionsByUnit.size());
     }
-    int length = SeriesCatalog.countBelow(posting, seriesIndex);
-    if (length == posting.length) {
-      posting = Arrays.copyOf(posting, 2 * length);
-      Arrays.fill(posting, length, posting.length, SeriesCatalog.UNUSED);
-      postings.get(dimension).put(value, posting);
-    }
-    posting[length] = seriesIndex;
-    return columns[dimension][posting[0]];
+    return partitionsByUnit.getOrDefault(unit, SeriesCatalog.MAX_PARTITION);
   }
 }

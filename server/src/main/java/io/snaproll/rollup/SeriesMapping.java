@@ -20,9 +20,10 @@ final class SeriesMapping {
   /** Returns the index of a source series in {@code target}, to which it is added if it is new. */
   @SuppressWarnings("ReferenceEquality")
   int mapSeries(int sourceIndex, TableWriter target) {
-    if (sourceDictionary != source.dictionary() || targetDictionary != target.dictionary()) {
-      sourceDictionary = source.dictionary();
-      targetDictionary = target.dictionary();
+    if (sourceDictionary != source.table().dictionary()
+        || targetDictionary != target.table().dictionary()) {
+      sourceDictionary = source.table().dictionary();
+      targetDictionary = target.table().dictionary();
       targetIndexes.clear();
       targetIndexes.trim();
     }
@@ -30,9 +31,9 @@ final class SeriesMapping {
       targetIndexes.add(-1);
     }
     if (targetIndexes.getInt(sourceIndex) < 0) {
-      int[] dimensions = target.layout().seriesDimensions();
-      byte[] key = source.dictionary().catalog().encodeKey(sourceIndex, dimensions);
-      targetIndexes.set(sourceIndex, target.dictionary().intern(key));
+      int[] dimensions = target.table().layout().seriesDimensions();
+      byte[] key = source.table().dictionary().catalog().encodeKey(sourceIndex, dimensions);
+      targetIndexes.set(sourceIndex, target.table().dictionary().intern(key));
     }
     return targetIndexes.getInt(sourceIndex);
   }

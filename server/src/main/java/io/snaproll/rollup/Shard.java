@@ -7,17 +7,17 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One shard of every view, at a range of snapshots.
  *
- * <p>All that a reader can reach is immutable and is published by one volatile write, so a reader
- * takes no lock, never waits, and is unaffected by whatever follows its one volatile read. Only the
- * newest cells are stored; an older snapshot is read by adding the {@link UndoLog} to them, which
- * is exact because every accumulator is a sum.
+ * <p>The writer changes the newest cells in place, and one volatile write publishes the snapshot. A
+ * reader takes no lock and never waits: it detects the blocks that have changed since its snapshot,
+ * and takes their earlier cells from the {@link UndoLog}.
  *
  * <p>One writer thread calls {@link #apply} and {@link #release}; any thread may call the rest.
  */
@@ -30,7 +30,7 @@ public final class Shard {
    * @param tables for each view, its groups and then its totals
    */
   private record State(
-      long snapshotId, long oldestSnapshotId, long[] heldSnapshotIds, TableVersion[] tables) {
+      long snapshotId, long oldestSnapshotId, long[] heldSnapshotIds, Table[] tables) {
     boolean canRead(long id) {
       return id <= snapshotId
           && (id >= oldestSnapshotId || Arrays.binarySearch(heldSnapshotIds, id) >= 0);
@@ -44,31 +44,22 @@ public final class Shard {
 
   /** Creates an empty shard at snapshot 0. */
   public Shard(Schema schema, int shardId) {
-    this(schema, shardId, 0, (layout, dictionary) -> Cells.EMPTY);
+    this(schema, shardId, 0, layout -> Table.createEmpty(layout, 0));
   }
 
   private Shard(
-      Schema schema,
-      int shardId,
-      long snapshotId,
-      BiFunction<TableLayout, SeriesDictionary, Cells> cellsLoader) {
+      Schema schema, int shardId, long snapshotId, Function<TableLayout, Table> tableLoader) {
     this.shardId = shardId;
     viewWriters = new ViewWriter[schema.views().size()];
     tableWriters = new TableWriter[TABLES_PER_VIEW * viewWriters.length];
     for (View view : schema.views()) {
-      TableWriter groups = new TableWriter(TableLayout.of(view, false));
-      TableWriter totals = new TableWriter(TableLayout.of(view, true));
+      TableWriter groups = new TableWriter(tableLoader.apply(TableLayout.of(view, false)));
+      TableWriter totals = new TableWriter(tableLoader.apply(TableLayout.of(view, true)));
       tableWriters[getTableIndex(view, false)] = groups;
       tableWriters[getTableIndex(view, true)] = totals;
       viewWriters[view.id()] = new ViewWriter(groups, totals);
     }
-    TableVersion[] tables = new TableVersion[tableWriters.length];
-    for (int i = 0; i < tables.length; i++) {
-      TableWriter writer = tableWriters[i];
-      Cells cells = cellsLoader.apply(writer.layout(), writer.dictionary());
-      tables[i] = writer.createVersion(snapshotId, cells);
-    }
-    state = new State(snapshotId, snapshotId, new long[0], tables);
+    state = new State(snapshotId, snapshotId, new long[0], listTables());
   }
 
   /** Creates a shard from the result of {@link #writeCheckpoint} at {@code snapshotId}. */
@@ -82,10 +73,7 @@ public final class Shard {
               .formatted(storedShardId, storedSnapshotId, shardId, snapshotId));
     }
     return new Shard(
-        schema,
-        shardId,
-        snapshotId,
-        (layout, dictionary) -> TableCheckpoint.read(reader, layout, dictionary));
+        schema, shardId, snapshotId, layout -> TableCheckpoint.read(reader, layout, snapshotId));
   }
 
   /**
@@ -107,16 +95,15 @@ public final class Shard {
         schema,
         COMBINED_SHARD_ID,
         snapshotId,
-        (layout, dictionary) -> {
-          Cells sum = Cells.EMPTY;
+        layout -> {
+          TableWriter sum = new TableWriter(Table.createEmpty(layout, snapshotId));
           if (layout.totals()) {
             for (Shard shard : shards) {
-              sum =
-                  shard.state.tables[getTableIndex(layout.view(), true)].addCellsTo(
-                      sum, dictionary);
+              sum.addTable(shard.openReader(layout.view(), true, TimeRanges.of(null), snapshotId));
             }
           }
-          return sum;
+          sum.applyChanges(snapshotId);
+          return sum.table();
         });
   }
 
@@ -152,27 +139,13 @@ public final class Shard {
         targets[i] = shard;
       }
     }
-    State[] states = new State[targets.length];
+    List<Shard> changed = Arrays.stream(targets).filter(Objects::nonNull).toList();
     try {
       routeChanges(changes, targets, targets[shardsById.length]);
-      for (int i = 0; i < targets.length; i++) {
-        Shard shard = targets[i];
-        if (shard != null) {
-          states[i] = shard.buildNextState(combinedTotals != null && i < shardsById.length);
-        }
-      }
+      changed.forEach(Shard::checkRowCounts);
+      changed.forEach(Shard::applyChanges);
     } finally {
-      for (Shard shard : targets) {
-        if (shard != null) {
-          shard.discardPendingDeltas();
-        }
-      }
-    }
-    for (int i = 0; i < targets.length; i++) {
-      Shard shard = targets[i];
-      if (shard != null) {
-        shard.state = states[i];
-      }
+      changed.forEach(Shard::discardChanges);
     }
   }
 
@@ -205,10 +178,13 @@ public final class Shard {
             .sorted()
             .distinct()
             .toArray();
-    TableVersion[] tables = new TableVersion[current.tables.length];
-    Arrays.setAll(
-        tables, i -> tableWriters[i].compactIfSparse(current.tables[i].release(oldestId, heldIds)));
-    state = new State(current.snapshotId, oldestId, heldIds, tables);
+    // A reader checks its snapshot after it takes an undo log, so the state changes first.
+    state = new State(current.snapshotId, oldestId, heldIds, current.tables);
+    for (TableWriter writer : tableWriters) {
+      writer.table().release(oldestId, heldIds);
+      writer.compactIfSparse();
+    }
+    state = new State(current.snapshotId, oldestId, heldIds, listTables());
   }
 
   /**
@@ -219,11 +195,8 @@ public final class Shard {
    */
   public TableReader openReader(View view, boolean totals, TimeRanges timeRanges, long snapshotId) {
     State current = getReadableState(snapshotId);
-    return new TableReader(
-        current.tables[getTableIndex(view, totals)],
-        snapshotId,
-        snapshotId == current.snapshotId,
-        timeRanges);
+    Table table = current.tables[getTableIndex(view, totals)];
+    return new TableReader(this, table, snapshotId, current.snapshotId, timeRanges);
   }
 
   /**
@@ -236,20 +209,27 @@ public final class Shard {
     ByteWriter writer = new ByteWriter();
     writer.writeUnsigned(shardId);
     writer.writeUnsigned(snapshotId);
-    for (TableVersion table : current.tables) {
-      TableCheckpoint.write(table, snapshotId, writer);
-    }
+    Arrays.stream(current.tables)
+        .map(
+            table ->
+                new TableReader(this, table, snapshotId, current.snapshotId, TimeRanges.of(null)))
+        .toList()
+        .forEach(reader -> TableCheckpoint.write(reader, writer));
     return writer.toByteArray();
   }
 
   /** Returns an upper bound of the number of series in the totals of {@code view}. */
   public int countTotalsSeries(View view) {
-    return state.tables[getTableIndex(view, true)].catalog().seriesCount();
+    return state.tables[getTableIndex(view, true)].dictionary().catalog().seriesCount();
   }
 
   /** Estimates the heap that all readable snapshots occupy. */
   public long estimateSizeBytes() {
-    return Arrays.stream(state.tables).mapToLong(TableVersion::estimateSizeBytes).sum();
+    return Arrays.stream(state.tables).mapToLong(Table::estimateSizeBytes).sum();
+  }
+
+  void checkReadable(long snapshotId) {
+    var _ = getReadableState(snapshotId);
   }
 
   private static int getTableIndex(View view, boolean totals) {
@@ -271,24 +251,29 @@ public final class Shard {
     }
   }
 
-  /** Queries pass over the totals of a shard that {@code hasCombinedTotals}. */
-  private State buildNextState(boolean hasCombinedTotals) {
-    State current = state;
-    long snapshotId = current.snapshotId + 1;
-    TableVersion[] tables = new TableVersion[current.tables.length];
-    Arrays.setAll(
-        tables,
-        i ->
-            tableWriters[i].buildVersion(
-                current.tables[i],
-                snapshotId,
-                hasCombinedTotals && tableWriters[i].layout().totals()));
-    return new State(snapshotId, current.oldestSnapshotId, current.heldSnapshotIds, tables);
+  private Table[] listTables() {
+    return Arrays.stream(tableWriters).map(TableWriter::table).toArray(Table[]::new);
   }
 
-  private void discardPendingDeltas() {
+  private void checkRowCounts() {
     for (TableWriter writer : tableWriters) {
-      writer.discardPendingDeltas();
+      writer.checkRowCounts();
+    }
+  }
+
+  private void applyChanges() {
+    State current = state;
+    long snapshotId = current.snapshotId + 1;
+    for (TableWriter writer : tableWriters) {
+      writer.applyChanges(snapshotId);
+    }
+    state =
+        new State(snapshotId, current.oldestSnapshotId, current.heldSnapshotIds, current.tables);
+  }
+
+  private void discardChanges() {
+    for (TableWriter writer : tableWriters) {
+      writer.discardChanges();
     }
   }
 

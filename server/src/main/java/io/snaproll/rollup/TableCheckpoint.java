@@ -2,86 +2,116 @@ package io.snaproll.rollup;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 
 /**
- * The checkpoint encoding of one table, in variable-length integers: the bucket width, then a
- * tagged sequence in which each series with a cell is followed by its blocks and its excess values.
+ * The checkpoint encoding of one table, in variable-length integers: the bucket width, the series
+ * keys, the pages of the cells, and the pages of the excess. A list starts with its length. A page
+ * is its start time, its number of blocks and their total row capacity, then for each block the
+ * difference from the previous series index, the slot mask and the cells.
  */
 final class TableCheckpoint {
-  private static final int END_TAG = 0;
-  private static final int SERIES_TAG = 1;
-  private static final int BLOCK_TAG = 2;
-  private static final int EXCESS_TAG = 3;
+  private static final class PageEncoder {
+    final ByteWriter blocks = new ByteWriter();
+    int blockCount;
+    int rowCapacity;
+    int previousSeries;
+
+    void addBlock(int seriesIndex, int slotMask, long[] cells, int width) {
+      blocks.writeSigned(seriesIndex - previousSeries);
+      blocks.writeUnsigned(Integer.toUnsignedLong(slotMask));
+      for (int i = 0; i < Integer.bitCount(slotMask) * width; i++) {
+        blocks.writeSigned(cells[i]);
+      }
+      previousSeries = seriesIndex;
+      blockCount++;
+      rowCapacity += Blocks.computeRowCapacity(Integer.bitCount(slotMask));
+    }
+  }
 
   private TableCheckpoint() {}
 
-  static void write(TableVersion table, long snapshotId, ByteWriter writer) {
-    TableLayout layout = table.layout();
-    Cells cells = table.rewindCells(snapshotId);
-    List<Page> pages = cells.pages().listPages();
+  /** Writes the cells of {@code reader}, which selects every time. */
+  static void write(TableReader reader, ByteWriter writer) {
+    TableLayout layout = reader.table().layout();
+    int[] series = reader.listSeries();
     writer.writeUnsigned(layout.bucketWidth());
-    for (int seriesIndex = 0; seriesIndex < table.catalog().seriesCount(); seriesIndex++) {
-      boolean keyWritten = false;
-      for (Page page : pages) {
-        long[] block = page.getBlock(seriesIndex);
-        if (Blocks.getSlotMask(block) == 0) {
-          continue;
-        }
-        if (!keyWritten) {
-          writer.writeByte(SERIES_TAG);
-          writer.writeBytes(table.catalog().encodeKey(seriesIndex, layout.seriesDimensions()));
-          keyWritten = true;
-        }
-        writer.writeByte(BLOCK_TAG);
-        writer.writeSigned(page.startTime());
-        Blocks.write(block, layout.accumulatorCount(), writer);
-      }
-      if (keyWritten) {
-        writeExcess(cells.excess(), layout.recordStride(), seriesIndex, writer);
-      }
+    writer.writeUnsigned(series.length);
+    for (int seriesIndex : series) {
+      writer.writeBytes(reader.encodeKey(seriesIndex));
     }
-    writer.writeByte(END_TAG);
+    Long2ObjectLinkedOpenHashMap<PageEncoder> pages = new Long2ObjectLinkedOpenHashMap<>();
+    Long2ObjectLinkedOpenHashMap<PageEncoder> excessPages = new Long2ObjectLinkedOpenHashMap<>();
+    reader.scan(
+        series,
+        true,
+        (position, startTime, slotMask, cells, shift) ->
+            (shift == 0 ? pages : excessPages)
+                .computeIfAbsent(startTime, _ -> new PageEncoder())
+                .addBlock(series[position], slotMask, cells, layout.accumulatorCount()));
+    writePages(pages, writer);
+    writePages(excessPages, writer);
   }
 
-  /** Returns the cells, and adds their series to {@code dictionary}. */
-  static Cells read(ByteReader reader, TableLayout layout, SeriesDictionary dictionary) {
+  static Table read(ByteReader reader, TableLayout layout, long snapshotId) {
     long bucketWidth = reader.readUnsigned();
     if (bucketWidth != layout.bucketWidth()) {
       throw new IllegalArgumentException(
           "the checkpoint of view=%s has bucket_width=%d; expected %d"
               .formatted(layout.view().name(), bucketWidth, layout.bucketWidth()));
     }
-    CellsEditor editor = new CellsEditor(layout, Cells.EMPTY);
-    long[] addends = new long[layout.accumulatorCount()];
-    int seriesIndex = 0;
-    for (int tag = reader.readByte(); tag != END_TAG; tag = reader.readByte()) {
-      switch (tag) {
-        case SERIES_TAG -> seriesIndex = dictionary.intern(reader.readBytes());
-        case BLOCK_TAG ->
-            editor.putBlock(seriesIndex, reader.readSigned(), Blocks.read(reader, addends.length));
-        case EXCESS_TAG -> {
-          long time = reader.readSigned();
-          for (int i = 0; i < addends.length; i++) {
-            addends[i] = reader.readSigned();
-          }
-          editor.addExcess(seriesIndex, time, addends);
-        }
-        default -> throw new IllegalArgumentException("unknown checkpoint tag=" + tag);
-      }
+    Table table = Table.createEmpty(layout, snapshotId);
+    for (int remaining = reader.readUnsignedInt(); remaining > 0; remaining--) {
+      table.dictionary().intern(reader.readBytes());
     }
-    return editor.finish();
+    for (int remaining = reader.readUnsignedInt(); remaining > 0; remaining--) {
+      table.cells().addPage(readPage(reader, table, !layout.totals(), snapshotId));
+    }
+    for (int remaining = reader.readUnsignedInt(); remaining > 0; remaining--) {
+      table.excess().addPage(readPage(reader, table, false, snapshotId));
+    }
+    return table;
   }
 
-  private static void writeExcess(long[] excess, int stride, int seriesIndex, ByteWriter writer) {
-    int end = Deltas.findSeries(excess, stride, 0, seriesIndex + 1);
-    for (int offset = Deltas.findSeries(excess, stride, 0, seriesIndex);
-        offset < end;
-        offset += stride) {
-      writer.writeByte(EXCESS_TAG);
-      for (int i = Deltas.TIME_OFFSET; i < stride; i++) {
-        writer.writeSigned(excess[offset + i]);
+  private static void writePages(
+      Long2ObjectLinkedOpenHashMap<PageEncoder> pages, ByteWriter writer) {
+    writer.writeUnsigned(pages.size());
+    for (var entry : pages.long2ObjectEntrySet()) {
+      PageEncoder page = entry.getValue();
+      writer.writeSigned(entry.getLongKey());
+      writer.writeUnsigned(page.blockCount);
+      writer.writeUnsigned(page.rowCapacity);
+      writer.writeRaw(page.blocks.array(), 0, page.blocks.size());
+    }
+  }
+
+  private static Page readPage(ByteReader reader, Table table, boolean hasBounds, long snapshotId) {
+    int width = table.layout().accumulatorCount();
+    long startTime = reader.readSigned();
+    int blockCount = reader.readUnsignedInt();
+    int rowCapacity = reader.readUnsignedInt();
+    // The spare rows spare the page a copy at its first changes.
+    int slabLength = Math.multiplyExact(rowCapacity + rowCapacity / 16, width);
+    SeriesBounds bounds = new SeriesBounds(width);
+    Page page = new Page(startTime, width, blockCount, slabLength, bounds);
+    SeriesCatalog catalog = table.dictionary().catalog();
+    long[] rows = new long[Blocks.SLOT_COUNT * width];
+    for (int block = 0, seriesIndex = 0; block < blockCount; block++) {
+      seriesIndex += (int) reader.readSigned();
+      int slotMask = (int) reader.readUnsigned();
+      int length = Integer.bitCount(slotMask) * width;
+      for (int i = 0; i < length; i++) {
+        rows[i] = reader.readSigned();
+      }
+      bounds.recordCells(rows, length);
+      for (int i = width; i < length; i++) {
+        rows[i] += rows[i - width];
+      }
+      page.addBlock(seriesIndex, slotMask, rows, snapshotId);
+      if (hasBounds) {
+        bounds.raiseBounds(catalog.getPartition(seriesIndex), seriesIndex, page);
       }
     }
+    return page;
   }
 }

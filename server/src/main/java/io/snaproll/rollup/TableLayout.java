@@ -23,9 +23,21 @@ record TableLayout(
         view, totals, seriesDimensions, view.accumulatorCount(), view.timeBucketWidth());
   }
 
-  /** Returns the length of a record of {@link Deltas}. */
-  int recordStride() {
-    return Deltas.ADDENDS_OFFSET + accumulatorCount;
+  /** Returns the index of the unit dimension, or -1 unless it identifies a series. */
+  int findUnitDimension() {
+    int index = view.unitDimensionIndex();
+    return index == view.timeDimensionIndex() || (totals && index == view.shardDimensionIndex())
+        ? -1
+        : index;
+  }
+
+  /** Returns the start of the page of {@code time}. */
+  long computeStartTime(long time) {
+    return time - computeSlot(time) * bucketWidth;
+  }
+
+  long computeTime(long startTime, int slot) {
+    return startTime + slot * bucketWidth;
   }
 
   /**
@@ -33,8 +45,7 @@ record TableLayout(
    * Times that are not a whole number of buckets apart are therefore in different pages.
    */
   int computeSlot(long time) {
-    return time == NULL_TIME
-        ? 0
-        : Math.floorMod(Math.floorDiv(time, bucketWidth), Blocks.SLOT_COUNT);
+    long bucket = bucketWidth == 1 ? time : Math.floorDiv(time, bucketWidth);
+    return time == NULL_TIME ? 0 : (int) bucket & (Blocks.SLOT_COUNT - 1);
   }
 }

@@ -51,9 +51,4 @@ public final class TimeRanges {
   public long getLastTime(int index) {
     return lastTimes[index];
   }
-
-  boolean contains(long time) {
-    int index = Arrays.binarySearch(firstTimes, time);
-    return index >= 0 || (index < -1 && time <= lastTimes[-index - 2]);
-  }
 }

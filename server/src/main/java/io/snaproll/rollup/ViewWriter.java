@@ -16,20 +16,22 @@ final class ViewWriter {
     this.totals = totals;
     totalsMapping = new SeriesMapping(groups);
     combinedMapping = new SeriesMapping(totals);
-    addends = new long[groups.layout().accumulatorCount()];
+    addends = new long[groups.table().layout().accumulatorCount()];
   }
 
   /** Adds a change to this shard, and to the totals of {@code combined} if there is one. */
   void addChange(ChangeReader change, @Nullable ViewWriter combined) {
-    int seriesIndex = groups.dictionary().intern(change.readSeriesKey());
+    int keyLength = change.readSeriesKey();
+    int seriesIndex =
+        groups.table().dictionary().intern(change.array(), change.seriesKeyOffset(), keyLength);
     long time = change.readTime();
     change.readAddends(addends);
-    groups.pendingDeltas().add(seriesIndex, time, addends, change.isRetraction());
+    groups.addChange(seriesIndex, time, addends, change.isRetraction());
     int totalsIndex = totalsMapping.mapSeries(seriesIndex, totals);
-    totals.pendingDeltas().add(totalsIndex, time, addends, change.isRetraction());
+    totals.addChange(totalsIndex, time, addends, change.isRetraction());
     if (combined != null) {
       int combinedIndex = combinedMapping.mapSeries(totalsIndex, combined.totals);
-      combined.totals.pendingDeltas().add(combinedIndex, time, addends, change.isRetraction());
+      combined.totals.addChange(combinedIndex, time, addends, change.isRetraction());
     }
   }
 }

@@ -90,7 +90,12 @@ final class MergeModel {
     while (reader.nextRecord()) {
       if (shardIds.get(reader.shardId())) {
         long[] sums = new long[schema.views().get(reader.viewId()).accumulatorCount()];
-        String key = reader.viewId() + "/" + HexFormat.of().formatHex(reader.readSeriesKey());
+        int keyLength = reader.readSeriesKey();
+        int keyOffset = reader.seriesKeyOffset();
+        String key =
+            reader.viewId()
+                + "/"
+                + HexFormat.of().formatHex(reader.array(), keyOffset, keyOffset + keyLength);
         key += "/" + reader.readTime();
         reader.readAddends(sums);
         List<Long> previous = groups.remove(key);

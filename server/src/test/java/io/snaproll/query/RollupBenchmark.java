@@ -1,213 +1,247 @@
 package io.snaproll.query;
 
+import static io.snaproll.query.BenchmarkData.COMMITS_PER_SECOND;
+import static io.snaproll.query.BenchmarkData.COMMIT_EVENT_COUNT;
+import static io.snaproll.query.BenchmarkData.TODAY;
+
 import com.sun.management.ThreadMXBean;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
+import io.snaproll.query.BenchmarkData.Distribution;
+import io.snaproll.query.BenchmarkData.Shape;
 import io.snaproll.rollup.Shard;
 import java.lang.management.ManagementFactory;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
- * Measures the CPU time of each tile type and the apply in one thread, on 60,000 sellers and 400
- * days. Run it from the test class path with an 8 GiB heap; the argument is the exponent of the
- * sellers' revenue skew.
+ * Measures the rollup engine in one thread: memory, apply, and the execution and ordering of
+ * queries, without parsing, formatting or any cache of answers. {@code bin/bench-rollup} runs it;
+ * the arguments are names of {@link #SHAPES}.
+ *
+ * <p>A <em>warm</em> time is the CPU time of a query in a loop over different queries of one type.
+ * A <em>cold</em> time is the median after a pass over a buffer of twice the L3 cache.
  */
 final class RollupBenchmark {
-  private static final String DDL =
-      """
-      CREATE TABLE orders (
-        id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL, seller_id BIGINT NOT NULL,
-        day DATE NOT NULL, currency VARCHAR NOT NULL, amount BIGINT NOT NULL, refund BIGINT NOT NULL
-      ) WITH (version_column = 'version');
-      CREATE MATERIALIZED VIEW revenue WITH (shard_column = 'seller_id', unit_column = 'currency') AS
-      SELECT seller_id, day, currency, COUNT(*) AS order_count, SUM(amount) AS gross_cents,
-             SUM(refund) AS refund_cents, SUM(amount - refund) AS net_cents
-      FROM orders GROUP BY 1, 2, 3;
-      """;
-  private static final int SELLER_COUNT = 60_000;
-  private static final int DAY_COUNT = Integer.getInteger("snaproll.test.days", 400);
-  private static final long TODAY = LocalDate.of(2027, 1, 8).toEpochDay();
-  private static final String[] CURRENCIES = {"USD", "USD", "USD", "EUR", "GBP", "JPY"};
+  private static final Map<String, Shape> SHAPES = new LinkedHashMap<>();
+
+  static {
+    SHAPES.put("standard", new Shape(Distribution.SPARSE_ZIPF, 60_000, 400, 4, 1));
+    SHAPES.put("zipf", new Shape(Distribution.DENSE_ZIPF, 60_000, 90, 4, 1));
+    SHAPES.put("equal", new Shape(Distribution.DENSE_EQUAL, 60_000, 90, 1, 1));
+    SHAPES.put("sparse", new Shape(Distribution.SPARSE_EQUAL, 60_000, 760, 4, 1L << 32));
+    SHAPES.put("currencies", new Shape(Distribution.SPARSE_ZIPF, 60_000, 400, 150, 1));
+    SHAPES.put("large", new Shape(Distribution.SPARSE_ZIPF, 600_000, 760, 4, 1));
+  }
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final long[] EVICTION_BUFFER = new long[(64 << 20) / Long.BYTES];
+  private static final long MEASUREMENT_NANOS = 250_000_000;
+  private static final int COLD_SAMPLE_COUNT = 31;
+  private static final String TOP = "currency=C0&group_by=seller_id&order_by=-net_cents&limit=";
 
-  private final Random random = new Random();
-  private final RollupFixture fixture = new RollupFixture(DDL, 64);
-  private final ByteBuf output = PooledByteBufAllocator.DEFAULT.directBuffer(1 << 20);
-  private long snapshotId;
-  private long applyByteCount;
+  private final BenchmarkData data;
+  private long readId;
+
+  private RollupBenchmark(Shape shape) {
+    long baseBytes = measureHeapBytes();
+    data = new BenchmarkData(shape);
+    long heapBytes = measureHeapBytes() - baseBytes;
+    long groupCount = data.countGroups();
+    System.out.printf(
+        "%,d groups, %.1f heap bytes each%n", groupCount, (double) heapBytes / groupCount);
+  }
 
   public static void main(String[] arguments) {
-    RollupBenchmark benchmark = new RollupBenchmark();
-    benchmark.loadHistory(Double.parseDouble(arguments[0]));
-    long start = getCpuNanos();
-    benchmark.fixture.combineTotals();
-    System.out.printf("combine totals: %d ms%n", (getCpuNanos() - start) / 1_000_000);
-    long pinnedId = benchmark.snapshotId;
-    benchmark.timeApply(350, 60, pinnedId);
-    long retainedId = benchmark.snapshotId;
-    benchmark.timeApply(1750, 60, pinnedId);
-    benchmark.timeTiles("newest", benchmark.snapshotId, 1);
-    benchmark.timeTiles("superseded", benchmark.snapshotId - 1, 1);
-    benchmark.timeTiles("60 s old", retainedId, 200);
-    benchmark.timeTiles("pinned 120 s", pinnedId, 200);
-    benchmark.timeBulkOperations();
-  }
-
-  /** Each seller has a group on every day, and one in a second currency on 2% of the days. */
-  private void loadHistory(double skew) {
-    long groupCount = 0;
-    for (long day = TODAY - DAY_COUNT + 1; day <= TODAY; day++) {
-      for (int seller = 1; seller <= SELLER_COUNT; seller++) {
-        double meanCents = 50_000 * Math.pow((double) SELLER_COUNT / seller, skew);
-        for (int i = random.nextInt(50) == 0 ? 1 : 0; i >= 0; i--, groupCount++) {
-          long cents = (long) (meanCents * random.nextDouble(0.2, 1.8));
-          fixture.addRow(seller, day, CURRENCIES[(seller + 3 * i) % 6], cents, cents / 20);
-        }
+    for (String name : arguments.length == 0 ? SHAPES.keySet() : List.of(arguments)) {
+      Shape shape = SHAPES.get(name);
+      if (shape == null) {
+        throw new IllegalArgumentException("shape=" + name + " is not one of " + SHAPES.keySet());
       }
-      snapshotId = fixture.commitSnapshot();
-      fixture.release(snapshotId);
+      System.out.printf("%n%s: %s%n", name, shape);
+      new RollupBenchmark(shape).run();
     }
-    System.gc();
-    long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    System.out.printf(
-        "%d groups: %.1f heap bytes each, %.1f estimated%n",
-        groupCount,
-        (double) heapBytes / groupCount,
-        (double) fixture.estimateSizeBytes() / groupCount);
   }
 
-  /** Applies 87,000 events for each simulated second, with 60 s of retention and one pin. */
-  private void timeApply(int batchSize, int secondCount, long pinnedId) {
+  private void run() {
+    readId = data.snapshotId;
+    timeQuery("top 10, 7 days", () -> TOP + 10 + formatRange(7, 0));
+    timeQuery("top 10, 30 days", () -> TOP + 10 + formatRange(30, 0));
+    timeQuery("bottom 10, 7 days", () -> TOP.replace("-", "") + 10 + formatRange(7, 0));
+    long pinnedId = data.snapshotId;
+    timeApply(60, pinnedId);
+    readId = data.snapshotId;
+    timeTiles("");
+    timeWideQueries();
+    readId = data.snapshotId - 1;
+    timeTiles("superseded: ");
+    readId = pinnedId;
+    timeTiles("pinned: ");
+    timeBulkOperations();
+  }
+
+  /** Applies 87,000 events for each simulated second, with 40 s of retention and one pin. */
+  private void timeApply(int secondCount, long pinnedId) {
     long applyNanos = 0;
-    applyByteCount = 0;
-    long[] releaseNanos = new long[secondCount];
-    int snapshotsPerSecond = 87_000 / batchSize;
-    long firstId = snapshotId;
-    for (int second = 0; second < secondCount; second++) {
-      for (int i = 0; i < snapshotsPerSecond; i++) {
-        applyNanos += applyEvents(batchSize);
+    long releaseNanos = 0;
+    long byteCount = 0;
+    int eventCount = 0;
+    for (int commit = 0; commit < secondCount * COMMITS_PER_SECOND; commit++) {
+      List<byte[]> changes = data.drawChanges(COMMIT_EVENT_COUNT);
+      if (commit >= secondCount * COMMITS_PER_SECOND / 2 && commit % 15 == 0) {
+        evictCaches();
+        byteCount -= THREADS.getCurrentThreadAllocatedBytes();
+        applyNanos += measureCpuNanos(() -> data.applyChanges(changes));
+        byteCount += THREADS.getCurrentThreadAllocatedBytes();
+        eventCount += COMMIT_EVENT_COUNT;
+      } else {
+        data.applyChanges(changes);
       }
-      long start = getCpuNanos();
-      fixture.release(pinnedId + (firstId - pinnedId) * (second + 1) / secondCount, pinnedId);
-      releaseNanos[second] = getCpuNanos() - start;
+      if (commit % (COMMITS_PER_SECOND / 2) == 0) {
+        long oldestId = data.snapshotId - 40L * COMMITS_PER_SECOND;
+        releaseNanos = measureCpuNanos(() -> data.fixture.release(oldestId, pinnedId));
+      }
     }
-    Arrays.sort(releaseNanos);
     System.out.printf(
-        "apply in batches of %d: %d ns and %d bytes/event; release median %.1f ms, max %.1f ms; %d"
-            + " MB%n",
-        batchSize,
-        applyNanos / ((long) secondCount * snapshotsPerSecond * batchSize),
-        applyByteCount / ((long) secondCount * snapshotsPerSecond * batchSize),
-        releaseNanos[secondCount / 2] / 1e6,
-        releaseNanos[secondCount - 1] / 1e6,
-        fixture.estimateSizeBytes() / 1_000_000);
+        "apply, cold: %d ns and %d bytes an event; last release of all shards %.1f ms%n",
+        applyNanos / eventCount, byteCount / eventCount, releaseNanos / 1e6);
   }
 
-  private long applyEvents(int eventCount) {
-    for (int i = 0; i < eventCount; i++) {
-      int seller = drawSeller();
-      long day = random.nextInt(100) < 12 ? TODAY - random.nextInt(DAY_COUNT) : TODAY;
-      fixture.addRow(seller, day, CURRENCIES[seller % 6], random.nextInt(10_000), 0);
-    }
-    List<byte[]> changes = List.of(fixture.takeChanges());
-    applyByteCount -= THREADS.getCurrentThreadAllocatedBytes();
-    long start = getCpuNanos();
-    Shard.apply(fixture.shards, fixture.combinedTotals, ++snapshotId, changes);
-    long nanos = getCpuNanos() - start;
-    applyByteCount += THREADS.getCurrentThreadAllocatedBytes();
-    return nanos;
+  private void timeTiles(String prefix) {
+    timeQuery(prefix + "seller series", () -> drawSellers(1, "day,currency") + drawRange(30, 30));
+    timeQuery(prefix + "seller total", () -> drawSellers(1, "currency") + drawRange(1, 365));
+    timeQuery(
+        prefix + "ten sellers", () -> drawSellers(10, "seller_id,currency") + drawRange(30, 30));
+    timeQuery(prefix + "marketplace series", () -> "group_by=day,currency" + drawRange(1, 90));
+    timeQuery(prefix + "marketplace total", () -> "group_by=currency" + drawRange(1, 90));
+    timeQuery(prefix + "top 10, 1 to 30 days", () -> TOP + 10 + drawRange(1, 30));
   }
 
-  private void timeTiles(String label, long readId, int divisor) {
-    System.out.println(label + ":");
-    Supplier<String> seller = () -> "seller_id=" + drawSeller();
-    String top = "currency=USD&group_by=seller_id&order_by=-net_cents&limit=10";
-    timeTile(
-        "series 30", () -> seller.get() + "&group_by=day,currency", 30, 100_000 / divisor, readId);
-    timeTile(
-        "series 30, uniform sellers",
-        () -> "seller_id=" + random.nextInt(SELLER_COUNT) + "&group_by=day,currency",
-        30,
-        100_000 / divisor,
-        readId);
-    timeTile(
-        "total 365", () -> seller.get() + "&group_by=currency", 365, 100_000 / divisor, readId);
-    timeTile(
-        "ten sellers, totals 30",
-        () ->
-            "seller_id="
-                + String.join(",", Stream.generate(() -> "" + drawSeller()).limit(10).toList())
-                + "&group_by=seller_id,currency",
-        30,
-        20_000 / divisor,
-        readId);
-    timeTile("market total 90", () -> "group_by=currency", 90, 4_000 / divisor, readId);
-    timeTile(
-        "market series 90, USD", () -> "currency=USD&group_by=day", 90, 4_000 / divisor, readId);
-    timeTile("market series 90", () -> "group_by=day,currency", 90, 2_000 / divisor, readId);
-    timeTile("top 10, 7 days", () -> top, 7, 200 / divisor, readId);
-    timeTile("top 10, 30 days", () -> top, 30, 200 / divisor, readId);
-  }
-
-  private void timeTile(
-      String label, Supplier<String> parameters, int dayCount, int queryCount, long readId) {
-    String range =
-        "&day.gte=%s&day.lte=%s&min_snapshot=1"
-            .formatted(LocalDate.ofEpochDay(TODAY - dayCount + 1), LocalDate.ofEpochDay(TODAY));
-    String[] texts = new String[queryCount];
-    Arrays.setAll(texts, _ -> "revenue?" + parameters.get() + range);
-    StringBuilder line = new StringBuilder();
-    long firstByteCount = THREADS.getCurrentThreadAllocatedBytes();
-    for (int round = -2; round < 3; round++) {
-      long start = getCpuNanos();
-      for (String text : texts) {
-        fixture.runQuery(text, readId).writeJson(output.clear());
-      }
-      if (round >= 0) {
-        line.append("%10.2f".formatted((getCpuNanos() - start) / 1e3 / queryCount));
-      }
-    }
-    long byteCount = THREADS.getCurrentThreadAllocatedBytes() - firstByteCount;
-    System.out.printf("  %-28s%s us, %d bytes%n", label, line, byteCount / 5 / queryCount);
+  private void timeWideQueries() {
+    timeQuery("seller series, 1 day", () -> drawSellers(1, "day,currency") + drawRange(1, 1));
+    timeQuery(
+        "seller series, 760 days", () -> drawSellers(1, "day,currency") + drawRange(760, 760));
+    timeQuery("seller total, 760 days", () -> drawSellers(1, "currency") + drawRange(760, 760));
+    timeQuery(
+        "5,000 sellers, totals",
+        () -> drawSellers(5_000, "seller_id,currency") + drawRange(30, 30));
+    timeQuery(
+        "5,000 sellers, by day", () -> drawSellers(5_000, "day,currency") + drawRange(30, 30));
+    timeQuery("top 10, 1 day", () -> TOP + 10 + drawRange(1, 1));
+    timeQuery("top 10, 760 days", () -> TOP + 10 + drawRange(760, 760));
+    timeQuery("top 1,000, 30 days", () -> TOP + 1_000 + drawRange(30, 30));
   }
 
   private void timeBulkOperations() {
-    System.out.printf("apply 1,000,000 events: %d ms%n", applyEvents(1_000_000) / 1_000_000);
-    long start = getCpuNanos();
-    List<byte[]> payloads =
-        Arrays.stream(fixture.shards).map(shard -> shard.writeCheckpoint(snapshotId)).toList();
-    long written = getCpuNanos();
-    Arrays.setAll(
-        fixture.shards, i -> Shard.restore(fixture.schema, i, snapshotId, payloads.get(i)));
-    long restored = getCpuNanos();
-    CsvWriter writer = fixture.runQuery("revenue?format=csv", snapshotId).createCsvWriter();
-    long sorted = getCpuNanos();
-    long csvBytes = 0;
-    for (boolean hasMore = true; hasMore; csvBytes += output.readableBytes()) {
-      hasMore = writer.writeChunk(output.clear());
-    }
+    List<byte[]> changes = data.drawChanges(200_000);
+    long applyNanos = measureCpuNanos(() -> data.applyChanges(changes));
+    Shard[] shards = data.fixture.shards;
+    byte[][] payloads = new byte[shards.length][];
+    long id = data.snapshotId - 30L * COMMITS_PER_SECOND;
+    long writeNanos =
+        measureCpuNanos(() -> Arrays.setAll(payloads, i -> shards[i].writeCheckpoint(id)));
+    long restoreNanos =
+        measureCpuNanos(
+            () ->
+                Arrays.setAll(shards, i -> Shard.restore(data.fixture.schema, i, id, payloads[i])));
+    long exportNanos = measureCpuNanos(() -> data.fixture.runQuery("revenue?format=csv", id));
     System.out.printf(
-        "checkpoint %d ms, %d MB; restore %d ms; export %d ms, then %d ms for %d MB of CSV%n",
-        (written - start) / 1_000_000,
-        payloads.stream().mapToLong(payload -> payload.length).sum() / 1_000_000,
-        (restored - written) / 1_000_000,
-        (sorted - restored) / 1_000_000,
-        (getCpuNanos() - sorted) / 1_000_000,
-        csvBytes / 1_000_000);
+        "200,000 events %d ms; checkpoint %d ms; restore %d ms; all groups in order %d ms%n",
+        applyNanos / 1_000_000,
+        writeNanos / 1_000_000,
+        restoreNanos / 1_000_000,
+        exportNanos / 1_000_000);
   }
 
-  private static long getCpuNanos() {
-    return THREADS.getCurrentThreadCpuTime();
+  private void timeQuery(String label, Supplier<String> parameters) {
+    measureWarmNanos(parameters, 1);
+    long nanos = measureWarmNanos(parameters, 1);
+    int batchSize = Math.clamp(2_000_000 / nanos, 1, 1_000);
+    measureWarmNanos(parameters, batchSize);
+    long warmNanos = measureWarmNanos(parameters, batchSize);
+    long[] coldNanos = new long[warmNanos > 10_000_000 ? 3 : COLD_SAMPLE_COUNT];
+    long byteCount = 0;
+    for (int i = 0; i < coldNanos.length; i++) {
+      Query query = parse(parameters);
+      evictCaches();
+      byteCount -= THREADS.getCurrentThreadAllocatedBytes();
+      long start = System.nanoTime();
+      data.fixture.runQuery(query, readId);
+      coldNanos[i] = System.nanoTime() - start;
+      byteCount += THREADS.getCurrentThreadAllocatedBytes();
+    }
+    Arrays.sort(coldNanos);
+    System.out.printf(
+        "%-36s warm %9.2f us, cold %9.1f us, %,11d bytes%n",
+        label,
+        warmNanos / 1e3,
+        coldNanos[coldNanos.length / 2] / 1e3,
+        byteCount / coldNanos.length);
   }
 
-  /** Approximates Zipf(1). */
-  private int drawSeller() {
-    return (int) Math.pow(SELLER_COUNT + 1, random.nextDouble());
+  private long measureWarmNanos(Supplier<String> parameters, int batchSize) {
+    Query[] queries = new Query[batchSize];
+    long nanos = 0;
+    long queryCount = 0;
+    for (long end = System.nanoTime() + MEASUREMENT_NANOS;
+        System.nanoTime() < end;
+        queryCount += batchSize) {
+      Arrays.setAll(queries, _ -> parse(parameters));
+      nanos +=
+          measureCpuNanos(
+              () -> Arrays.stream(queries).forEach(query -> data.fixture.runQuery(query, readId)));
+    }
+    return nanos / queryCount;
+  }
+
+  private Query parse(Supplier<String> parameters) {
+    return data.fixture.parser.parse("revenue?" + parameters.get());
+  }
+
+  /** A long list is drawn uniformly, so that few of its sellers repeat. */
+  private String drawSellers(int count, String groupBy) {
+    LongStream ids =
+        count <= 10
+            ? LongStream.generate(data::drawSellerId)
+            : data.random
+                .longs(1, data.shape.sellerCount())
+                .map(rank -> rank * data.shape.idStride());
+    return ids.limit(count)
+        .mapToObj(Long::toString)
+        .collect(Collectors.joining(",", "seller_id=", "&group_by=" + groupBy));
+  }
+
+  /** 80% of the ranges end today, and the others on any day that the history allows. */
+  private String drawRange(int minDayCount, int maxDayCount) {
+    int dayCount = data.random.nextInt(minDayCount, maxDayCount + 1);
+    int maxAge = Math.max(0, data.shape.dayCount() - dayCount);
+    return formatRange(dayCount, data.random.nextInt(5) == 0 ? data.random.nextInt(maxAge + 1) : 0);
+  }
+
+  private static String formatRange(int dayCount, int age) {
+    LocalDate last = LocalDate.ofEpochDay(TODAY - age);
+    return "&day.gte=" + last.minusDays(dayCount - 1L) + "&day.lte=" + last;
+  }
+
+  private static void evictCaches() {
+    for (int i = 0; i < EVICTION_BUFFER.length; i += Long.BYTES) {
+      EVICTION_BUFFER[i]++;
+    }
+  }
+
+  private static long measureCpuNanos(Runnable work) {
+    long start = THREADS.getCurrentThreadCpuTime();
+    work.run();
+    return THREADS.getCurrentThreadCpuTime() - start;
+  }
+
+  private static long measureHeapBytes() {
+    System.gc();
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 }

@@ -39,7 +39,11 @@ public final class RollupFixture {
   Shard combinedTotals;
 
   public RollupFixture(String ddl, int shardCount) {
-    schema = SchemaDefinition.capture(ddl).compile();
+    this(SchemaDefinition.capture(ddl).compile(), shardCount);
+  }
+
+  public RollupFixture(Schema schema, int shardCount) {
+    this.schema = schema;
     shards = new Shard[shardCount];
     Arrays.setAll(shards, i -> new Shard(schema, i));
     parser = new QueryParser(schema);
@@ -88,7 +92,10 @@ public final class RollupFixture {
   }
 
   public QueryResult runQuery(String text, long readSnapshotId) {
-    Query query = parser.parse(text);
+    return runQuery(parser.parse(text), readSnapshotId);
+  }
+
+  QueryResult runQuery(Query query, long readSnapshotId) {
     List<Shard> sources =
         canReadCombinedTotals(query, readSnapshotId)
             ? List.of(combinedTotals)

@@ -3,8 +3,10 @@ package io.snaproll.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.change.DimensionValue;
 import io.snaproll.query.RollupFixture;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
@@ -90,6 +92,29 @@ final class ShardTest {
     }
     assertThat(fixture.readRows(TOTAL, fixture.commitSnapshot())).isEqualTo("[[\"USD\",1,5]]");
     assertThat(fixture.readRows(TOTAL, wideId)).isEqualTo("[[\"USD\",5,-36893488147419103227]]");
+  }
+
+  @Test
+  void openReaderOutlivesTheReleaseOfItsSnapshot() {
+    fixture.addRow(1, 0, "USD", 5);
+    fixture.addRow(1, 1, "USD", 7);
+    long readId = fixture.commitSnapshot();
+    fixture.addRow(1, 0, "USD", 100);
+    long newestId = fixture.commitSnapshot();
+    Shard shard = fixture.shards[DimensionValue.ofNumber(1).computeShardId(2)];
+    TableReader reader =
+        shard.openReader(fixture.schema.views().getFirst(), false, TimeRanges.of(null), readId);
+    fixture.addRow(1, 1, "USD", 1_000);
+    fixture.commitSnapshot();
+    fixture.release(newestId);
+    List<Long> totals = new ArrayList<>();
+    CellConsumer consumer = (_, _, _, addends, _) -> totals.add(addends[1]);
+    reader.scan(reader.listSeries(), false, consumer);
+    assertThat(totals).containsExactly(12L);
+
+    fixture.release(newestId + 1);
+    assertThatThrownBy(() -> reader.scan(reader.listSeries(), false, consumer))
+        .isInstanceOf(SnapshotUnavailableException.class);
   }
 
   @Test
@@ -205,10 +230,11 @@ final class ShardTest {
               fixture.readRows(
                   "daily?currency=USD&group_by=seller_id&order_by=-net_cents&limit=1", id))
           .isEqualTo("[[%d,1,%d]]", id, id);
-      Shard shard = fixture.shards[0];
-      byte[] payload = shard.writeCheckpoint(id);
-      assertThat(Shard.restore(fixture.schema, 0, id, payload).writeCheckpoint(id))
-          .isEqualTo(payload);
+      RollupFixture restored = new RollupFixture(fixture.schema, fixture.shards.length);
+      Arrays.setAll(
+          restored.shards,
+          i -> Shard.restore(fixture.schema, i, id, fixture.shards[i].writeCheckpoint(id)));
+      assertThat(restored.readRows("daily", id)).isEqualTo(fixture.readRows("daily", id));
       return true;
     } catch (SnapshotUnavailableException e) {
       assertThat(id).as("the held snapshot").isNotEqualTo(1);

@@ -1,0 +1,171 @@
+package io.snaproll.rollup;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Upper bounds of the totals that the series of a {@link Page} have over any of its slots. For each
+ * partition of the series and each accumulator, up to {@link #MAX_LEADER_COUNT} <em>leaders</em>
+ * have a bound of their own, and the <em>floor</em> bounds all other series. A series' bound never
+ * decreases, so it holds for every snapshot and needs no versions.
+ *
+ * <p>A partition is one array: each accumulator's floor, then each accumulator's leaders. A leader
+ * is one long, the bits of its bound as a float and its series index, or 0 if it is unused. The
+ * writer raises the floor before it replaces a leader, and a reader reads the floor last.
+ */
+final class SeriesBounds {
+  static final int MAX_LEADER_COUNT = 16;
+
+  private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final long[][] NO_PARTITIONS = {};
+  private static final int ARRAY_OVERHEAD_BYTES = 24;
+
+  private final int width;
+  private volatile long[][] partitions = NO_PARTITIONS;
+
+  /** Until a cell is negative, a block's last row is the sum of its positive cells. */
+  private boolean hasNegativeCell;
+
+  SeriesBounds(int width) {
+    this.width = width;
+  }
+
+  static int getSeriesIndex(long leader) {
+    return (int) leader;
+  }
+
+  static long getBound(long leader) {
+    return (long) Float.intBitsToFloat((int) (leader >>> Integer.SIZE));
+  }
+
+  /**
+   * Copies the leaders to {@link #MAX_LEADER_COUNT} elements of {@code leaders} from {@code
+   * offset}, which are 0, and returns the floor.
+   */
+  long readLeaders(int partition, int accumulatorIndex, long[] leaders, int offset) {
+    long[] array = getPartition(partition);
+    if (array.length == 0) {
+      return 0;
+    }
+    int leaderCount = array.length / width - 1;
+    int start = width + accumulatorIndex * leaderCount;
+    for (int i = 0; i < leaderCount; i++) {
+      leaders[offset + i] = (long) ELEMENTS.getAcquire(array, start + i);
+    }
+    return (long) ELEMENTS.getAcquire(array, accumulatorIndex);
+  }
+
+  /** Must be called for each cell that is stored, before {@link #raiseBounds}. Writer only. */
+  void recordCells(long[] cells, int length) {
+    long bits = 0;
+    for (int i = 0; i < length; i++) {
+      bits |= cells[i];
+    }
+    if (bits < 0) {
+      hasNegativeCell = true;
+    }
+  }
+
+  /** Makes the bounds of a series cover its block in {@code page}. Writer only. */
+  void raiseBounds(int partition, int seriesIndex, Page page) {
+    long location = page.getLocation(page.findEntry(seriesIndex));
+    if (location == 0) {
+      return;
+    }
+    long[] slab = page.slab();
+    int first = Blocks.getOffset(location);
+    int last = first + (Blocks.countRows(location) - 1) * width;
+    long[] array = getPartition(partition);
+    for (int i = 0; i < width; i++) {
+      long bound = hasNegativeCell ? sumPositiveCells(slab, first + i, last + i) : slab[last + i];
+      while (bound > (array.length == 0 ? 0 : array[i])
+          && !tryRaiseBound(array, i, createLeader(seriesIndex, bound))) {
+        array = growPartition(partition);
+      }
+    }
+  }
+
+  /** Returns a copy without the series that are mapped to {@link Page#ABSENT}. Writer only. */
+  SeriesBounds renumberSeries(IntUnaryOperator mapping) {
+    long[][] copies = Arrays.stream(partitions).map(long[]::clone).toArray(long[][]::new);
+    for (long[] array : copies) {
+      for (int i = width; i < array.length; i++) {
+        int newIndex = array[i] == 0 ? Page.ABSENT : mapping.applyAsInt(getSeriesIndex(array[i]));
+        array[i] = newIndex == Page.ABSENT ? 0 : createLeader(newIndex, getBound(array[i]));
+      }
+    }
+    SeriesBounds result = new SeriesBounds(width);
+    result.hasNegativeCell = hasNegativeCell;
+    result.partitions = copies;
+    return result;
+  }
+
+  long estimateSizeBytes() {
+    return Arrays.stream(partitions)
+        .mapToLong(array -> ARRAY_OVERHEAD_BYTES + (long) array.length * Long.BYTES)
+        .sum();
+  }
+
+  private long[] getPartition(int partition) {
+    long[][] current = partitions;
+    return partition < current.length ? current[partition] : LongArrays.EMPTY_ARRAY;
+  }
+
+  private long sumPositiveCells(long[] slab, int first, int last) {
+    long sum = Math.max(0, slab[first]);
+    for (int index = first + width; index <= last; index += width) {
+      sum += Math.max(0, slab[index] - slab[index - width]);
+    }
+    return sum;
+  }
+
+  /** Returns false if the array has to grow first. Leaders compare as their bounds do. */
+  private boolean tryRaiseBound(long[] array, int accumulatorIndex, long leader) {
+    int leaderCount = array.length / width - 1;
+    if (leaderCount <= 0) {
+      return false;
+    }
+    int start = width + accumulatorIndex * leaderCount;
+    int lowest = start;
+    for (int i = start; i < start + leaderCount; i++) {
+      if (getSeriesIndex(array[i]) == getSeriesIndex(leader) && array[i] != 0) {
+        ELEMENTS.setRelease(array, i, Math.max(array[i], leader));
+        return true;
+      }
+      lowest = array[i] < array[lowest] ? i : lowest;
+    }
+    if (array[lowest] != 0 && leaderCount < MAX_LEADER_COUNT) {
+      return false;
+    }
+    long floor = Math.max(array[accumulatorIndex], getBound(Math.min(array[lowest], leader)));
+    ELEMENTS.setRelease(array, accumulatorIndex, floor);
+    ELEMENTS.setRelease(array, lowest, Math.max(array[lowest], leader));
+    return true;
+  }
+
+  private long[] growPartition(int partition) {
+    long[] old = getPartition(partition);
+    int oldCount = Math.max(0, old.length / width - 1);
+    int newCount = Math.max(1, 2 * oldCount);
+    long[] array = new long[width * (1 + newCount)];
+    for (int i = 0; i < width && oldCount > 0; i++) {
+      array[i] = old[i];
+      System.arraycopy(old, width + i * oldCount, array, width + i * newCount, oldCount);
+    }
+    long[][] grown = Arrays.copyOf(partitions, Math.max(partitions.length, partition + 1));
+    Arrays.fill(grown, partitions.length, grown.length, LongArrays.EMPTY_ARRAY);
+    grown[partition] = array;
+    partitions = grown;
+    return array;
+  }
+
+  /** Rounds the bound up. */
+  private static long createLeader(int seriesIndex, long bound) {
+    float rounded = (float) bound;
+    int bits = Float.floatToRawIntBits((long) rounded < bound ? Math.nextUp(rounded) : rounded);
+    return ((long) bits << Integer.SIZE) | seriesIndex;
+  }
+}

@@ -1,0 +1,126 @@
+package io.snaproll.query;
+
+import io.snaproll.rollup.Shard;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The 64 shards of a marketplace for {@link RollupBenchmark}, and a source of further changes. */
+final class BenchmarkData {
+  static final long TODAY = LocalDate.of(2027, 1, 8).toEpochDay();
+  static final int COMMITS_PER_SECOND = 50;
+  static final int COMMIT_EVENT_COUNT = 87_000 / COMMITS_PER_SECOND;
+
+  private static final String DDL =
+      """
+      CREATE TABLE orders (
+        id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL, seller_id BIGINT NOT NULL,
+        day DATE NOT NULL, currency VARCHAR NOT NULL, amount BIGINT NOT NULL, refund BIGINT NOT NULL
+      ) WITH (version_column = 'version');
+      CREATE MATERIALIZED VIEW revenue WITH (shard_column = 'seller_id', unit_column = 'currency') AS
+      SELECT seller_id, day, currency, COUNT(*) AS order_count, SUM(amount) AS gross_cents,
+             SUM(refund) AS refund_cents, SUM(amount - refund) AS net_cents
+      FROM orders GROUP BY 1, 2, 3;
+      """;
+  private static final int[] CURRENCY_BY_DECILE = {0, 0, 0, 0, 0, 1, 1, 1, 2, 3};
+
+  /** How the history is distributed. */
+  enum Distribution {
+    /** Orders of Zipf(1) sellers, one for every four sellers a day; 5% in any currency. */
+    SPARSE_ZIPF,
+    /** Orders of uniformly drawn sellers, one for every 50 sellers a day. */
+    SPARSE_EQUAL,
+    /** A group for each seller and day, with revenue in inverse proportion to the seller's rank. */
+    DENSE_ZIPF,
+    /** A group for each seller and day, all in one currency and with the same mean revenue. */
+    DENSE_EQUAL
+  }
+
+  /** The id of the seller of rank r is r times {@code idStride}. */
+  record Shape(
+      Distribution distribution, int sellerCount, int dayCount, int currencyCount, long idStride) {}
+
+  final Shape shape;
+  final RollupFixture fixture = new RollupFixture(DDL, 64);
+  final SplittableRandom random = new SplittableRandom(1);
+  long snapshotId;
+
+  BenchmarkData(Shape shape) {
+    this.shape = shape;
+    for (long day = TODAY - shape.dayCount + 1; day <= TODAY; day++) {
+      addHistory(day);
+      applyChanges(List.of(fixture.takeChanges()));
+      fixture.release(snapshotId);
+    }
+    fixture.combineTotals();
+  }
+
+  /** Returns the changes of one commit: 4% are on any day of the history, the rest are today. */
+  List<byte[]> drawChanges(int eventCount) {
+    for (int i = 0; i < eventCount; i++) {
+      addOrder(random.nextInt(100) < 4 ? TODAY - random.nextInt(shape.dayCount) : TODAY);
+    }
+    return List.of(fixture.takeChanges());
+  }
+
+  void applyChanges(List<byte[]> changes) {
+    Shard.apply(fixture.shards, fixture.combinedTotals, ++snapshotId, changes);
+  }
+
+  long drawSellerId() {
+    return drawRank() * shape.idStride;
+  }
+
+  long countGroups() {
+    long count = 0;
+    for (Shard shard : fixture.shards) {
+      Query query = fixture.parser.parse("revenue?format=csv");
+      count += QueryExecutor.execute(query, List.of(shard), snapshotId).rowCount();
+    }
+    return count;
+  }
+
+  private void addHistory(long day) {
+    boolean equal = hasEqualSellers();
+    switch (shape.distribution) {
+      case SPARSE_ZIPF, SPARSE_EQUAL -> {
+        for (int i = shape.sellerCount / (equal ? 50 : 4); i > 0; i--) {
+          addOrder(day);
+        }
+      }
+      case DENSE_ZIPF, DENSE_EQUAL -> {
+        for (int rank = 1; rank <= shape.sellerCount; rank++) {
+          double meanCents = 50_000.0 * (equal ? 1 : (double) shape.sellerCount / rank);
+          addRow(rank, day, getCurrency(rank), (long) (meanCents * random.nextDouble(0.2, 1.8)));
+        }
+      }
+    }
+  }
+
+  private void addOrder(long day) {
+    int rank = drawRank();
+    boolean anyCurrency = shape.distribution == Distribution.SPARSE_ZIPF && random.nextInt(20) == 0;
+    int currency = anyCurrency ? random.nextInt(shape.currencyCount) : getCurrency(rank);
+    addRow(rank, day, currency, 100 + random.nextLong(500L << random.nextInt(8)));
+  }
+
+  private void addRow(int rank, long day, int currency, long cents) {
+    fixture.addRow(rank * shape.idStride, day, "C" + currency, cents, cents / 20);
+  }
+
+  private int getCurrency(int rank) {
+    return shape.currencyCount == 4 ? CURRENCY_BY_DECILE[rank % 10] : rank % shape.currencyCount;
+  }
+
+  private boolean hasEqualSellers() {
+    return shape.distribution == Distribution.SPARSE_EQUAL
+        || shape.distribution == Distribution.DENSE_EQUAL;
+  }
+
+  /** The Zipf(1) distribution is approximated. */
+  private int drawRank() {
+    return hasEqualSellers()
+        ? 1 + random.nextInt(shape.sellerCount)
+        : (int) Math.pow(shape.sellerCount + 1, random.nextDouble());
+  }
+}
