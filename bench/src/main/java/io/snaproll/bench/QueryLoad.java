@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.IntSupplier;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -27,6 +29,8 @@ import java.util.function.Function;
 final class QueryLoad implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final long POLL_INTERVAL_NANOS = 100_000;
 
   private final EventLoopGroup eventLoops;
   private final List<SessionGroup> groups = new ArrayList<>();
@@ -40,7 +44,9 @@ final class QueryLoad implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             settings.groupCount(),
-            hasEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            hasEpoll
+                ? EpollIoHandler.newFactory(0, () -> QueryLoad::pollSockets)
+                : NioIoHandler.newFactory());
     int poolSize = Math.max(1, connectionCount / settings.groupCount() / nodeUrls.size());
     for (int index = 0; index < settings.groupCount(); index++) {
       EventLoop eventLoop = eventLoops.next();
@@ -58,6 +64,20 @@ final class QueryLoad implements AutoCloseable {
               .toList();
       groups.add(new SessionGroup(settings, eventLoop, pools, random.split()));
     }
+  }
+
+  /**
+   * Polls instead of waiting on the sockets. Over loopback, a server's write would otherwise pay
+   * for the interrupt that wakes this thread, which a remote client does not cost it.
+   */
+  private static int pollSockets(IntSupplier readyCountSupplier, boolean hasTasks)
+      throws Exception {
+    int readyCount = readyCountSupplier.get();
+    if (readyCount == 0 && !hasTasks) {
+      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      return readyCountSupplier.get();
+    }
+    return readyCount;
   }
 
   void awaitConnections() throws InterruptedException {
