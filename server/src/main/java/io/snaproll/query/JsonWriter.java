@@ -9,7 +9,7 @@ import tools.jackson.core.io.JsonStringEncoder;
 
 /** Writes the {@code columns} and {@code rows} members of a JSON answer. */
 final class JsonWriter extends RowFormatter {
-  private static final int FLUSH_BYTE_COUNT = 7 * 1024;
+  static final int FLUSH_BYTE_COUNT = 7 * 1024;
   private static final byte[] NULL = "null".getBytes(US_ASCII);
 
   /** A writer uses its thread's buffer only during {@link #write}, which does not block. */

@@ -17,7 +17,7 @@ public final class Query {
   private final boolean byTime;
   private final long limit;
   private final ReadOptions options;
-  private final String text;
+  private final String cacheKey;
 
   Query(
       View view,
@@ -25,13 +25,13 @@ public final class Query {
       ResultShape shape,
       long limit,
       ReadOptions options,
-      String text) {
+      String cacheKey) {
     this.view = view;
     this.shape = shape;
     this.filters = filters;
     this.limit = limit;
     this.options = options;
-    this.text = text;
+    this.cacheKey = cacheKey;
     int timeIndex = view.timeDimensionIndex();
     timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
     byTime = shape.keyDimensions().length < shape.groupBy().size();
@@ -47,7 +47,7 @@ public final class Query {
 
   /** Returns the text without the read options: equal keys give equal rows at one snapshot. */
   public String cacheKey() {
-    return QueryParser.removeReadOptions(text);
+    return cacheKey;
   }
 
   /** Returns the shards that can hold a matching group; contradictory filters leave none. */

@@ -62,7 +62,7 @@ final class QueryBuilder {
     seenNames.add(name);
   }
 
-  Query build(String text) {
+  Query build(String cacheKey) {
     if (snapshot.isPresent() && tag.isPresent()) {
       throw createError(
           "tag", tag.get(), "it cannot be combined with snapshot=" + snapshot.getAsLong());
@@ -76,7 +76,7 @@ final class QueryBuilder {
     }
     ReadOptions options = new ReadOptions(minSnapshot, snapshot, tag, maxStalenessMillis, csv);
     ResultShape shape = columns.getShape(groupBy, orderBy);
-    Query query = new Query(columns.view(), filters, shape, limit, options, text);
+    Query query = new Query(columns.view(), filters, shape, limit, options, cacheKey);
     int unitIndex = columns.view().unitDimensionIndex();
     if (unitIndex >= 0 && !query.isConstantInRow(unitIndex)) {
       String unit = columns.dimensions().get(unitIndex).name();

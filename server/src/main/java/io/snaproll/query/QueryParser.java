@@ -38,7 +38,7 @@ public final class QueryParser {
           "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
     }
     QueryBuilder builder = new QueryBuilder(columns);
-
+    StringBuilder cacheKey = new StringBuilder(text.length()).append(text, 0, end);
     for (int start = end + 1; start < text.length(); start = end + 1) {
       end = findDelimiter(text, '&', start, text.length());
       if (end > start) {
@@ -46,22 +46,12 @@ public final class QueryParser {
         String name = decode(text.substring(start, nameEnd), encoded);
         String value = decode(text.substring(Math.min(nameEnd + 1, end), end), encoded);
         builder.addParameter(name, value);
+        if (!QueryBuilder.isReadOption(name)) {
+          cacheKey.append('&').append(text, start, end);
+        }
       }
     }
-    return builder.build(text);
-  }
-
-  /** Returns valid query text without its read options. */
-  static String removeReadOptions(String text) {
-    int end = findDelimiter(text, '?', 0, text.length());
-    StringBuilder result = new StringBuilder(text.substring(0, end));
-    for (int start = end + 1; start < text.length(); start = end + 1) {
-      end = findDelimiter(text, '&', start, text.length());
-      if (!QueryBuilder.isReadOption(text.substring(start, findDelimiter(text, '=', start, end)))) {
-        result.append('&').append(text.substring(start, end));
-      }
-    }
-    return result.toString();
+    return builder.build(cacheKey.toString());
   }
 
   private static int findDelimiter(String text, char delimiter, int start, int end) {

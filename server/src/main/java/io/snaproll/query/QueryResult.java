@@ -2,7 +2,7 @@ package io.snaproll.query;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -57,9 +57,13 @@ public final class QueryResult {
 
   /** Formats the JSON once, for a result that will be written many times. */
   public void retainJson() {
-    ByteBuf json = Unpooled.buffer();
-    writeJson(json);
-    retainedJson = ByteBufUtil.getBytes(json);
+    ByteBuf json = ByteBufAllocator.DEFAULT.ioBuffer(JsonWriter.FLUSH_BYTE_COUNT);
+    try {
+      writeJson(json);
+      retainedJson = ByteBufUtil.getBytes(json);
+    } finally {
+      json.release();
+    }
   }
 
   /** Returns a writer that is positioned before the header row. */

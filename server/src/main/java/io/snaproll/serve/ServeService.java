@@ -26,6 +26,7 @@ public final class ServeService {
   private final Checkpointer checkpointer;
   private final CoordinatedRead.Context readContext;
   private final ScanCache scanCache;
+  private final ResultCache resultCache = new ResultCache();
   private final AtomicInteger readCount = new AtomicInteger();
 
   public ServeService(Cluster cluster, long checkpointIntervalMillis) {
@@ -65,27 +66,41 @@ public final class ServeService {
     ServedShards served = replicator.getServed();
     ReadOptions options = query.options();
     long snapshotId = served.snapshotId();
-    Shard combinedTotals = served.findCombinedTotals(query, snapshotId);
+    long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
     if (snapshotId < options.minSnapshot()
         || options.snapshot().isPresent()
         || options.tag().isPresent()
-        || (combinedTotals == null ? query.isScan() : query.isScan(combinedTotals))) {
+        || options.csv()
+        || stalenessMillis > options.maxStalenessMillis().orElse(Long.MAX_VALUE)
+        || !ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)) {
+      return null;
+    }
+    QueryResult result = resultCache.find(query, snapshotId);
+    if (result == null) {
+      result = tryExecuteInline(query, served);
+      if (result == null) {
+        return null;
+      }
+      resultCache.offer(query, snapshotId, result);
+    }
+    return new Answer(snapshotId, served.commitTimeMillis(), stalenessMillis, List.of(result));
+  }
+
+  private @Nullable QueryResult tryExecuteInline(Query query, ServedShards served) {
+    Shard combinedTotals = served.findCombinedTotals(query, served.snapshotId());
+    if (combinedTotals == null ? query.isScan() : query.isScan(combinedTotals)) {
       return null;
     }
     List<Shard> shards =
         combinedTotals == null
             ? served.findShards(query.shardIds(cluster.lake().config().shardCount()))
             : List.of(combinedTotals);
-    long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
-    if (shards == null
-        || !ShardRouter.prefersLocal(cluster, snapshotId)
-        || stalenessMillis > options.maxStalenessMillis().orElse(Long.MAX_VALUE)) {
+    if (shards == null) {
       return null;
     }
     try {
-      QueryResult result =
-          QueryResult.merge(query, List.of(QueryExecutor.execute(query, shards, snapshotId)));
-      return new Answer(snapshotId, served.commitTimeMillis(), stalenessMillis, List.of(result));
+      return QueryResult.merge(
+          query, List.of(QueryExecutor.execute(query, shards, served.snapshotId())));
     } catch (SnapshotUnavailableException e) {
       return null;
     }

@@ -27,7 +27,8 @@ final class ShardRouter {
   /** Captures the current progress; {@code rotation} spreads reads over equal replicas. */
   ShardRouter(Cluster cluster, int rotation) {
     ServeProgress own = cluster.peers().getServeProgress(cluster.self());
-    replicas.add(new Replica(cluster.self(), own, prefersLocal(cluster, own.snapshotId())));
+    long stalenessMillis = cluster.log().getStalenessMillis(own.snapshotId());
+    replicas.add(new Replica(cluster.self(), own, prefersLocal(cluster, own.snapshotId(), stalenessMillis)));
     List<Member> members = cluster.state().getMembership().members();
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(Math.floorMod(rotation + i, members.size()));
@@ -42,8 +43,7 @@ final class ShardRouter {
    * Returns whether to read local shards at {@code snapshotId} even if a peer is ahead. When every
    * node lags about equally, forwarding would only add work and overload the one that lags least.
    */
-  static boolean prefersLocal(Cluster cluster, long snapshotId) {
-    long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
+  static boolean prefersLocal(Cluster cluster, long snapshotId, long stalenessMillis) {
     if (stalenessMillis <= FRESH_MILLIS) {
       return true;
     }
