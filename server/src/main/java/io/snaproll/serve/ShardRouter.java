@@ -28,7 +28,8 @@ final class ShardRouter {
   ShardRouter(Cluster cluster, int rotation) {
     ServeProgress own = cluster.peers().getServeProgress(cluster.self());
     long stalenessMillis = cluster.log().getStalenessMillis(own.snapshotId());
-    replicas.add(new Replica(cluster.self(), own, prefersLocal(cluster, own.snapshotId(), stalenessMillis)));
+    replicas.add(
+        new Replica(cluster.self(), own, prefersLocal(cluster, own.snapshotId(), stalenessMillis)));
     List<Member> members = cluster.state().getMembership().members();
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(Math.floorMod(rotation + i, members.size()));

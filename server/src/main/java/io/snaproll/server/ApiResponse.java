@@ -2,12 +2,7 @@ package io.snaproll.server;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
@@ -15,12 +10,18 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A response whose body is either part of {@code head} or streamed from {@code stream}.
+ * A response whose body is either in {@code body} or streamed from {@code stream}.
  *
+ * @param headerLines ASCII lines that each end with CRLF, and never hold a caller's text
  * @param sizeBytes an estimate of the memory that it holds until it has been sent
  */
-record ApiResponse(HttpResponse head, @Nullable BodyStream stream, long sizeBytes) {
-  private static final int RETRY_AFTER_SECONDS = 1;
+record ApiResponse(
+    HttpResponseStatus status,
+    String headerLines,
+    ByteBuf body,
+    @Nullable BodyStream stream,
+    long sizeBytes) {
+  static final String JSON_TYPE = "application/json";
 
   interface BodyStream {
     /** Writes the next part of the body, and returns whether another follows. */
@@ -30,21 +31,26 @@ record ApiResponse(HttpResponse head, @Nullable BodyStream stream, long sizeByte
   /** An RFC 9457 problem. */
   record Problem(String type, String title, int status, String code, String detail) {}
 
-  static ApiResponse of(HttpResponseStatus status, CharSequence contentType, ByteBuf body) {
-    HttpResponse head = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
-    head.headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
-    return new ApiResponse(head, null, body.readableBytes());
+  static ApiResponse of(HttpResponseStatus status, String contentType, ByteBuf body) {
+    return new ApiResponse(
+        status, formatContentType(contentType), body, null, body.readableBytes());
+  }
+
+  static ApiResponse ofStream(String contentType, BodyStream stream, long sizeBytes) {
+    return new ApiResponse(
+        HttpResponseStatus.OK,
+        formatContentType(contentType),
+        Unpooled.EMPTY_BUFFER,
+        stream,
+        sizeBytes);
   }
 
   static ApiResponse ofJson(HttpResponseStatus status, Object value) {
-    return of(status, HttpHeaderValues.APPLICATION_JSON, encodeJson(value));
+    return of(status, JSON_TYPE, encodeJson(value));
   }
 
   static ApiResponse ofNoContent() {
-    return new ApiResponse(
-        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT), null, 0);
+    return new ApiResponse(HttpResponseStatus.NO_CONTENT, "", Unpooled.EMPTY_BUFFER, null, 0);
   }
 
   static ApiResponse ofRefusal(RequestException refusal) {
@@ -54,14 +60,22 @@ record ApiResponse(HttpResponse head, @Nullable BodyStream stream, long sizeByte
         new Problem(
             "about:blank", status.reasonPhrase(), status.code(), code.wireName(), refusal.detail());
     ApiResponse response = of(status, "application/problem+json", encodeJson(problem));
-    if (code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE) {
-      response.head().headers().addInt(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
-    }
-    return response;
+    return code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE
+        ? response.withHeader("retry-after", "1")
+        : response;
+  }
+
+  ApiResponse withHeader(String name, String value) {
+    return new ApiResponse(
+        status, headerLines + name + ": " + value + "\r\n", body, stream, sizeBytes);
   }
 
   CompletableFuture<ApiResponse> toFuture() {
     return CompletableFuture.completedFuture(this);
+  }
+
+  private static String formatContentType(String contentType) {
+    return "content-type: " + contentType + "\r\n";
   }
 
   private static ByteBuf encodeJson(Object value) {

@@ -1,6 +1,5 @@
 package io.snaproll.server;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -113,8 +112,7 @@ final class ApiRouter {
             new RequestException(
                 ErrorCode.METHOD_NOT_ALLOWED,
                 "%s takes %s, not %s".formatted(path, allowed, method)));
-    response.head().headers().add(HttpHeaderNames.ALLOW, allowed);
-    return response.toFuture();
+    return response.withHeader("allow", allowed).toFuture();
   }
 
   private static String decode(String segment) {

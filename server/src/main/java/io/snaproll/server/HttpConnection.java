@@ -4,14 +4,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
@@ -133,9 +130,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       head = request;
       ApiRouter.checkBodySize(request, HttpUtil.getContentLength(request, 0L));
       if (HttpUtil.is100ContinueExpected(request)) {
-        var _ =
-            context.writeAndFlush(
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        ResponseSender.sendContinue(context);
       }
     }
     HttpRequest request = head;
@@ -197,13 +192,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     long sizeBytes =
         response.sizeBytes() > MAX_UNRESERVED_RESPONSE_BYTES ? response.sizeBytes() : 0;
     if (sizeBytes > 0 && !budget.tryReserve(sizeBytes, 0)) {
-      ReferenceCountUtil.release(response.head());
+      response.body().release();
       respond(context, request, ApiResponse.ofRefusal(refuseOverload()));
       return;
     }
     boolean keepAlive = HttpUtil.isKeepAlive(request);
     closing |= !keepAlive;
-    ChannelFuture sent = ResponseSender.send(context, request, response);
+    ChannelFuture sent =
+        ResponseSender.send(
+            context,
+            keepAlive && request.protocolVersion().isKeepAliveDefault()
+                ? response
+                : response.withHeader("connection", keepAlive ? "keep-alive" : "close"),
+            request.method().equals(HttpMethod.HEAD));
     if (sent.isSuccess() && sizeBytes == 0 && keepAlive) {
       return;
     }
@@ -230,9 +231,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void refuseIncompleteRequest(ChannelHandlerContext context, RequestException refusal) {
     closing = true;
     endRequest();
-    HttpResponse response = ApiResponse.ofRefusal(refusal).head();
-    HttpUtil.setKeepAlive(response, false);
-    var _ = context.writeAndFlush(response);
+    var _ =
+        ResponseSender.send(
+            context, ApiResponse.ofRefusal(refusal).withHeader("connection", "close"), false);
     Runnable closure =
         () -> {
           var _ = context.close();

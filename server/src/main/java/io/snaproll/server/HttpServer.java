@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.snaproll.cluster.Sockets;
 import io.snaproll.runtime.Environment;
@@ -76,7 +75,6 @@ final class HttpServer implements AutoCloseable {
         .addLast(
             new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
             new HttpRequestDecoder(config),
-            new HttpResponseEncoder(),
             new HttpConnection(router, budget, channel.eventLoop()));
   }
 }

@@ -8,11 +8,6 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -39,11 +34,8 @@ class ResponseSenderTest {
     ChannelFuture sent =
         ResponseSender.send(
             channel.pipeline().lastContext(),
-            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"),
-            new ApiResponse(
-                new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK),
-                _ -> ++chunkCount < 100,
-                0));
+            ApiResponse.ofStream("text/csv", _ -> ++chunkCount < 100, 0),
+            false);
     channel.runPendingTasks();
     assertThat(chunkCount).isEqualTo(1);
 
