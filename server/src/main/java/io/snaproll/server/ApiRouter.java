@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 /** Maps each method and path of the HTTP API to its endpoint. Thread-safe. */
 final class ApiRouter {
   private static final String ROLLUPS_PREFIX = "/v1/rollups/";
+  private static final String QUERIES_PATH = "/v1/queries";
   private static final long MAX_JSON_BODY_BYTES = 1 << 20;
 
   /** The handler's second argument is the path's {@code *} segment, or empty. */
@@ -43,7 +44,7 @@ final class ApiRouter {
     routes =
         List.of(
             new Route(HttpMethod.GET, ROLLUPS_PREFIX + "*", (request, _) -> getRollup(request)),
-            new Route(HttpMethod.POST, "/v1/queries", (request, _) -> queries.postQueries(request)),
+            new Route(HttpMethod.POST, QUERIES_PATH, (request, _) -> queries.postQueries(request)),
             new Route(HttpMethod.POST, "/v1/tables/*/events", events::postTableEvents),
             new Route(HttpMethod.POST, "/v1/events", (request, _) -> events.postEvents(request)),
             new Route(HttpMethod.POST, "/v1/pins", (request, _) -> snapshots.createPin(request)),
@@ -69,6 +70,10 @@ final class ApiRouter {
             ErrorCode.TOO_LARGE, "the body is above the limit of " + maxBytes + " bytes");
       }
     }
+  }
+
+  static boolean isQuery(HttpRequest request) {
+    return request.uri().startsWith(ROLLUPS_PREFIX) || request.uri().startsWith(QUERIES_PATH);
   }
 
   /** Returns a future that always completes normally: a failure becomes an error response. */

@@ -44,6 +44,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final ApiRouter router;
   private final RequestBudget budget;
+  private final LoadShedder shedder;
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private final Executor eventLoop;
   private @Nullable HttpRequest head;
@@ -54,9 +55,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean closing;
   private int idlePeriodCount;
 
-  HttpConnection(ApiRouter router, RequestBudget budget, Executor eventLoop) {
+  HttpConnection(ApiRouter router, RequestBudget budget, LoadShedder shedder, Executor eventLoop) {
     this.router = router;
     this.budget = budget;
+    this.shedder = shedder;
     this.eventLoop =
         task -> {
           try {
@@ -168,6 +170,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void dispatch(ChannelHandlerContext context, HttpRequest request) {
+    if (shedder.shouldRefuseQuery() && ApiRouter.isQuery(request)) {
+      RequestException refusal =
+          new RequestException(
+              ErrorCode.OVERLOADED, "this node receives more queries than it can answer");
+      respond(context, request, ApiResponse.ofRefusal(refusal));
+      return;
+    }
     CompletableFuture<ApiResponse> response =
         router.route(new ApiRequest(request, bodyChunks, eventLoop, context.alloc()));
     if (response.isDone()) {

@@ -1,14 +1,19 @@
 package io.snaproll.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.EventExecutor;
 import io.snaproll.cluster.Sockets;
 import io.snaproll.runtime.Environment;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The HTTP listener, with one event loop per processor. */
@@ -24,6 +29,7 @@ final class HttpServer implements AutoCloseable {
   private final RequestBudget budget;
   private final Duration stallTimeout;
   private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, LoadShedder> sheddersByEventLoop = new HashMap<>();
   private final Channel listener;
 
   HttpServer(ApiRouter router, NodeOptions options, Environment environment) throws IOException {
@@ -47,6 +53,13 @@ final class HttpServer implements AutoCloseable {
     this.budget = budget;
     this.stallTimeout = stallTimeout;
     eventLoops = Sockets.createEventLoops("http", environment.processorCount());
+    for (EventExecutor eventLoop : eventLoops) {
+      LoadShedder shedder = new LoadShedder(environment::monotonicMillis);
+      sheddersByEventLoop.put(eventLoop, shedder);
+      var _ =
+          eventLoop.scheduleWithFixedDelay(
+              shedder::beginIteration, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
     listener = Sockets.listen(eventLoops, options.host(), options.port(), this::initialize);
   }
 
@@ -75,6 +88,10 @@ final class HttpServer implements AutoCloseable {
         .addLast(
             new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
             new HttpRequestDecoder(config),
-            new HttpConnection(router, budget, channel.eventLoop()));
+            new HttpConnection(
+                router,
+                budget,
+                requireNonNull(sheddersByEventLoop.get(channel.eventLoop())),
+                channel.eventLoop()));
   }
 }
