@@ -16,12 +16,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -36,20 +30,6 @@ public final class Sockets {
   private Sockets() {}
 
   public static EventLoopGroup createEventLoops(String name, int threadCount) {
-    if (name.equals("http")) {
-      IoUringIoHandlerConfig config = new IoUringIoHandlerConfig().setRingSize(4096);
-      if (Boolean.getBoolean("snaproll.bufferRing")) {
-        config.setBufferRingConfig(
-            IoUringBufferRingConfig.builder()
-                .bufferGroupId((short) 1)
-                .bufferRingSize((short) 1024)
-                .batchSize(512)
-                .allocator(new IoUringFixedBufferRingAllocator(4096))
-                .build());
-      }
-      return new MultiThreadIoEventLoopGroup(
-          threadCount, new DefaultThreadFactory(name, true), IoUringIoHandler.newFactory(config));
-    }
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name, true),
@@ -59,23 +39,11 @@ public final class Sockets {
   public static Channel listen(
       EventLoopGroup eventLoops, String host, int port, Consumer<Channel> initializer)
       throws IOException {
-    boolean usesRing =
-        eventLoops.next() instanceof io.netty.channel.IoEventLoop loop
-            && loop.isIoType(IoUringIoHandler.class);
     ChannelFuture bound =
         new ServerBootstrap()
-            .childOption(
-                IoUringChannelOption.IO_URING_BUFFER_GROUP_ID,
-                usesRing && Boolean.getBoolean("snaproll.bufferRing")
-                    ? Short.valueOf((short) 1)
-                    : null)
             .group(eventLoops)
             .channel(
-                usesRing
-                    ? IoUringServerSocketChannel.class
-                    : Epoll.isAvailable()
-                        ? EpollServerSocketChannel.class
-                        : NioServerSocketChannel.class)
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(toHandler(initializer))
