@@ -6,9 +6,9 @@ import io.snaproll.schema.View;
 
 /**
  * Estimates the time of a query from its text; journal/rollup-layout.md has the measurements. A
- * query is a scan if it reads every shard, may read an old snapshot, or leaves the number of its
- * series or time buckets open. Only the number of units is assumed to be small. In the combined
- * totals of all shards, the number of series is known.
+ * query is a scan if it reads every shard, or leaves the number of its series or time buckets open.
+ * Only the number of units is assumed to be small. In the combined totals of all shards, the number
+ * of series is known.
  */
 final class QueryCost {
   private static final double MAX_INLINE_NANOS = 100_000;
@@ -39,11 +39,7 @@ final class QueryCost {
   }
 
   private static boolean isScan(Query query, double seriesCount) {
-    ReadOptions options = query.options();
-    return options.csv()
-        || options.snapshot().isPresent()
-        || options.tag().isPresent()
-        || seriesCount * estimateSeriesNanos(query) > MAX_INLINE_NANOS;
+    return query.options().csv() || seriesCount * estimateSeriesNanos(query) > MAX_INLINE_NANOS;
   }
 
   private static double estimateSeriesCount(Query query) {

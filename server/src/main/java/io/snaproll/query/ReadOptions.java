@@ -13,4 +13,8 @@ public record ReadOptions(
     OptionalLong snapshot,
     Optional<String> tag,
     OptionalLong maxStalenessMillis,
-    boolean csv) {}
+    boolean csv) {
+  public boolean fixesSnapshot() {
+    return snapshot.isPresent() || tag.isPresent();
+  }
+}

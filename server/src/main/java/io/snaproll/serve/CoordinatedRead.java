@@ -1,5 +1,7 @@
 package io.snaproll.serve;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -33,6 +35,7 @@ final class CoordinatedRead {
   private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
   private static final long POINT_HEDGE_DELAY_MILLIS = 20;
   private static final long SCAN_HEDGE_DELAY_MILLIS = 80;
+  private static final long MAX_INLINE_MERGE_ROW_COUNT = 500;
   private static final long MAX_RETRY_DELAY_MILLIS = 50;
 
   /** What all reads of a node share. */
@@ -103,22 +106,38 @@ final class CoordinatedRead {
         fail(lastRefusal);
       }
     } else {
-      attempts.forEach(attempt -> avoidedMembers.addAll(attempt.listPendingMembers()));
+      attempts.forEach(this::avoidSlowMembers);
       tryStartAttempt();
     }
     if (!finished) {
       long delayMillis =
           attempts.isEmpty()
               ? Math.clamp(elapsedMillis / 2, 1, MAX_RETRY_DELAY_MILLIS)
-              : ScanPool.isScan(queries) ? SCAN_HEDGE_DELAY_MILLIS : POINT_HEDGE_DELAY_MILLIS;
+              : mayRunLong() ? SCAN_HEDGE_DELAY_MILLIS : POINT_HEDGE_DELAY_MILLIS;
       cluster.environment().schedule(delayMillis, executor, this::step);
     }
   }
 
+  /** A local scan is not hedged: another node would only repeat it. */
+  private void avoidSlowMembers(Attempt attempt) {
+    for (Member member : attempt.listPendingMembers()) {
+      if (!member.equals(cluster.self())
+          || !context
+              .localReader()
+              .hasInMemory(
+                  requireNonNull(attempt.route().get(member)), attempt.selection().snapshotId())) {
+        avoidedMembers.add(member);
+      }
+    }
+  }
+
+  private boolean mayRunLong() {
+    return options.fixesSnapshot() || ScanPool.isScan(queries);
+  }
+
   /** Returns whether an attempt waits only for long work, not for a snapshot or a failed node. */
   private boolean isExecuting() {
-    boolean mayLoadCheckpoints = options.snapshot().isPresent() || options.tag().isPresent();
-    return (mayLoadCheckpoints || ScanPool.isScan(queries))
+    return mayRunLong()
         && attempts.stream()
             .anyMatch(
                 attempt ->
@@ -218,7 +237,7 @@ final class CoordinatedRead {
     var _ =
         context
             .scanPool()
-            .run(queries, () -> merge(attempt))
+            .run(isLarge(attempt), () -> merge(attempt))
             .whenComplete(
                 (merged, failure) -> {
                   if (failure == null) {
@@ -227,6 +246,15 @@ final class CoordinatedRead {
                     answer.completeExceptionally(failure);
                   }
                 });
+  }
+
+  /** The size of a remote part is not known before it is decoded. */
+  private boolean isLarge(Attempt attempt) {
+    if (!attempt.route().keySet().equals(Set.of(cluster.self()))) {
+      return ScanPool.isScan(queries);
+    }
+    List<PartialResult> results = requireNonNull(attempt.parts().get(cluster.self())).get();
+    return results.stream().mapToLong(PartialResult::rowCount).sum() > MAX_INLINE_MERGE_ROW_COUNT;
   }
 
   private Answer merge(Attempt attempt) {

@@ -62,6 +62,17 @@ final class LocalReader {
     return woken.thenCompose(_ -> readApplied(queries, shardIds, snapshotId));
   }
 
+  /** Returns whether a read would need neither a newer snapshot nor the lake. */
+  boolean hasInMemory(BitSet shardIds, long snapshotId) {
+    ServedShards served = replicator.getServed();
+    List<Shard> shards = served.findShards(shardIds);
+    return shards != null && served.snapshotId() >= snapshotId && canRead(shards, snapshotId);
+  }
+
+  private static boolean canRead(List<Shard> shards, long snapshotId) {
+    return shards.stream().allMatch(shard -> shard.canRead(snapshotId));
+  }
+
   private CompletableFuture<List<PartialResult>> readApplied(
       List<Query> queries, BitSet shardIds, long snapshotId) {
     ServedShards served = replicator.getServed();
@@ -69,8 +80,10 @@ final class LocalReader {
     if (shards == null || served.snapshotId() < snapshotId) {
       return CompletableFuture.failedFuture(refuse(snapshotId));
     }
-    if (shards.stream().allMatch(shard -> shard.canRead(snapshotId))) {
-      return scanPool.run(queries, () -> execute(queries, served, shards, snapshotId));
+    if (canRead(shards, snapshotId)) {
+      return scanPool.run(
+          ScanPool.isScan(queries) || !served.isRecent(snapshotId),
+          () -> execute(queries, served, shards, snapshotId));
     }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
     for (Shard shard : shards) {
@@ -91,7 +104,7 @@ final class LocalReader {
                 }
                 loaded.add(shard);
               }
-              return scanPool.run(queries, () -> execute(queries, served, loaded, snapshotId));
+              return scanPool.run(true, () -> execute(queries, served, loaded, snapshotId));
             });
   }
 

@@ -49,25 +49,28 @@ final class ScanCache {
    * {@code executor}.
    */
   CompletableFuture<Answer> read(
-      Query query, Executor executor, Supplier<CompletableFuture<Answer>> reader) {
-    Key key = findKey(query);
+      Query query,
+      ReadOptions options,
+      Executor executor,
+      Supplier<CompletableFuture<Answer>> reader) {
+    Key key = findKey(query, options);
     if (key == null) {
       return reader.get();
     }
     Entry entry = entriesByKey.get(key);
     if (entry == null || isExpired(entry)) {
-      return readAndShare(key, query, reader);
+      return readAndShare(key, options, reader);
     }
     // Decided before the stages are attached, or reader could run on the completing thread.
     Executor continuationExecutor = entry.answer().isDone() ? Runnable::run : executor;
     return entry
         .answer()
-        .handle((answer, failure) -> isShareable(key, entry, query, answer, failure))
+        .handle((answer, failure) -> isShareable(key, entry, options, answer, failure))
         .thenComposeAsync(
             shareable ->
                 shareable
                     ? entry.answer().thenApply(this::updateStaleness)
-                    : readAndShare(key, query, reader),
+                    : readAndShare(key, options, reader),
             continuationExecutor);
   }
 
@@ -76,28 +79,28 @@ final class ScanCache {
    * caller's request.
    */
   private static boolean isShareable(
-      Key key, Entry entry, Query query, @Nullable Answer answer, Throwable failure) {
+      Key key, Entry entry, ReadOptions options, @Nullable Answer answer, Throwable failure) {
     if (answer == null) {
       ErrorCode code = RequestException.from(failure).code();
       return code != ErrorCode.NOT_FOUND
           && code != ErrorCode.SNAPSHOT_EXPIRED
-          && (code != ErrorCode.UNAVAILABLE
-              || entry.minSnapshot() <= query.options().minSnapshot());
+          && (code != ErrorCode.UNAVAILABLE || entry.minSnapshot() <= options.minSnapshot());
     }
-    return key.snapshotId() == NEWEST
-        ? answer.snapshotId() >= query.options().minSnapshot()
-        : answer.snapshotId() == key.snapshotId();
+    // A caller formats a shared answer on its event loop.
+    return isSmall(answer.results().getFirst())
+        && (key.snapshotId() == NEWEST
+            ? answer.snapshotId() >= options.minSnapshot()
+            : answer.snapshotId() == key.snapshotId());
   }
 
   /** Returns null for a read whose options could make it fail, and so fail other callers. */
-  private @Nullable Key findKey(Query query) {
-    ReadOptions options = query.options();
+  private @Nullable Key findKey(Query query, ReadOptions options) {
     if (options.csv()
         || options.maxStalenessMillis().isPresent()
         || options.minSnapshot() > cluster.state().getLatest().id()) {
       return null;
     }
-    if (options.snapshot().isEmpty() && options.tag().isEmpty()) {
+    if (!options.fixesSnapshot()) {
       return new Key(query.cacheKey(), NEWEST);
     }
     try {
@@ -108,13 +111,13 @@ final class ScanCache {
   }
 
   private CompletableFuture<Answer> readAndShare(
-      Key key, Query query, Supplier<CompletableFuture<Answer>> reader) {
+      Key key, ReadOptions options, Supplier<CompletableFuture<Answer>> reader) {
     if (entriesByKey.size() >= MAX_ENTRY_COUNT) {
       return reader.get();
     }
     long startMillis = cluster.environment().monotonicMillis();
     CompletableFuture<Answer> answer = reader.get().thenApply(ScanCache::retainJson);
-    Entry entry = new Entry(startMillis, query.options().minSnapshot(), answer);
+    Entry entry = new Entry(startMillis, options.minSnapshot(), answer);
     entriesByKey.put(key, entry);
     var _ =
         answer.whenComplete(

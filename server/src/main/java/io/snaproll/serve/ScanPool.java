@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /** Keeps expensive queries off the event loops, behind a queue that is bounded in size and time. */
 final class ScanPool {
-  private static final int MAX_INLINE_QUERY_COUNT = 16;
+  static final int MAX_INLINE_QUERY_COUNT = 16;
   private static final int MAX_QUEUED_COUNT = 2_048;
   private static final long MAX_QUEUE_MILLIS = 900;
 
@@ -29,9 +29,9 @@ final class ScanPool {
     return queries.size() > MAX_INLINE_QUERY_COUNT || queries.stream().anyMatch(Query::isScan);
   }
 
-  /** Runs {@code work} for {@code queries}, in the calling thread unless they are scans. */
-  <T> CompletableFuture<T> run(List<Query> queries, Supplier<T> work) {
-    if (!isScan(queries)) {
+  /** Runs {@code work}, in the calling thread unless it is a scan. */
+  <T> CompletableFuture<T> run(boolean isScan, Supplier<T> work) {
+    if (!isScan) {
       return CompletableFuture.supplyAsync(work, Runnable::run);
     }
     if (queuedCount.incrementAndGet() > MAX_QUEUED_COUNT) {

@@ -3,19 +3,15 @@ package io.snaproll.serve;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.Query;
-import io.snaproll.query.QueryExecutor;
 import io.snaproll.query.QueryParser;
-import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.rollup.Shard;
-import io.snaproll.rollup.SnapshotUnavailableException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The serve role: this node's rollup shards, and answers to any query. Thread-safe. */
 public final class ServeService {
@@ -26,7 +22,7 @@ public final class ServeService {
   private final Checkpointer checkpointer;
   private final CoordinatedRead.Context readContext;
   private final ScanCache scanCache;
-  private final ResultCache resultCache = new ResultCache();
+  private final InlineReader inlineReader;
   private final AtomicInteger readCount = new AtomicInteger();
 
   public ServeService(Cluster cluster, long checkpointIntervalMillis) {
@@ -37,6 +33,7 @@ public final class ServeService {
     replicator =
         new ShardReplicator(new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog));
     checkpointer = new Checkpointer(cluster, catalog, replicator);
+    inlineReader = new InlineReader(cluster, replicator);
     scanCache = new ScanCache(cluster);
     ScanPool scanPool = new ScanPool(cluster.environment());
     ArchivedShards archivedShards = new ArchivedShards(cluster.environment(), catalog);
@@ -59,69 +56,29 @@ public final class ServeService {
   }
 
   /**
-   * Answers in the calling thread if the query is cheap and this node has its shards at a suitable
-   * snapshot. Otherwise returns null, and the caller uses {@link #readShared}.
-   */
-  public @Nullable Answer tryReadInline(Query query) {
-    ServedShards served = replicator.getServed();
-    ReadOptions options = query.options();
-    long snapshotId = served.snapshotId();
-    long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
-    if (snapshotId < options.minSnapshot()
-        || options.snapshot().isPresent()
-        || options.tag().isPresent()
-        || options.csv()
-        || stalenessMillis > options.maxStalenessMillis().orElse(Long.MAX_VALUE)
-        || !ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)) {
-      return null;
-    }
-    QueryResult result = resultCache.find(query, snapshotId);
-    if (result == null) {
-      result = tryExecuteInline(query, served);
-      if (result == null) {
-        return null;
-      }
-      resultCache.offer(query, snapshotId, result);
-    }
-    return new Answer(snapshotId, served.commitTimeMillis(), stalenessMillis, List.of(result));
-  }
-
-  private @Nullable QueryResult tryExecuteInline(Query query, ServedShards served) {
-    Shard combinedTotals = served.findCombinedTotals(query, served.snapshotId());
-    if (combinedTotals == null ? query.isScan() : query.isScan(combinedTotals)) {
-      return null;
-    }
-    List<Shard> shards =
-        combinedTotals == null
-            ? served.findShards(query.shardIds(cluster.lake().config().shardCount()))
-            : List.of(combinedTotals);
-    if (shards == null) {
-      return null;
-    }
-    try {
-      return QueryResult.merge(
-          query, List.of(QueryExecutor.execute(query, shards, served.snapshotId())));
-    } catch (SnapshotUnavailableException e) {
-      return null;
-    }
-  }
-
-  /**
    * Answers {@code queries}, which were parsed from {@code queryTexts}, at one snapshot. The caller
-   * runs on {@code executor}, which is single-threaded; the future completes on any thread.
+   * runs on {@code executor}, which is single-threaded. The future is already complete if the
+   * queries are cheap and this node has their shards; otherwise it completes on any thread.
    */
   public CompletableFuture<Answer> read(
       List<String> queryTexts, List<Query> queries, ReadOptions options, Executor executor) {
-    int rotation = readCount.getAndIncrement();
-    return new CoordinatedRead(readContext, queryTexts, queries, options, executor, rotation)
-        .start();
-  }
-
-  /** Answers one query like {@link #read}, sharing the work of a scan with other callers. */
-  public CompletableFuture<Answer> readShared(String queryText, Query query, Executor executor) {
+    Answer inline = inlineReader.tryRead(queries, options);
+    if (inline != null) {
+      return CompletableFuture.completedFuture(inline);
+    }
     Supplier<CompletableFuture<Answer>> reader =
-        () -> read(List.of(queryText), List.of(query), query.options(), executor);
-    return query.isScan() ? scanCache.read(query, executor, reader) : reader.get();
+        () ->
+            new CoordinatedRead(
+                    readContext,
+                    queryTexts,
+                    queries,
+                    options,
+                    executor,
+                    readCount.getAndIncrement())
+                .start();
+    return queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())
+        ? scanCache.read(queries.getFirst(), options, executor, reader)
+        : reader.get();
   }
 
   /** Returns the newest snapshot at which every shard can be read, or -1. */

@@ -23,6 +23,13 @@ record ServedShards(
     long commitTimeMillis) {
   static final ServedShards NONE = new ServedShards(new Shard[0], new BitSet(), null, -1, 0);
 
+  private static final int RECENT_SNAPSHOT_COUNT = 16;
+
+  /** Returns whether {@code readId} is applied, and costs little more to read than the newest. */
+  boolean isRecent(long readId) {
+    return readId <= snapshotId && snapshotId - readId < RECENT_SNAPSHOT_COUNT;
+  }
+
   Shard getShard(int shardId) {
     return Objects.requireNonNull(shardsById[shardId]);
   }

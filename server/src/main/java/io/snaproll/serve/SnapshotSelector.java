@@ -56,9 +56,7 @@ final class SnapshotSelector {
   /** Returns the staleness of {@code selection}, or throws if it exceeds max_staleness_ms. */
   static long checkStaleness(Cluster cluster, ReadOptions options, Selection selection) {
     long stalenessMillis = cluster.log().getStalenessMillis(selection.snapshotId());
-    if (stalenessMillis == LogFollower.UNBOUNDED_STALENESS_MILLIS
-        && options.snapshot().isEmpty()
-        && options.tag().isEmpty()) {
+    if (stalenessMillis == LogFollower.UNBOUNDED_STALENESS_MILLIS && !options.fixesSnapshot()) {
       throw RequestException.unavailable(
           "snapshot " + selection.snapshotId() + " was superseded before this node started");
     }

@@ -34,12 +34,8 @@ final class QueryEndpoints {
     if (query.options().csv() && request.head().method().equals(HttpMethod.HEAD)) {
       throw RequestException.invalid("format=csv needs GET");
     }
-    Answer inline = serve.tryReadInline(query);
-    if (inline != null) {
-      return encode(request, query, inline).toFuture();
-    }
     return serve
-        .readShared(queryText, query, request.eventLoop())
+        .read(List.of(queryText), List.of(query), query.options(), request.eventLoop())
         .thenApply(answer -> encode(request, query, answer));
   }
 
@@ -95,10 +91,7 @@ final class QueryEndpoints {
   }
 
   private static long getPageMinSnapshot(ReadOptions options) {
-    if (options.snapshot().isPresent()
-        || options.tag().isPresent()
-        || options.maxStalenessMillis().isPresent()
-        || options.csv()) {
+    if (options.fixesSnapshot() || options.maxStalenessMillis().isPresent() || options.csv()) {
       throw RequestException.invalid(
           "snapshot, tag and max_staleness_ms are fields of the page, and its format is JSON");
     }

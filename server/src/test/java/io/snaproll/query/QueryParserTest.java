@@ -86,7 +86,7 @@ final class QueryParserTest {
           seller_id=1,2,3,4,5,6,7,8,9,10&day.gte=2027-01-01&day.lte=2027-01-30 | false
           seller_id=1&day.gte=2026-01-01&day.lte=2027-01-01&group_by=currency | false
           currency=USD&day.gte=2027-01-01&day.lte=2027-03-31&group_by=day | true
-          seller_id=1&day=2027-01-01&snapshot=5 | true
+          seller_id=1&day=2027-01-01&format=csv | true
           seller_id=1 | true
           currency=USD&day=2027-01-01&group_by=seller_id&limit=10 | true
           """)

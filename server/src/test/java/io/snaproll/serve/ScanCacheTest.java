@@ -10,6 +10,7 @@ import io.snaproll.lake.LakeConfigs;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Member;
+import io.snaproll.query.Query;
 import io.snaproll.query.QueryParser;
 import io.snaproll.query.QueryResult;
 import io.snaproll.store.DirectoryStore;
@@ -120,8 +121,10 @@ class ScanCacheTest {
   }
 
   private CompletableFuture<Answer> read(String queryText) {
+    Query query = parser.parse(queryText);
     return cache.read(
-        parser.parse(queryText),
+        query,
+        query.options(),
         Runnable::run,
         () -> {
           reads.add(new CompletableFuture<>());

@@ -4,37 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
-import io.snaproll.lake.LakeConfigs;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryParser;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class ScanPoolTest {
   private final ManualEnvironment environment = new ManualEnvironment();
   private final ScanPool pool = new ScanPool(environment);
-  private final QueryParser parser = new QueryParser(LakeConfigs.create(1).schema().compile());
-  private final List<Query> scan = List.of(parser.parse("v"));
 
   @Test
   void fullQueueRefusesScansButNotPointQueries() {
     for (int i = 0; i < 2_048; i++) {
-      assertThat(pool.run(scan, () -> 1)).isNotDone();
+      assertThat(pool.run(true, () -> 1)).isNotDone();
     }
 
-    assertOverloaded(pool.run(scan, () -> 1));
-    assertThat(pool.run(List.of(parser.parse("v?id=1")), () -> 1)).isCompletedWithValue(1);
+    assertOverloaded(pool.run(true, () -> 1));
+    assertThat(pool.run(false, () -> 1)).isCompletedWithValue(1);
 
     environment.runTasks();
-    assertThat(pool.run(scan, () -> 1)).isNotDone();
+    assertThat(pool.run(true, () -> 1)).isNotDone();
   }
 
   @Test
   void refusesAScanThatWaitedForASecond() {
-    CompletableFuture<Integer> old = pool.run(scan, () -> 1);
+    CompletableFuture<Integer> old = pool.run(true, () -> 1);
     environment.advance(1_000);
-    CompletableFuture<Integer> recent = pool.run(scan, () -> 2);
+    CompletableFuture<Integer> recent = pool.run(true, () -> 2);
 
     environment.runTasks();
 

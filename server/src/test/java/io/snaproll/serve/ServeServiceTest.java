@@ -1,13 +1,19 @@
 package io.snaproll.serve;
 
+import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.snaproll.cluster.StoreGate;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.Query;
+import io.snaproll.query.QueryResult;
 import io.snaproll.server.TestNode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,13 +57,37 @@ class ServeServiceTest {
     long snapshotId = node.commitRows(1, 1);
     String queryText = "totals?group_by=label&min_snapshot=" + snapshotId;
 
-    assertThat(serve.tryReadInline(serve.parse(queryText))).isNull();
     assertThat(getErrorCode(readPage(queryText, 1))).isEqualTo(ErrorCode.UNAVAILABLE);
 
     gate.open();
     node.waitUntilVisible(snapshotId);
-    assertThat(serve.tryReadInline(serve.parse(queryText)).results().getFirst().rowCount())
-        .isEqualTo(1);
+    assertThat(readResult(queryText).rowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void reusesAResultOnlyForTheSameQueryAtTheSameSnapshot() throws Exception {
+    node.waitUntilVisible(node.commitRows(1, 1));
+    String queryText = "totals?group_by=label";
+    waitUntil(
+        () -> readResult(queryText) == readResult(queryText + "&min_snapshot=1"),
+        Duration.ofSeconds(10));
+    assertThat(readResult(queryText).rowCount()).isEqualTo(1);
+    assertThat(readResult(queryText + "&limit=0").rowCount()).isZero();
+
+    QueryResult before = readResult(queryText);
+    node.waitUntilVisible(node.commitRows(2, 2));
+
+    assertThat(formatJson(readResult(queryText))).isNotEqualTo(formatJson(before));
+  }
+
+  private QueryResult readResult(String queryText) {
+    return readPage(queryText, 1).join().results().getFirst();
+  }
+
+  private static String formatJson(QueryResult result) {
+    ByteBuf json = Unpooled.buffer();
+    result.writeJson(json);
+    return json.toString(UTF_8);
   }
 
   private CompletableFuture<Answer> readPage(String queryText, int queryCount) {

@@ -134,18 +134,8 @@ final class ReadClients {
   private CompletableFuture<Answer> read(ServeService serve, Request request, HedgeCounter loop) {
     List<String> queryTexts = request.formatQueries();
     List<Query> queries = queryTexts.stream().map(serve::parse).toList();
-    Query first = queries.getFirst();
-    Answer inline = queries.size() == 1 ? serve.tryReadInline(first) : null;
-    if (inline != null) {
-      return CompletableFuture.completedFuture(inline);
-    }
-    return CompletableFuture.completedFuture(first.options())
-        .thenComposeAsync(
-            options ->
-                queries.size() == 1
-                    ? serve.readShared(queryTexts.getFirst(), first, loop)
-                    : serve.read(queryTexts, queries, options, loop),
-            loop);
+    return CompletableFuture.completedFuture(queries.getFirst().options())
+        .thenComposeAsync(options -> serve.read(queryTexts, queries, options, loop), loop);
   }
 
   private void checkAnswer(String nodeId, Request request, long sendMicros, Answer answer) {
