@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Overlay {
   private static final int MIN_SLOT_COUNT = 16;
+  private static final int PREFETCH_ENTRY_COUNT = 128;
   private static final int SLOT_BYTES_PER_ENTRY = 3 * Long.BYTES;
 
   /** Offset 0 is reserved. */
@@ -26,10 +27,6 @@ public final class Overlay {
   private long[] slots = new long[MIN_SLOT_COUNT];
 
   private int entryCount;
-
-  /** Keeps the compiler from removing the loads of {@link #getAll} that only fill the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchedBits;
 
   public Overlay() {
     entries.writeByte(0);
@@ -58,12 +55,11 @@ public final class Overlay {
 
   /** Like {@link KeyIndex#getAll}. */
   public void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) {
-    // Without a branch between them, the cache misses of these loads overlap.
     long bits = 0;
     for (int i = 0; i < values.length; i++) {
       bits |= slots[computeStartIndex(EntryCursor.getRank(keys.getHash(firstKeyIndex + i)))];
     }
-    prefetchedBits = bits;
+    Prefetch.consume(bits);
     for (int i = 0; i < values.length; i++) {
       if (values[i] == null) {
         values[i] = get(keys, firstKeyIndex + i);
@@ -101,10 +97,25 @@ public final class Overlay {
         if (nextIndex == entryCount) {
           return false;
         }
+        if (nextIndex % PREFETCH_ENTRY_COUNT == 0) {
+          prefetchEntries(sorted, nextIndex);
+        }
         moveAndHash(entries.array(), (int) sorted[nextIndex++]);
         return true;
       }
     };
+  }
+
+  /** Loads both ends of a typical entry, which may be in two cache lines. */
+  private void prefetchEntries(long[] sorted, int firstIndex) {
+    byte[] array = entries.array();
+    int meanLength = entries.size() / entryCount;
+    long bits = 0;
+    for (int i = firstIndex; i < Math.min(entryCount, firstIndex + PREFETCH_ENTRY_COUNT); i++) {
+      int offset = (int) sorted[i];
+      bits |= array[offset] | array[offset + Math.min(meanLength, array.length - 1 - offset)];
+    }
+    Prefetch.consume(bits);
   }
 
   /** An insertion sort, which moves a slot no further than its probe did. */

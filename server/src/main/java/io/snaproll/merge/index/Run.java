@@ -95,6 +95,12 @@ final class Run implements AutoCloseable {
 
   /** Like {@link KeyIndex#getAll}. */
   void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) throws IOException {
+    long bits = 0;
+    for (int i = 0; i < values.length; i++) {
+      int blockIndex = RunLayout.computeBlockIndex(keys.getHash(firstKeyIndex + i), blockCount);
+      bits |= directory.get(WORD, (long) blockIndex * RunLayout.SLOT_BYTES);
+    }
+    Prefetch.consume(bits);
     for (int i = 0; i < values.length; i++) {
       if (values[i] == null && mayContain(keys.getHash(firstKeyIndex + i))) {
         values[i] = lookupCursor.find(keys, firstKeyIndex + i);
