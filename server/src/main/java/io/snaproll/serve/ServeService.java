@@ -96,6 +96,12 @@ public final class ServeService {
         && getVisibleSnapshotId(cluster) >= 0;
   }
 
+  /** Returns whether this node is assigned shards and serves none yet. */
+  public boolean isRestoring() {
+    return replicator.getServed().snapshotId() < 0
+        && !cluster.state().getMembership().getShardIds(cluster.self().nodeId()).isEmpty();
+  }
+
   /** Returns whether this node's shards, if it has any, were the newest within {@code millis}. */
   public boolean isFresh(long millis) {
     long snapshotId = replicator.getServed().snapshotId();

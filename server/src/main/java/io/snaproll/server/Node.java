@@ -24,13 +24,14 @@ import org.jspecify.annotations.Nullable;
 /** The roles of one node, assembled on any environment and transport. Thread-safe. */
 public final class Node {
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
+  private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
 
   private final Cluster cluster;
   private final @Nullable IngestService ingest;
   private final @Nullable MergeService merge;
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
-  private volatile boolean caughtUp;
+  private volatile boolean ready;
   private volatile boolean stopping;
 
   public Node(Cluster cluster, KeyIndexFactory keyIndexFactory, MaintenanceSchedule schedule) {
@@ -79,30 +80,43 @@ public final class Node {
 
   /** Returns the serve role, or throws the refusal that a client should get. */
   public ServeService getServe() {
-    return requireRole(serve, Role.SERVE);
+    ServeService service = requireRole(serve, Role.SERVE);
+    if (service.isRestoring()) {
+      throw RequestException.unavailable(
+          "node " + cluster.self().nodeId() + " is restoring its shards");
+    }
+    return service;
   }
 
   /**
-   * Returns whether the node has caught up once and is fresh now. A peer's failure alone does not
-   * end readiness, or a load balancer would drop every node during a failover.
+   * Returns whether the node has caught up, and has stayed a member and fresh since. Catching up
+   * takes all of a node's processors, so the limit for becoming ready is tighter than that for
+   * staying ready. A peer's failure alone does not end readiness, or a load balancer would drop
+   * every node during a failover.
    */
   public boolean isReady() {
-    if (!caughtUp) {
-      caughtUp =
-          cluster.isMember()
-              && (merge == null || merge.isCaughtUp())
-              && (serve == null || serve.isCaughtUp());
-    }
-    return caughtUp
-        && !stopping
-        && cluster.log().getLogStalenessMillis() <= MAX_READY_STALENESS_MILLIS
-        && (serve == null || serve.isFresh(MAX_READY_STALENESS_MILLIS));
+    ready =
+        !stopping
+            && cluster.isMember()
+            && (ready ? isFresh(MAX_READY_STALENESS_MILLIS) : isCaughtUp());
+    return ready;
   }
 
   /** Refuses new events and lets the other nodes take over. */
   public void beginShutdown() {
     stopping = true;
     cluster.peers().announceShutdown();
+  }
+
+  private boolean isCaughtUp() {
+    return isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS)
+        && (merge == null || merge.isCaughtUp())
+        && (serve == null || serve.isCaughtUp());
+  }
+
+  private boolean isFresh(long millis) {
+    return cluster.log().getLogStalenessMillis() <= millis
+        && (serve == null || serve.isFresh(millis));
   }
 
   private boolean hasRole(Role role) {
