@@ -13,7 +13,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +25,14 @@ public final class IngestService {
   private static final long TIMEOUT_MILLIS = 15_000;
   private static final long HOLD_TIMEOUT_MILLIS = 3_000;
   private static final long TICK_MILLIS = 50;
+  private static final long HOLDING_TICK_MILLIS = 10;
   private static final long SLOW_GROUP_MILLIS = 10;
   private static final int MAX_IN_FLIGHT_GROUP_COUNT = 8;
-  private static final long MAX_GROUP_ROW_COUNT = 50_000;
+  private static final long MAX_GROUP_ROW_COUNT = 20_000;
+  private static final long MAX_WAITING_WINDOW_COUNT = 3;
   private static final long MAX_GROUP_BYTES = 16 << 20;
   private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
   private static final int HEAP_DIVISOR = 8;
-  private static final String LAG_DETAIL =
-      "the views are too far behind the committed events; retry later";
 
   private static final class Group {
     final List<IngestRequest> requests = new ArrayList<>();
@@ -52,7 +51,6 @@ public final class IngestService {
     }
   }
 
-  private final Cluster cluster;
   private final Environment environment;
   private final long maxReservedBytes;
   private final GroupWriter writer;
@@ -60,7 +58,8 @@ public final class IngestService {
   private final Trigger startTrigger;
   private final Deque<Group> waitingGroups = new ArrayDeque<>();
   private final List<Group> inFlightGroups = new ArrayList<>();
-  private final AtomicInteger unansweredCount = new AtomicInteger();
+  private final VisibilityLag lag;
+  private boolean holding;
   private boolean tickScheduled;
   private volatile boolean backlogged;
 
@@ -72,10 +71,10 @@ public final class IngestService {
   }
 
   IngestService(Cluster cluster, long maxReservedBytes) {
-    this.cluster = cluster;
     this.maxReservedBytes = maxReservedBytes;
     environment = cluster.environment();
     writer = new GroupWriter(cluster);
+    lag = new VisibilityLag(cluster);
     executor = environment.createExecutor("ingest", 1);
     startTrigger = new Trigger(executor, this::startGroups);
   }
@@ -102,25 +101,19 @@ public final class IngestService {
               ErrorCode.OVERLOADED,
               "the ingest queue has its limit of " + maxReservedBytes + " bytes; retry later"));
     }
-    unansweredCount.incrementAndGet();
-    var _ = request.result().whenComplete((_, _) -> unansweredCount.decrementAndGet());
     executor.execute(() -> enqueue(request));
     return request.result();
   }
 
   /**
-   * Throws OVERLOADED while the views lag and over a full group waits for them. A caller checks
-   * this before it parses a request, or a burst's retries would take the processors from queries.
+   * Throws OVERLOADED while more rows wait than can soon be committed. A caller checks this before
+   * it parses a request, or a burst's retries would take the processors from queries.
    */
   public void checkBacklog() {
     if (backlogged) {
-      throw new RequestException(ErrorCode.OVERLOADED, LAG_DETAIL);
+      throw new RequestException(
+          ErrorCode.OVERLOADED, "too many events wait for their commit; retry later");
     }
-  }
-
-  /** Returns whether every submitted request has its result. */
-  public boolean isIdle() {
-    return unansweredCount.get() == 0;
   }
 
   private synchronized boolean tryReserve(long sizeBytes) {
@@ -148,13 +141,32 @@ public final class IngestService {
   }
 
   private void startGroups() {
-    while (canStartGroup() && !VisibilityLag.isExcessive(cluster)) {
+    long freeRowCount = lag.computeFreeRowCount();
+    while (canStartGroup() && freeRowCount >= countStartingRows()) {
       Group group = waitingGroups.remove();
       group.startMillis = environment.monotonicMillis();
       inFlightGroups.add(group);
       writer.commit(group.requests, outcome -> executor.execute(() -> finish(group, outcome)));
     }
-    backlogged = waitingGroups.size() > 1 && VisibilityLag.isExcessive(cluster);
+    holding = canStartGroup();
+    backlogged =
+        waitingGroups.size() > 1
+            && waitingGroups.stream().mapToLong(group -> group.rowCount).sum()
+                > MAX_WAITING_WINDOW_COUNT * lag.getWindowRowCount();
+  }
+
+  /**
+   * Counts the rows that will soon be in the log, so that held groups do not all start at once.
+   * Counting older groups too would make the window limit the throughput of a slow store.
+   */
+  private long countStartingRows() {
+    long rowCount = 0;
+    for (Group group : inFlightGroups) {
+      if (environment.monotonicMillis() - group.startMillis < TICK_MILLIS) {
+        rowCount += Math.min(group.rowCount, MAX_GROUP_ROW_COUNT);
+      }
+    }
+    return rowCount;
   }
 
   private boolean canStartGroup() {
@@ -199,7 +211,7 @@ public final class IngestService {
   private void scheduleTick() {
     if (!tickScheduled && !(waitingGroups.isEmpty() && inFlightGroups.isEmpty())) {
       tickScheduled = true;
-      environment.schedule(TICK_MILLIS, executor, this::tick);
+      environment.schedule(holding ? HOLDING_TICK_MILLIS : TICK_MILLIS, executor, this::tick);
     }
   }
 
@@ -212,8 +224,11 @@ public final class IngestService {
         failAll(group, ErrorCode.UNAVAILABLE, describeUnknownOutcome(detail));
       }
     }
-    if (VisibilityLag.isExcessive(cluster)) {
-      refuseWaiting(HOLD_TIMEOUT_MILLIS, ErrorCode.OVERLOADED, LAG_DETAIL);
+    if (holding) {
+      refuseWaiting(
+          HOLD_TIMEOUT_MILLIS,
+          ErrorCode.OVERLOADED,
+          "the views are too far behind the committed events; retry later");
     }
     refuseWaiting(
         TIMEOUT_MILLIS,

@@ -12,38 +12,66 @@ import io.snaproll.lake.Snapshot;
 import java.util.List;
 
 /**
- * Tells whether serving has fallen so far behind the log that ingest must wait. Both limits must be
- * exceeded: one large request is not overload, and neither is a short stall at a low rate.
+ * Limits the rows that are committed but not visible to a window: those that serving applies in
+ * {@link #TARGET_LAG_MILLIS} at its recent rate. The slowest replica sets the pace, because a read
+ * waits there for a snapshot that its session saw elsewhere. The ingest executor owns it.
  */
 final class VisibilityLag {
-  private static final long MAX_ROW_COUNT = 150_000;
-  private static final long MAX_AGE_MILLIS = 500;
+  private static final long MIN_WINDOW_ROW_COUNT = 50_000;
+  private static final long TARGET_LAG_MILLIS = 250;
+  private static final long RATE_INTERVAL_MILLIS = 500;
 
-  private VisibilityLag() {}
+  /** A replica that is further behind the most advanced one is recovering, and sets no pace. */
+  private static final long MAX_REPLICA_DELAY_MILLIS = 2_000;
 
-  static boolean isExcessive(Cluster cluster) {
-    LakeState state = cluster.state();
-    Snapshot latest = state.getLatest();
-    long visibleId = findVisibleSnapshotId(cluster, latest.id());
-    if (visibleId == latest.id()) {
-      return false;
-    }
-    Snapshot oldestInvisible = state.findSnapshot(visibleId + 1);
-    return (oldestInvisible == null
-            || latest.logTimeMillis() - oldestInvisible.logTimeMillis() > MAX_AGE_MILLIS)
-        && countRowsAfter(state, visibleId) > MAX_ROW_COUNT;
+  private final Cluster cluster;
+  private long windowRowCount = MIN_WINDOW_ROW_COUNT;
+  private long sampleMillis;
+  private long sampleVisibleRowCount = Long.MAX_VALUE;
+
+  VisibilityLag(Cluster cluster) {
+    this.cluster = cluster;
+    sampleMillis = cluster.environment().monotonicMillis();
+  }
+
+  long getWindowRowCount() {
+    return windowRowCount;
   }
 
   /**
-   * Each shard counts with its most advanced live replica. A shard without one does not count:
-   * events are still saved while serving is down.
+   * Returns how many more rows fit the window; negative if it is exceeded. One large request is not
+   * overload, so the largest file does not count, and a quarter as many rows may queue behind it.
    */
-  private static long findVisibleSnapshotId(Cluster cluster, long latestId) {
+  long computeFreeRowCount() {
+    LakeState state = cluster.state();
+    Snapshot latest = state.getLatest();
+    long visibleId = findVisibleSnapshotId(state, latest.id());
+    long lagRowCount = visibleId == latest.id() ? 0 : countRowsAfter(state, visibleId);
+    updateWindow(latest.totalRowCount() - lagRowCount);
+    long largestRowCount =
+        lagRowCount > windowRowCount / 2 ? findLargestFileRowCount(state, visibleId) : 0;
+    return windowRowCount + largestRowCount + largestRowCount / 4 - lagRowCount;
+  }
+
+  private void updateWindow(long visibleRowCount) {
+    long elapsedMillis = cluster.environment().monotonicMillis() - sampleMillis;
+    if (elapsedMillis >= RATE_INTERVAL_MILLIS) {
+      long appliedRowCount = Math.max(0, visibleRowCount - sampleVisibleRowCount);
+      windowRowCount =
+          Math.max(MIN_WINDOW_ROW_COUNT, appliedRowCount * TARGET_LAG_MILLIS / elapsedMillis);
+      sampleMillis += elapsedMillis;
+      sampleVisibleRowCount = visibleRowCount;
+    }
+  }
+
+  /** A shard without a live replica does not count: events are saved while serving is down. */
+  private long findVisibleSnapshotId(LakeState state, long latestId) {
     List<ServeProgress> progresses =
-        cluster.state().getMembership().listMembers(Member.Role.SERVE).stream()
+        state.getMembership().listMembers(Member.Role.SERVE).stream()
             .map(cluster.peers()::getServeProgress)
+            .filter(progress -> progress.snapshotId() >= 0)
             .toList();
-    long visibleId = latestId;
+    long completeId = latestId;
     for (int shardId = 0; shardId < cluster.lake().config().shardCount(); shardId++) {
       long bestId = -1;
       for (ServeProgress progress : progresses) {
@@ -52,10 +80,38 @@ final class VisibilityLag {
         }
       }
       if (bestId >= 0) {
-        visibleId = Math.min(visibleId, bestId);
+        completeId = Math.min(completeId, bestId);
+      }
+    }
+    long visibleId = completeId;
+    for (ServeProgress progress : progresses) {
+      long snapshotId = progress.snapshotId();
+      if (snapshotId < visibleId
+          && progress.shardIds().length > 0
+          && isNear(state, snapshotId + 1, completeId)) {
+        visibleId = snapshotId;
       }
     }
     return visibleId;
+  }
+
+  private static boolean isNear(LakeState state, long earlierId, long laterId) {
+    Snapshot earlier = state.findSnapshot(earlierId);
+    Snapshot later = state.findSnapshot(laterId);
+    return earlier != null
+        && later != null
+        && later.logTimeMillis() - earlier.logTimeMillis() <= MAX_REPLICA_DELAY_MILLIS;
+  }
+
+  private static long findLargestFileRowCount(LakeState state, long visibleId) {
+    long largestRowCount = 0;
+    Snapshot snapshot;
+    for (long id = visibleId + 1; (snapshot = state.findSnapshot(id)) != null; id++) {
+      for (Snapshot.CommittedFile file : snapshot.files()) {
+        largestRowCount = Math.max(largestRowCount, file.file().rowCount());
+      }
+    }
+    return largestRowCount;
   }
 
   /** Snapshots that the state no longer lists are counted by whole packs. */

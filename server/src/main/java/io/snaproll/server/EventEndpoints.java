@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class EventEndpoints {
   static final long MAX_BODY_BYTES = 256L << 20;
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
+  private static final long LARGE_BODY_BYTES = 4L << 20;
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
   private static final long MAX_QUEUE_MILLIS = 5_000;
 
@@ -44,6 +45,9 @@ final class EventEndpoints {
   private final EventParser parser;
   private final Executor parseExecutor;
 
+  /** Large bodies have their own threads, so small ones never queue behind them. */
+  private final Executor largeParseExecutor;
+
   EventEndpoints(Node node) {
     this.node = node;
     environment = node.getCluster().environment();
@@ -51,6 +55,9 @@ final class EventEndpoints {
     parser = new EventParser(schema);
     parseExecutor =
         environment.createExecutor("parse", Math.clamp(environment.processorCount(), 2, 8));
+    largeParseExecutor =
+        environment.createExecutor(
+            "parse-large", Math.clamp(environment.processorCount() / 2, 1, 4));
   }
 
   CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
@@ -83,8 +90,10 @@ final class EventEndpoints {
     }
     ingest.checkBacklog();
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
+    long bodyBytes = request.bodyChunks().stream().mapToLong(chunk -> chunk.length).sum();
     return CompletableFuture.supplyAsync(
-            () -> parse(request, table, ingest, deadlineMillis), parseExecutor)
+            () -> parse(request, table, ingest, deadlineMillis),
+            bodyBytes < LARGE_BODY_BYTES ? parseExecutor : largeParseExecutor)
         .thenCompose(
             body -> {
               long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();

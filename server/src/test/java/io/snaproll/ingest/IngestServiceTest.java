@@ -81,7 +81,6 @@ class IngestServiceTest {
           .containsExactlyInAnyOrderElementsOf(formatRows(entry.getValue()));
     }
     assertThat(lake.store().list(DataKeys.PREFIX)).hasSizeLessThan(requests.size());
-    waitUntil(ingest::isIdle, TIMEOUT);
   }
 
   @Test
@@ -127,16 +126,14 @@ class IngestServiceTest {
 
   @Test
   void stalledWriteTimesOutAloneAndItsRetryCommitsOnce() throws Exception {
-    StoreGate gate = new StoreGate("put", "/small/");
-    interceptor = gate;
+    StoreGate gate = blockFileWrites();
     List<RowBatch> batches = List.of(createRows(0, 3));
     CompletableFuture<Long> stalled = ingest.submit(batches, "key", 1);
     waitUntil(gate::isReached, TIMEOUT);
 
     long snapshotId = ingest.submit(batches, "key", 1).join();
-    assertThat(ingest.isIdle()).isFalse();
+    assertThat(stalled).isNotDone();
     assertRefused(stalled, ErrorCode.UNAVAILABLE, "may still commit");
-    waitUntil(ingest::isIdle, TIMEOUT);
 
     gate.open();
     waitUntil(() -> node.state().getLatest().id() > snapshotId, TIMEOUT);
@@ -146,8 +143,7 @@ class IngestServiceTest {
   @Test
   void fullQueueRefusesButAnyRequestFitsAnIdleOne() throws Exception {
     IngestService bounded = new IngestService(node, 10_000);
-    StoreGate gate = new StoreGate("put", "/small/");
-    interceptor = gate;
+    StoreGate gate = blockFileWrites();
     List<RowBatch> batches = List.of(createRows(0, 1_000));
     CompletableFuture<Long> first = bounded.submit(batches, null, 0);
     assertRefused(bounded.submit(List.of(), null, 0), ErrorCode.OVERLOADED, "10000 bytes");
@@ -157,30 +153,65 @@ class IngestServiceTest {
   }
 
   @Test
-  void visibilityLagHoldsRequestsUntilEveryShardHasACurrentReplica() throws Exception {
-    Cluster other = nodes.startNode(lake);
+  void oneLargeCommitHoldsNothing() throws Exception {
     node.peers().setServeProgress(new ServeProgress(new long[] {0b11}, 0));
-    EventFile large = new EventFile(0, "data/samples/small/unread", 400_000, 1, 0);
-    LocalCluster.commit(node, new Command.CommitEvents(List.of(large), 1, List.of()));
-    assertThat(VisibilityLag.isExcessive(node)).isFalse();
-    waitUntil(
-        () -> {
-          ingest.submit(List.of(), null, 0).join();
-          return VisibilityLag.isExcessive(node);
-        },
-        TIMEOUT);
-    long latestId = node.state().getLatest().id();
+    long largeId = commitUnreadFile(1_000_000);
+    assertThat(ingest.submit(List.of(createRows(0, 1)), null, 0).join()).isGreaterThan(largeId);
+  }
 
-    other.peers().setServeProgress(new ServeProgress(new long[] {0b01}, latestId));
+  @Test
+  void visibilityLagHoldsRequestsUntilTheSlowestReplicaCatchesUp() throws Exception {
+    Cluster other = nodes.startNode(lake);
+    long startId = node.state().getLatest().id();
+    node.peers().setServeProgress(new ServeProgress(new long[] {0b11}, startId));
+    commitUnreadFile(100_000);
+    long latestId = commitUnreadFile(100_000);
     assertRefused(ingest.submit(List.of(), null, 0), ErrorCode.OVERLOADED, "behind");
 
+    other.peers().setServeProgress(new ServeProgress(new long[] {0b11}, latestId));
+    waitUntil(() -> node.peers().getServeProgress(other.self()).snapshotId() > 0, TIMEOUT);
     ingest.checkBacklog();
-    CompletableFuture<Long> held = ingest.submit(List.of(createRows(0, 50_000)), null, 0);
+    CompletableFuture<Long> held = ingest.submit(List.of(createRows(1, 150_000)), null, 0);
     var _ = ingest.submit(List.of(createRows(0, 1)), null, 0);
     waitUntil(() -> catchThrowable(ingest::checkBacklog) != null, TIMEOUT);
-    other.peers().setServeProgress(new ServeProgress(new long[] {0b11}, latestId));
+    node.peers().setServeProgress(new ServeProgress(new long[] {0b11}, latestId));
     assertThat(held.join()).isGreaterThan(latestId);
     waitUntil(() -> catchThrowable(ingest::checkBacklog) == null, TIMEOUT);
+  }
+
+  @Test
+  void replicaThatIsFarBehindHoldsNothingUnlessItAloneHasAShard() throws Exception {
+    Cluster other = nodes.startNode(lake);
+    node.peers().setServeProgress(new ServeProgress(new long[] {0b11}, 0));
+    commitUnreadFile(100_000);
+    long logTimeMillis = node.state().getLatest().logTimeMillis();
+    waitUntil(
+        () -> {
+          LocalCluster.commit(node, new Command.CommitEvents(List.of(), 1, List.of()));
+          return node.state().getLatest().logTimeMillis() > logTimeMillis + 2_000;
+        },
+        TIMEOUT);
+    long latestId = commitUnreadFile(100_000);
+
+    VisibilityLag lag = new VisibilityLag(node);
+    other.peers().setServeProgress(new ServeProgress(new long[] {0b01}, latestId));
+    waitUntil(() -> node.peers().getServeProgress(other.self()).hasShard(0), TIMEOUT);
+    assertThat(lag.computeFreeRowCount()).isNegative();
+    other.peers().setServeProgress(new ServeProgress(new long[] {0b11}, latestId));
+    waitUntil(() -> lag.computeFreeRowCount() > 0, TIMEOUT);
+  }
+
+  /** Commits a reference to a file that does not exist, and returns its snapshot id. */
+  private long commitUnreadFile(long rowCount) {
+    EventFile file = new EventFile(0, "data/samples/small/" + random.nextLong(), rowCount, 1, 0);
+    LocalCluster.commit(node, new Command.CommitEvents(List.of(file), 1, List.of()));
+    return node.state().getLatest().id();
+  }
+
+  private StoreGate blockFileWrites() {
+    StoreGate gate = new StoreGate("put", "/small/");
+    interceptor = gate;
+    return gate;
   }
 
   private RowBatch createRows(int tableId, int rowCount) {
