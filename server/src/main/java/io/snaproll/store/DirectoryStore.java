@@ -3,7 +3,9 @@ package io.snaproll.store;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -13,6 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -65,6 +68,22 @@ public final class DirectoryStore implements ObjectStore {
     publish(key, true, file -> Files.copy(source, file));
   }
 
+  /** Syncs each part, because the log's syncs would wait behind one sync of gigabytes. */
+  @Override
+  public void putParts(String key, PartSource source) throws IOException {
+    publish(
+        key,
+        true,
+        file -> {
+          try (FileOutputStream output = new FileOutputStream(file.toFile())) {
+            for (byte[] part = source.readNextPart(); part != null; part = source.readNextPart()) {
+              output.write(part);
+              output.getFD().sync();
+            }
+          }
+        });
+  }
+
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
     return publish(key, false, file -> Files.write(file, content));
@@ -74,6 +93,18 @@ public final class DirectoryStore implements ObjectStore {
   public byte @Nullable [] get(String key) throws IOException {
     try {
       return Files.readAllBytes(root.resolve(key));
+    } catch (NoSuchFileException e) {
+      checkRootExists();
+      return null;
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
+    try (InputStream input = Files.newInputStream(root.resolve(key))) {
+      byte[] content = new byte[length];
+      int count = input.skip(offset) == offset ? input.readNBytes(content, 0, length) : 0;
+      return count == length ? content : Arrays.copyOf(content, count);
     } catch (NoSuchFileException e) {
       checkRootExists();
       return null;

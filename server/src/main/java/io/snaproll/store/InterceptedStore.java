@@ -27,6 +27,12 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
   }
 
   @Override
+  public void putParts(String key, PartSource source) throws IOException {
+    interceptor.intercept("putParts", key);
+    delegate.putParts(key, source);
+  }
+
+  @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
     interceptor.intercept("putIfAbsent", key);
     return delegate.putIfAbsent(key, content);
@@ -36,6 +42,12 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
   public byte @Nullable [] get(String key) throws IOException {
     interceptor.intercept("get", key);
     return delegate.get(key);
+  }
+
+  @Override
+  public byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
+    interceptor.intercept("getRange", key);
+    return delegate.getRange(key, offset, length);
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.snaproll.store;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +14,43 @@ import org.jspecify.annotations.Nullable;
  * IOException the outcome of a write or a delete is unknown: it may have happened, or happen later.
  */
 public interface ObjectStore {
+  /** The content of an object that need not fit in memory. */
+  interface PartSource {
+    /** Returns the next part, or null after the last one. */
+    byte @Nullable [] readNextPart() throws IOException;
+  }
+
   /** Creates or replaces an object. */
   void put(String key, byte[] content) throws IOException;
 
   /** Creates or replaces an object with the content of a local file of any size. */
   void putFile(String key, Path source) throws IOException;
 
+  /** Creates or replaces an object with the concatenation of the parts of {@code source}. */
+  default void putParts(String key, PartSource source) throws IOException {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    for (byte[] part = source.readNextPart(); part != null; part = source.readNextPart()) {
+      content.writeBytes(part);
+    }
+    put(key, content.toByteArray());
+  }
+
   /** Creates an object unless {@code key} exists, and returns whether this call created it. */
   boolean putIfAbsent(String key, byte[] content) throws IOException;
 
   /** Returns the content of an object, or null if {@code key} does not exist. */
   byte @Nullable [] get(String key) throws IOException;
+
+  /** Like {@link #get}, for {@code length} bytes at {@code offset}; fewer if the object ends. */
+  default byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
+    byte[] content = get(key);
+    return content == null
+        ? null
+        : Arrays.copyOfRange(
+            content,
+            (int) Math.min(offset, content.length),
+            (int) Math.min(offset + length, content.length));
+  }
 
   /**
    * Like {@link #get}, for an object whose writer may not have returned yet: a non-null result
