@@ -17,13 +17,14 @@ public final class DataKeys {
     return PREFIX + table.name() + "/small/" + formatName(baseSnapshotId, randomId) + ".parquet";
   }
 
-  static String formatPacked(Table table, long baseSnapshotId, long randomId) {
-    return PREFIX + table.name() + "/packed/" + formatName(baseSnapshotId, randomId) + ".parquet";
+  static String formatPacked(Table table, int level, long baseSnapshotId, long randomId) {
+    String name = formatName(baseSnapshotId, randomId);
+    return PREFIX + table.name() + "/packed/" + level + "/" + name + ".parquet";
   }
 
   /** No table name starts with an underscore. */
-  static String formatTimeline(long baseSnapshotId, long randomId) {
-    return PREFIX + "_timeline/" + formatName(baseSnapshotId, randomId);
+  static String formatPackIndex(int level, long baseSnapshotId, long randomId) {
+    return PREFIX + "_index/" + level + "/" + formatName(baseSnapshotId, randomId);
   }
 
   private static String formatName(long baseSnapshotId, long randomId) {

@@ -18,12 +18,15 @@ import dev.hardwood.schema.FileSchema;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
+import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event file in memory that passed its checksum. Immutable.
@@ -46,13 +49,11 @@ final class EventFileReader {
 
   /** Blocks on the store. */
   EventFileReader(Lake lake, EventFile file) throws IOException {
-    byte[] object = lake.store().get(file.key());
-    if (object == null) {
-      throw new IOException(lake.store().locate(file.key()) + " does not exist");
-    }
-    if (EventFileWriter.computeChecksum(object) != file.checksum()) {
-      throw new CorruptDataException(lake.store().locate(file.key()) + " failed its checksum");
-    }
+    this(lake, file, checkContent(lake.store(), file, lake.store().get(file.key())));
+  }
+
+  /** Takes {@code object} from {@link #fetchSlice}. */
+  EventFileReader(Lake lake, EventFile file, byte[] object) throws IOException {
     this.file = file;
     table = lake.schema().tables().get(file.tableId());
     content = object;
@@ -67,6 +68,24 @@ final class EventFileReader {
       schema = reader.getFileSchema();
       rowGroups = reader.getFileMetaData().rowGroups();
     }
+  }
+
+  /** Reads the bytes of {@code slice} and verifies their checksum. */
+  static byte[] fetchSlice(ObjectStore store, Slice slice) throws IOException {
+    EventFile file = slice.file();
+    int length = Math.toIntExact(file.sizeBytes());
+    return checkContent(store, file, store.getRange(file.key(), slice.offset(), length));
+  }
+
+  private static byte[] checkContent(ObjectStore store, EventFile file, byte @Nullable [] content)
+      throws IOException {
+    if (content == null) {
+      throw new IOException(store.locate(file.key()) + " does not exist");
+    }
+    if (EventFileWriter.computeChecksum(content) != file.checksum()) {
+      throw new CorruptDataException(store.locate(file.key()) + " failed its checksum");
+    }
+    return content;
   }
 
   List<RowGroup> getRowGroups() {

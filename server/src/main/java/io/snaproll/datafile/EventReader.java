@@ -2,10 +2,11 @@ package io.snaproll.datafile;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
+import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
@@ -16,15 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the events of any snapshot in the lake's history, from its small files or from its pack.
- * The last pack stays in memory, so ascending ids read each file once. Not thread-safe; instances
+ * The last segment stays in memory, so ascending ids read each one once. Not thread-safe; instances
  * are independent and need no closing.
  */
 public final class EventReader {
-  private record OpenPack(long firstSnapshotId, List<PackedFileCursor> cursors) {}
+  private record OpenSegment(Segment segment, List<PackedFileCursor> cursors) {}
 
   private final Lake lake;
   private final Supplier<LakeState> stateSupplier;
-  private @Nullable OpenPack openPack;
+  private @Nullable OpenSegment openSegment;
 
   public EventReader(Lake lake, Supplier<LakeState> stateSupplier) {
     this.lake = lake;
@@ -36,8 +37,8 @@ public final class EventReader {
    * Each table's events are in event order; how they are split into batches, and how tables
    * interleave, changes when the snapshot is packed.
    *
-   * @throws IOException if the store failed, or if the state is so old that a small file is gone;
-   *     the call can be repeated
+   * @throws IOException if the store failed, or if the state is so old that a replaced file is
+   *     gone; the call can be repeated
    */
   public List<RowBatch> read(long snapshotId) throws IOException {
     LakeState state = stateSupplier.get();
@@ -51,11 +52,11 @@ public final class EventReader {
     Pack pack = state.findPack(snapshotId);
     List<RowBatch> batches = new ArrayList<>();
     if (pack != null) {
-      for (PackedFileCursor cursor : openCursors(pack)) {
+      for (PackedFileCursor cursor : openCursors(pack, snapshotId)) {
         batches.add(cursor.read(snapshotId));
       }
     } else if (snapshot != null) {
-      openPack = null;
+      openSegment = null;
       for (Snapshot.CommittedFile file : snapshot.files()) {
         batches.add(SmallFiles.fetch(lake, file).decode());
       }
@@ -64,15 +65,20 @@ public final class EventReader {
     return batches;
   }
 
-  private List<PackedFileCursor> openCursors(Pack pack) throws IOException {
-    if (openPack == null || openPack.firstSnapshotId() != pack.firstSnapshotId()) {
-      openPack = null;
+  private List<PackedFileCursor> openCursors(Pack pack, long snapshotId) throws IOException {
+    if (openSegment == null
+        || snapshotId < openSegment.segment().firstSnapshotId()
+        || snapshotId > openSegment.segment().lastSnapshotId()) {
+      openSegment = null;
+      Segment segment =
+          PackIndex.findLastSegment(
+              lake.store(), pack, range -> range.firstSnapshotId() <= snapshotId);
       List<PackedFileCursor> cursors = new ArrayList<>();
-      for (EventFile file : pack.files()) {
-        cursors.add(new PackedFileCursor(lake, file));
+      for (PackIndex.Slice slice : segment.slices()) {
+        cursors.add(new PackedFileCursor(lake, slice));
       }
-      openPack = new OpenPack(pack.firstSnapshotId(), cursors);
+      openSegment = new OpenSegment(segment, cursors);
     }
-    return openPack.cursors();
+    return openSegment.cursors();
   }
 }

@@ -3,6 +3,9 @@ package io.snaproll.datafile;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
+import io.snaproll.lake.PackIndex.Segment;
+import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
@@ -13,8 +16,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Builds a pack: at most one file for each table, and a timeline. The files stay in memory,
- * compressed, so the caller bounds the range of snapshots. One thread at a time may use it.
+ * Builds a pack of level 0: at most one file for each table, and an index. The files stay in
+ * memory, compressed, so the caller bounds the range of snapshots. One thread at a time may use it.
  */
 public final class PackWriter {
   private final Lake lake;
@@ -43,13 +46,25 @@ public final class PackWriter {
     List<EventFile> files = new ArrayList<>();
     for (Map.Entry<Integer, EventFileWriter> entry : writersByTableId.entrySet()) {
       Table table = lake.schema().tables().get(entry.getKey());
-      String key = DataKeys.formatPacked(table, baseSnapshotId, randomId);
+      String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
       files.add(entry.getValue().finish(lake.store(), key));
     }
-    String timelineKey = DataKeys.formatTimeline(baseSnapshotId, randomId);
-    lake.store().put(timelineKey, SnapshotTimeline.encode(snapshots));
-    Snapshot first = snapshots.getFirst();
+    Segment segment =
+        new Segment(
+            snapshots.getFirst().id(),
+            snapshots.getLast().id(),
+            snapshots.getFirst().commitTimeMillis(),
+            SnapshotTimeline.encodeIntervals(snapshots),
+            files.stream().map(file -> new Slice(0, file)).toList());
+    String indexKey = DataKeys.formatPackIndex(0, baseSnapshotId, randomId);
+    new PackIndex(List.of(), List.of(segment)).write(lake.store(), indexKey);
     return new Pack(
-        first.id(), snapshots.getLast().id(), first.commitTimeMillis(), timelineKey, files);
+        0,
+        segment.firstSnapshotId(),
+        segment.lastSnapshotId(),
+        segment.firstCommitTimeMillis(),
+        files.stream().mapToLong(EventFile::rowCount).sum(),
+        indexKey,
+        files);
   }
 }

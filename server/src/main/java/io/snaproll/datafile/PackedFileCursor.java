@@ -2,8 +2,8 @@ package io.snaproll.datafile;
 
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.Statistics;
-import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.io.IOException;
@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a packed file by snapshot. It keeps the compressed file and one decoded row group, so
- * ascending snapshot ids decode each row group once. Not thread-safe.
+ * Reads a slice of a packed file by snapshot. It keeps the compressed slice and one decoded row
+ * group, so ascending snapshot ids decode each row group once. Not thread-safe.
  */
 final class PackedFileCursor {
   private final Table table;
@@ -24,9 +24,10 @@ final class PackedFileCursor {
   private int decodedRowGroupIndex;
 
   /** Blocks on the store. */
-  PackedFileCursor(Lake lake, EventFile file) throws IOException {
-    table = lake.schema().tables().get(file.tableId());
-    reader = new EventFileReader(lake, file);
+  PackedFileCursor(Lake lake, Slice slice) throws IOException {
+    table = lake.schema().tables().get(slice.file().tableId());
+    reader =
+        new EventFileReader(lake, slice.file(), EventFileReader.fetchSlice(lake.store(), slice));
     rowGroups = reader.getRowGroups();
   }
 

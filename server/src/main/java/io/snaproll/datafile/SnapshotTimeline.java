@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
-import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.Snapshot;
 import java.io.IOException;
 import java.util.List;
@@ -15,11 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a snapshot by time, over all history. Commit times never decrease. The state has those of
- * the newest snapshots, and each pack's timeline object has the differences between its own.
+ * the newest snapshots, and the packs' indexes have the others.
  */
 public final class SnapshotTimeline {
-  private static final StoredFormat FORMAT = new StoredFormat("timeline", 1);
-
   /** A snapshot and its commit time. */
   public record Commit(long snapshotId, long commitTimeMillis) {}
 
@@ -27,7 +25,7 @@ public final class SnapshotTimeline {
 
   /**
    * Returns the last snapshot committed at or before {@code timeMillis}, or null if the lake did
-   * not exist yet. Reads at most one object from the store.
+   * not exist yet. Reads one object for each level of a pack's index.
    */
   public static @Nullable Commit findAsOf(Lake lake, LakeState state, long timeMillis)
       throws IOException {
@@ -53,13 +51,13 @@ public final class SnapshotTimeline {
         : findInPack(lake, requireNonNull(state.findPack(low)), timeMillis);
   }
 
-  static byte[] encode(List<Snapshot> snapshots) {
+  static byte[] encodeIntervals(List<Snapshot> snapshots) {
     ByteWriter writer = new ByteWriter();
     for (int i = 1; i < snapshots.size(); i++) {
       writer.writeUnsigned(
           snapshots.get(i).commitTimeMillis() - snapshots.get(i - 1).commitTimeMillis());
     }
-    return FORMAT.wrap(writer.toByteArray());
+    return writer.toByteArray();
   }
 
   private static long getCommitTimeLowerBound(LakeState state, long snapshotId) {
@@ -70,12 +68,11 @@ public final class SnapshotTimeline {
   }
 
   private static Commit findInPack(Lake lake, Pack pack, long timeMillis) throws IOException {
-    byte[] object = lake.store().get(pack.timelineKey());
-    if (object == null) {
-      throw new IOException(lake.store().locate(pack.timelineKey()) + " does not exist");
-    }
-    ByteReader differences = new ByteReader(FORMAT.unwrap(pack.timelineKey(), object));
-    Commit commit = new Commit(pack.firstSnapshotId(), pack.firstCommitTimeMillis());
+    PackIndex.Segment segment =
+        PackIndex.findLastSegment(
+            lake.store(), pack, range -> range.firstCommitTimeMillis() <= timeMillis);
+    ByteReader differences = new ByteReader(segment.commitIntervals());
+    Commit commit = new Commit(segment.firstSnapshotId(), segment.firstCommitTimeMillis());
     while (differences.hasRemaining()) {
       long nextTimeMillis = commit.commitTimeMillis() + differences.readUnsigned();
       if (nextTimeMillis > timeMillis) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
-import io.snaproll.lake.EventFile;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
@@ -121,7 +120,7 @@ final class VisibilityLag {
     Snapshot next;
     while ((next = state.findSnapshot(nextId)) == null) {
       Pack pack = requireNonNull(state.findPack(nextId));
-      packedRowCount += pack.files().stream().mapToLong(EventFile::rowCount).sum();
+      packedRowCount += pack.rowCount();
       nextId = pack.lastSnapshotId() + 1;
     }
     return packedRowCount

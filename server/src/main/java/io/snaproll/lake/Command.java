@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.CreateTag.class, name = "create_tag"),
   @JsonSubTypes.Type(value = Command.DeleteTag.class, name = "delete_tag"),
   @JsonSubTypes.Type(value = Command.AddPack.class, name = "add_pack"),
+  @JsonSubTypes.Type(value = Command.MergePacks.class, name = "merge_packs"),
   @JsonSubTypes.Type(value = Command.RaiseOrphanBoundary.class, name = "raise_orphan_boundary"),
 })
 public sealed interface Command {
@@ -53,6 +54,12 @@ public sealed interface Command {
   /** Replaces the small files of the snapshots that follow the last pack. */
   record AddPack(Pack pack) implements Command {}
 
-  /** Refuses every later proposal whose base snapshot is below {@code snapshotId}. */
+  /** Replaces the packs in the range of {@code pack}, which are all one level below it. */
+  record MergePacks(Pack pack) implements Command {}
+
+  /**
+   * Refuses every later proposal whose base snapshot is below {@code snapshotId}, and releases the
+   * replaced files that no reader needs any more.
+   */
   record RaiseOrphanBoundary(long snapshotId) implements Command {}
 }

@@ -6,7 +6,7 @@ import io.snaproll.schema.SchemaDefinition;
  * The settings that {@code init} fixes for the life of a lake.
  *
  * @param replicaCount copies of each rollup shard; {@link #ALL_REPLICAS} puts one on every node
- * @param replacedFileGraceMillis how long a small event file outlives the pack that replaced it
+ * @param replacedFileGraceMillis how long an event file outlives the pack that replaced it
  */
 public record LakeConfig(
     String lakeId,

@@ -25,12 +25,12 @@ public final class LakeState {
 
   private final LakeConfig config;
   private final NavigableMap<Long, Snapshot> snapshots = new TreeMap<>();
-  private final NavigableMap<Long, Pack> packsByFirstSnapshotId = new TreeMap<>();
+  private final Packs packs;
   private final Map<Long, Long> appliedProposals;
   private final IdempotencyKeys idempotencyKeys;
   private final Holds pins;
   private final Holds tags;
-  private long orphanBoundary;
+  private volatile OrphanBoundary orphanBoundary;
   private volatile long oldestRetainedSnapshotId;
   private volatile Snapshot latest;
   private volatile @Nullable Member leader;
@@ -39,7 +39,7 @@ public final class LakeState {
   public LakeState(LakeConfig config, Manifest manifest) {
     this.config = config;
     manifest.snapshots().forEach(snapshot -> snapshots.put(snapshot.id(), snapshot));
-    manifest.packs().forEach(pack -> packsByFirstSnapshotId.put(pack.firstSnapshotId(), pack));
+    packs = new Packs(manifest.packs(), manifest.replacedFiles());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     pins = new Holds("pin", manifest.pins());
@@ -54,7 +54,8 @@ public final class LakeState {
   public synchronized Manifest toManifest() {
     return new Manifest(
         List.copyOf(snapshots.values()),
-        List.copyOf(packsByFirstSnapshotId.values()),
+        packs.listPacks(),
+        packs.listReplacedFiles(),
         oldestRetainedSnapshotId,
         orphanBoundary,
         leader,
@@ -99,17 +100,28 @@ public final class LakeState {
 
   /** Returns the pack that holds the events of {@code snapshotId}, if they are packed. */
   public synchronized @Nullable Pack findPack(long snapshotId) {
-    Map.Entry<Long, Pack> floor = packsByFirstSnapshotId.floorEntry(snapshotId);
-    return floor != null && snapshotId <= floor.getValue().lastSnapshotId()
-        ? floor.getValue()
-        : null;
+    return packs.findPack(snapshotId);
   }
 
   /** Returns the last snapshot id of the last pack, or 0. */
   public synchronized long getPackedSnapshotId() {
-    return packsByFirstSnapshotId.isEmpty()
-        ? 0
-        : packsByFirstSnapshotId.lastEntry().getValue().lastSnapshotId();
+    return packs.getPackedSnapshotId();
+  }
+
+  public synchronized List<Pack> listPacks() {
+    return packs.listPacks();
+  }
+
+  public OrphanBoundary getOrphanBoundary() {
+    return orphanBoundary;
+  }
+
+  public synchronized DataReferences getDataReferences() {
+    return new DataReferences(
+        orphanBoundary.snapshotId(),
+        listSmallFileKeys(getPackedSnapshotId() + 1, Long.MAX_VALUE),
+        packs.listPacks(),
+        packs.listReplacedFiles());
   }
 
   /** Returns the commit time of a snapshot that is retained, pinned or tagged. */
@@ -154,7 +166,7 @@ public final class LakeState {
     Map<Long, Outcome> outcomes = new LinkedHashMap<>();
     List<CommittedFile> files = new ArrayList<>();
     for (Proposal proposal : entry.proposals()) {
-      if (proposal.baseSnapshotId() < orphanBoundary) {
+      if (proposal.baseSnapshotId() < orphanBoundary.snapshotId()) {
         outcomes.putIfAbsent(
             proposal.id(),
             new Outcome.Refused(ErrorCode.UNAVAILABLE, "the request was too slow to commit"));
@@ -217,12 +229,15 @@ public final class LakeState {
       case Command.DeletePin(String pinId) -> pins.delete(pinId);
       case Command.CreateTag tag -> createTag(tag, entry);
       case Command.DeleteTag(String name) -> tags.delete(name);
-      case Command.AddPack(Pack pack) -> addPack(pack);
-      case Command.RaiseOrphanBoundary(long snapshotId) -> {
-        orphanBoundary = Math.max(orphanBoundary, snapshotId);
-        appliedProposals.values().removeIf(baseSnapshotId -> baseSnapshotId < orphanBoundary);
-        yield new Outcome.Applied();
-      }
+      case Command.AddPack(Pack pack) ->
+          packs.addPack(
+              pack,
+              listSmallFileKeys(pack.firstSnapshotId(), pack.lastSnapshotId()),
+              entry.snapshotId(),
+              getGraceEndLogTime(entry));
+      case Command.MergePacks(Pack pack) ->
+          packs.mergePacks(pack, entry.snapshotId(), getGraceEndLogTime(entry));
+      case Command.RaiseOrphanBoundary(long snapshotId) -> raiseOrphanBoundary(snapshotId, entry);
     };
   }
 
@@ -283,12 +298,22 @@ public final class LakeState {
             ttlMillis == null ? Long.MAX_VALUE : entry.commitTimeMillis() + ttlMillis));
   }
 
-  private Outcome addPack(Pack pack) {
-    if (pack.firstSnapshotId() != getPackedSnapshotId() + 1) {
-      return new Outcome.Refused(
-          ErrorCode.CONFLICT, "snapshot " + pack.firstSnapshotId() + " is already packed");
-    }
-    packsByFirstSnapshotId.put(pack.firstSnapshotId(), pack);
+  private Outcome raiseOrphanBoundary(long snapshotId, LogEntry entry) {
+    long boundary = Math.max(orphanBoundary.snapshotId(), snapshotId);
+    orphanBoundary = new OrphanBoundary(boundary, entry.snapshotId(), entry.logTimeMillis());
+    appliedProposals.values().removeIf(baseSnapshotId -> baseSnapshotId < boundary);
+    packs.expire(entry.logTimeMillis(), boundary, pins.list());
     return new Outcome.Applied();
+  }
+
+  private long getGraceEndLogTime(LogEntry entry) {
+    return entry.logTimeMillis() + getWriteAllowanceMillis() + config.replacedFileGraceMillis();
+  }
+
+  private List<String> listSmallFileKeys(long firstSnapshotId, long lastSnapshotId) {
+    return snapshots.subMap(firstSnapshotId, true, lastSnapshotId, true).values().stream()
+        .flatMap(snapshot -> snapshot.files().stream())
+        .map(file -> file.file().key())
+        .toList();
   }
 }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record Manifest(
     List<Snapshot> snapshots,
     List<Pack> packs,
+    List<ReplacedFiles> replacedFiles,
     long oldestRetainedSnapshotId,
-    long orphanBoundary,
+    OrphanBoundary orphanBoundary,
     @Nullable Member leader,
     Membership membership,
     List<Hold> pins,
@@ -28,8 +29,9 @@ public record Manifest(
     return new Manifest(
         List.of(empty),
         List.of(),
+        List.of(),
         0,
-        0,
+        new OrphanBoundary(0, 0, 0),
         null,
         Membership.createEmpty(config),
         List.of(),

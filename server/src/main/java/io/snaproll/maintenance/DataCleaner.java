@@ -1,17 +1,14 @@
 package io.snaproll.maintenance;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.datafile.DataKeys;
-import io.snaproll.lake.Hold;
-import io.snaproll.lake.LakeState;
-import io.snaproll.lake.Manifest;
-import io.snaproll.lake.Pack;
-import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.DataReferences;
+import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,104 +16,55 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes replaced small files, orphans and failed packs by one rule: a data file whose base
- * snapshot is below a state's orphan boundary, and which that state does not reference, is
- * referenced by no later state. A reader of an earlier state may still need it, so it is deleted
- * only when the observation of that state is older than the grace period, and not while a pin from
- * before the observation holds a snapshot that could include it. Every node observes, so a new
- * leader does not start the grace period again.
+ * Deletes replaced files, orphans and failed packs by the one rule of {@link DataReferences}. The
+ * state has the grace periods and the pins, so no restart delays a deletion and a stale state only
+ * deletes less.
  */
 final class DataCleaner implements Job {
-  private static final int OBSERVATIONS_PER_GRACE_PERIOD = 4;
-  private static final int MAX_OBSERVATION_COUNT = 16;
-
-  /** Packs are never removed, so their keys need not be remembered. */
-  private record Observation(
-      long snapshotId, long orphanBoundary, Set<String> smallFileKeys, long monotonicMillis) {}
+  /** Bounds the cost of listing, which grows with the grace period. */
+  private static final int MAX_RUNS_PER_GRACE_PERIOD = 4;
 
   private final Cluster cluster;
   private final StorePool deletePool;
-  private final long graceMillis;
-  private final Deque<Observation> observations = new ArrayDeque<>();
-  private @Nullable Observation dueObservation;
-  private long cleanedFromSnapshotId;
-  private long nextObservationMillis = Long.MIN_VALUE;
-  private long observedOrphanBoundary;
-  private long observedPackCount;
+  private @Nullable DataReferences cleanedReferences;
+  private long nextRunMillis = Long.MIN_VALUE;
 
-  DataCleaner(Cluster cluster, StorePool deletePool, long graceMillis) {
+  DataCleaner(Cluster cluster, StorePool deletePool) {
     this.cluster = cluster;
     this.deletePool = deletePool;
-    this.graceMillis = graceMillis;
   }
 
   @Override
   public CompletableFuture<?> run() throws IOException {
-    observeIfDue();
-    long dueMillis = cluster.environment().monotonicMillis() - graceMillis;
-    while (!observations.isEmpty() && observations.getFirst().monotonicMillis() <= dueMillis) {
-      dueObservation = observations.remove();
-      cleanedFromSnapshotId = Long.MAX_VALUE;
-    }
-    if (dueObservation == null || !cluster.isLeader()) {
-      return Job.done();
-    }
-    long pinnedSnapshotId = findNewestPinnedSnapshotId(dueObservation);
-    if (pinnedSnapshotId >= cleanedFromSnapshotId) {
-      return Job.done();
-    }
-    return deletePool
-        .forEach(listGarbage(dueObservation, pinnedSnapshotId), cluster.lake().store()::delete)
-        .thenRun(() -> cleanedFromSnapshotId = pinnedSnapshotId);
-  }
-
-  private void observeIfDue() {
-    if (cluster.environment().monotonicMillis() < nextObservationMillis
-        || observations.size() >= MAX_OBSERVATION_COUNT) {
-      return;
-    }
-    Manifest manifest = cluster.state().toManifest();
     long nowMillis = cluster.environment().monotonicMillis();
-    nextObservationMillis = nowMillis + graceMillis / OBSERVATIONS_PER_GRACE_PERIOD;
-    if (manifest.orphanBoundary() == observedOrphanBoundary
-        && manifest.packs().size() == observedPackCount) {
-      return;
+    if (nowMillis < nextRunMillis) {
+      return Job.done();
     }
-    observedOrphanBoundary = manifest.orphanBoundary();
-    observedPackCount = manifest.packs().size();
-    Set<String> smallFileKeys = new HashSet<>();
-    for (Snapshot snapshot : manifest.listUnpackedSnapshots()) {
-      snapshot.files().forEach(file -> smallFileKeys.add(file.file().key()));
+    DataReferences references = cluster.state().getDataReferences();
+    if (references.equals(cleanedReferences)) {
+      return Job.done();
     }
-    observations.add(
-        new Observation(
-            manifest.snapshotId(), manifest.orphanBoundary(), smallFileKeys, nowMillis));
+    long delayMillis =
+        cluster.lake().config().replacedFileGraceMillis() / MAX_RUNS_PER_GRACE_PERIOD;
+    return deletePool
+        .forEach(listGarbage(references), cluster.lake().store()::delete)
+        .thenRun(
+            () -> {
+              cleanedReferences = references;
+              nextRunMillis = nowMillis + delayMillis;
+            });
   }
 
-  /** A snapshot has only files with an earlier base, so a long pin keeps a fixed set of files. */
-  private long findNewestPinnedSnapshotId(Observation observation) {
-    return cluster.state().getRetention().pins().stream()
-        .filter(pin -> pin.createSnapshotId() <= observation.snapshotId())
-        .mapToLong(Hold::snapshotId)
-        .max()
-        .orElse(0);
-  }
-
-  private List<String> listGarbage(Observation observation, long minBaseSnapshotId)
-      throws IOException {
-    Set<String> referencedKeys = new HashSet<>(observation.smallFileKeys());
-    LakeState state = cluster.state();
-    for (Pack pack = state.findPack(1);
-        pack != null;
-        pack = state.findPack(pack.lastSnapshotId() + 1)) {
-      referencedKeys.add(pack.timelineKey());
-      pack.files().forEach(file -> referencedKeys.add(file.key()));
-    }
+  private List<String> listGarbage(DataReferences references) throws IOException {
     ObjectStore store = cluster.lake().store();
+    Set<String> referencedKeys = new HashSet<>(references.smallFileKeys());
+    PackIndex.listRecursively(store, references.packs(), Long.MAX_VALUE)
+        .forEach(pack -> referencedKeys.addAll(pack.listKeys()));
+    RangeSet<String> replacedKeys = TreeRangeSet.create();
+    references.replacedFiles().forEach(files -> replacedKeys.add(files.toKeyRange()));
     return SnapshotKeys.list(store, DataKeys.PREFIX).stream()
-        .filter(key -> SnapshotKeys.parse(key) < observation.orphanBoundary())
-        .filter(key -> SnapshotKeys.parse(key) >= minBaseSnapshotId)
-        .filter(key -> !referencedKeys.contains(key))
+        .filter(key -> SnapshotKeys.parse(key) < references.orphanBoundary())
+        .filter(key -> !referencedKeys.contains(key) && !replacedKeys.contains(key))
         .toList();
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,21 +24,21 @@ public final class Maintenance {
   private static final int PACK_CHECKS_PER_INTERVAL = 10;
   private static final int INTERVALS_PER_DISCARD = 60;
 
+  /** Keeps the log entries of packs and merges from filling the next pack. */
+  private static final double MIN_PACK_SCALE = 0.005;
+
   private final Cluster cluster;
   private final Environment environment;
   private final long intervalMillis;
-  private final long replacedFileGraceMillis;
   private final List<GarbageSource> garbageSources;
 
-  /** An {@code intervalMillis} below the default lowers the thresholds of work in proportion. */
-  public Maintenance(
-      Cluster cluster,
-      long intervalMillis,
-      long replacedFileGraceMillis,
-      List<GarbageSource> garbageSources) {
+  /**
+   * An {@code intervalMillis} below the default lowers the thresholds of work in proportion, and
+   * that of a pack by the square, so that a short test reaches every level of packs.
+   */
+  public Maintenance(Cluster cluster, long intervalMillis, List<GarbageSource> garbageSources) {
     this.cluster = cluster;
     this.intervalMillis = intervalMillis;
-    this.replacedFileGraceMillis = replacedFileGraceMillis;
     this.garbageSources = List.copyOf(garbageSources);
     environment = cluster.environment();
   }
@@ -48,30 +49,27 @@ public final class Maintenance {
     double scale = Math.min(1, (double) intervalMillis / DEFAULT_INTERVAL_MILLIS);
 
     Executor packExecutor = createExecutor("pack");
-    Packer packer = new Packer(cluster, packExecutor, scale);
+    Packer packer = new Packer(cluster, packExecutor, Math.max(scale * scale, MIN_PACK_SCALE));
     long packCheckMillis = Math.ceilDiv(intervalMillis, PACK_CHECKS_PER_INTERVAL);
-    repeat("pack", packExecutor, packCheckMillis, restrictToLeader(packer));
+    repeat("pack", packExecutor, packCheckMillis, packer);
+    PackMerger merger = new PackMerger(cluster, scale);
+    repeat("pack-merge", packCheckMillis, merger);
 
-    repeat("log", intervalMillis, restrictToLeader(new LogTrimmer(cluster, deletePool, scale)));
-    repeat(
-        "boundary",
-        intervalMillis,
-        new OrphanBoundary(cluster, replacedFileGraceMillis, packer::getActiveBaseSnapshotId));
-    repeat("data", intervalMillis, new DataCleaner(cluster, deletePool, replacedFileGraceMillis));
+    repeat("log", intervalMillis, new LogTrimmer(cluster, deletePool, scale));
+    LongSupplier activeBase =
+        () -> Math.min(packer.getActiveBaseSnapshotId(), merger.getActiveBaseSnapshotId());
+    repeat("boundary", intervalMillis, new BoundaryRaiser(cluster, activeBase));
+    repeat("data", intervalMillis, new DataCleaner(cluster, deletePool));
     for (GarbageSource source : garbageSources) {
       Job job = () -> deletePool.forEach(source.listGarbage(), store::delete);
-      repeat("garbage", intervalMillis, restrictToLeader(job));
+      repeat("garbage", intervalMillis, job);
     }
     Job discard =
         () -> {
           store.discardIncompleteWrites();
           return Job.done();
         };
-    repeat("discard", intervalMillis * INTERVALS_PER_DISCARD, restrictToLeader(discard));
-  }
-
-  private Job restrictToLeader(Job job) {
-    return () -> cluster.isLeader() ? job.run() : Job.done();
+    repeat("discard", intervalMillis * INTERVALS_PER_DISCARD, discard);
   }
 
   private Executor createExecutor(String jobName) {
@@ -98,9 +96,9 @@ public final class Maintenance {
     environment.schedule(delayMillis, executor, task);
   }
 
-  private static CompletableFuture<?> startRun(Job job) {
+  private CompletableFuture<?> startRun(Job job) {
     try {
-      return job.run();
+      return cluster.isLeader() ? job.run() : Job.done();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -1,22 +1,19 @@
 package io.snaproll.server;
 
-import io.snaproll.lake.LakeConfig;
 import io.snaproll.maintenance.Maintenance;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
 
-/** How often a node does its background work, and how long replaced files stay. */
-public record MaintenanceSchedule(
-    long maintenanceIntervalMillis, long checkpointIntervalMillis, long replacedFileGraceMillis) {
+/** How often a node does its background work. */
+public record MaintenanceSchedule(long maintenanceIntervalMillis, long checkpointIntervalMillis) {
   private static final String INTERVAL_PROPERTY = "snaproll.maintenance.interval";
   private static final long DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 30_000;
 
   /** Returns the defaults, whose intervals tests shorten through a system property. */
-  static MaintenanceSchedule load(LakeConfig config) {
+  static MaintenanceSchedule load() {
     return new MaintenanceSchedule(
         readIntervalMillis(Maintenance.DEFAULT_INTERVAL_MILLIS),
-        readIntervalMillis(DEFAULT_CHECKPOINT_INTERVAL_MILLIS),
-        config.replacedFileGraceMillis());
+        readIntervalMillis(DEFAULT_CHECKPOINT_INTERVAL_MILLIS));
   }
 
   private static long readIntervalMillis(long defaultMillis) {

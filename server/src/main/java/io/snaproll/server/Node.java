@@ -45,7 +45,6 @@ public final class Node {
         new Maintenance(
             cluster,
             schedule.maintenanceIntervalMillis(),
-            schedule.replacedFileGraceMillis(),
             List.of(
                 this::listExpiredRollupData,
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())));

@@ -32,7 +32,7 @@ public final class NodeProcess {
   public static void run(NodeOptions options) throws IOException, InterruptedException {
     Lake lake = Lake.open(ObjectStores.open(options.lakeUri()));
     ObjectStores.checkPutIfAbsent(lake.store());
-    MaintenanceSchedule schedule = MaintenanceSchedule.load(lake.config());
+    MaintenanceSchedule schedule = MaintenanceSchedule.load();
     Files.createDirectories(options.dataDirectory());
     CountDownLatch stopped = new CountDownLatch(1);
     try (FileChannel lock =

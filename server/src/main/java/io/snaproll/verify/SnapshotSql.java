@@ -5,6 +5,8 @@ import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Manifest;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
+import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.schema.Table;
@@ -19,11 +21,17 @@ public final class SnapshotSql {
   private final Lake lake;
   private final Manifest manifest;
   private final long snapshotId;
+  private final List<Segment> segments = new ArrayList<>();
 
-  private SnapshotSql(Lake lake, Manifest manifest, long snapshotId) {
+  private SnapshotSql(Lake lake, Manifest manifest, long snapshotId) throws IOException {
     this.lake = lake;
     this.manifest = manifest;
     this.snapshotId = snapshotId;
+    for (Pack pack : PackIndex.listRecursively(lake.store(), manifest.packs(), snapshotId)) {
+      if (pack.level() <= Pack.MAX_FILE_LEVEL) {
+        segments.addAll(PackIndex.read(lake.store(), pack).segments());
+      }
+    }
   }
 
   /** Loads snapshot {@code requestedId}, or the newest one if it is null. */
@@ -45,11 +53,12 @@ public final class SnapshotSql {
 
   TableSql selectTable(Table table) {
     List<Source> sources = new ArrayList<>();
-    for (Pack pack : manifest.packs()) {
-      for (EventFile file : pack.files()) {
-        if (file.tableId() == table.id() && pack.firstSnapshotId() <= snapshotId) {
-          long lastId = Math.min(pack.lastSnapshotId(), snapshotId);
-          sources.add(createSource(file, true, pack.firstSnapshotId(), lastId, List.of()));
+    for (Segment segment : segments) {
+      for (PackIndex.Slice slice : segment.slices()) {
+        if (slice.file().tableId() == table.id() && segment.firstSnapshotId() <= snapshotId) {
+          long lastId = Math.min(segment.lastSnapshotId(), snapshotId);
+          sources.add(
+              createSource(slice.file(), true, segment.firstSnapshotId(), lastId, List.of()));
         }
       }
     }

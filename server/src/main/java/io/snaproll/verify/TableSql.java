@@ -23,8 +23,9 @@ import java.util.stream.IntStream;
  */
 record TableSql(Table table, List<Source> sources) {
   /**
-   * An event file and the range of {@code _commit} that counts. In a packed file that is the
-   * snapshot id; small files get consecutive numbers above every snapshot id.
+   * A small file, or a segment of a packed file, and the range of {@code _commit} that counts. In a
+   * packed file that is the snapshot id; small files get consecutive numbers above every snapshot
+   * id.
    */
   record Source(
       String path,
@@ -77,7 +78,9 @@ record TableSql(Table table, List<Source> sources) {
                 .formatted(key)));
   }
 
-  /** Splits the sources into at least one batch; only a single file exceeds {@code maxRowCount}. */
+  /**
+   * Splits the sources into at least one batch; only a single source exceeds {@code maxRowCount}.
+   */
   List<TableSql> splitIntoBatches(long maxRowCount) {
     List<TableSql> batches = new ArrayList<>();
     int startIndex = 0;
@@ -105,8 +108,8 @@ record TableSql(Table table, List<Source> sources) {
     if (!packed.isEmpty()) {
       scans.add(
           formatScan(packed, "_snapshot_id AS _commit, _ordinal AS _row")
-              + "\n  WHERE _snapshot_id <= "
-              + packed.getLast().lastCommit);
+              + "\n  WHERE _snapshot_id BETWEEN %d AND %d"
+                  .formatted(packed.getFirst().firstCommit, packed.getLast().lastCommit));
     }
     List<Source> small = sources.subList(packed.size(), sources.size());
     if (!small.isEmpty()) {
@@ -147,7 +150,12 @@ record TableSql(Table table, List<Source> sources) {
   }
 
   private String formatScan(List<Source> files, String position) {
-    List<String> paths = files.stream().map(file -> "    " + Sql.quotePath(file.path)).toList();
+    List<String> paths =
+        files.stream()
+            .map(Source::path)
+            .distinct()
+            .map(path -> "    " + Sql.quotePath(path))
+            .toList();
     return """
       SELECT %1$s, _deleted, %2$s
       FROM read_parquet([

@@ -17,6 +17,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.Proposal;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
@@ -32,8 +33,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,14 +160,64 @@ class EventFilesTest {
   }
 
   @Test
+  void mergedPacksKeepEveryValueForBothReaders() throws Exception {
+    Map<Long, List<String>> expectedRows = new TreeMap<>();
+    List<String> sampleLines = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      RowBatch rows = createRows(samples, i == 2 ? 140_000 : 1 + i * 50, 0.2, random);
+      RowBatch otherRows = createRows(counters, 10, 0.2, random);
+      // Only some packs have a file of the second table.
+      List<RowBatch> batches = i % 3 == 0 ? List.of(rows, otherRows) : List.of(rows);
+      append(
+          i % 3 == 0
+              ? commitFiles(writeFile(rows), writeFile(otherRows))
+              : commitFiles(writeFile(rows)));
+      expectedRows.put(state.getLatest().id(), formatRows(batches));
+      sampleLines.addAll(formatRows(List.of(rows)));
+      packThrough(state.getLatest().id());
+      mergePairs();
+    }
+
+    assertThat(state.listPacks()).extracting(Pack::level).containsExactly(3);
+    for (long id = 0; id <= state.getLatest().id(); id++) {
+      assertThat(formatRows(reader.read(id))).isEqualTo(expectedRows.getOrDefault(id, List.of()));
+    }
+    List<String> actualLines = new ArrayList<>();
+    for (Pack child : PackIndex.read(lake.store(), state.findPack(1)).children()) {
+      EventFile file = child.files().getFirst();
+      assertThat(EventFileWriter.computeChecksum(lake.store().get(file.key())))
+          .isEqualTo(file.checksum());
+      actualLines.addAll(
+          queryDuckDb(
+              "SELECT " + SAMPLE_LINE_SQL + " FROM %s ORDER BY _snapshot_id, _ordinal", file));
+    }
+    assertThat(actualLines).isEqualTo(sampleLines);
+  }
+
+  @Test
+  void mergeRefusesATruncatedSource() throws IOException {
+    append(commitFiles(writeFile(createRows(samples, 10, 0, random))));
+    String key = packThrough(1).files().getFirst().key();
+    packThrough(2);
+    lake.store().put(key, Arrays.copyOf(lake.store().get(key), 100));
+
+    assertThatThrownBy(this::mergePairs)
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageEndingWith(key + " failed its checksum");
+    assertThat(lake.store().list("data/samples/packed/")).containsExactly(key);
+  }
+
+  @Test
   void findAsOfCoversPackedAndRetainedSnapshots() throws IOException {
     while (state.getLatest().id() < 100) {
       append(commitFiles());
       if (state.getLatest().id() % 11 == 0) {
         packThrough(state.getLatest().id() - 2);
+        mergePairs();
       }
     }
     assertThat(state.findSnapshot(50)).isNull();
+    assertThat(state.findPack(1).level()).isGreaterThan(Pack.MAX_FILE_LEVEL);
 
     assertThat(SnapshotTimeline.findAsOf(lake, state, CREATE_TIME_MILLIS - 1)).isNull();
     for (long timeMillis = CREATE_TIME_MILLIS; timeMillis < getCommitTime(110); timeMillis++) {
@@ -227,6 +280,23 @@ class EventFilesTest {
     Pack pack = writer.finish(snapshots, 0, random.nextLong());
     append(new Command.AddPack(pack));
     return pack;
+  }
+
+  /** Merges the last two packs while they have the same level, and deletes the replaced files. */
+  private void mergePairs() throws IOException {
+    List<Pack> packs = state.listPacks();
+    if (packs.size() < 2 || packs.getLast().level() != packs.get(packs.size() - 2).level()) {
+      return;
+    }
+    List<Pack> sources = packs.subList(packs.size() - 2, packs.size());
+    Pack merged = MergedPackWriter.write(lake, sources, 0, random.nextLong());
+    append(new Command.MergePacks(merged));
+    if (merged.level() <= Pack.MAX_FILE_LEVEL) {
+      for (String key : sources.stream().flatMap(pack -> pack.listKeys().stream()).toList()) {
+        lake.store().delete(key);
+      }
+    }
+    mergePairs();
   }
 
   private List<String> queryDuckDb(String sqlFormat, EventFile file) throws SQLException {

@@ -43,11 +43,25 @@ public final class EventFixtures {
   /** Creates a lake with 2 shards of 2 replicas. */
   public static Lake createLake(ObjectStore store, long snapshotRetentionMillis)
       throws IOException {
+    return createLake(store, snapshotRetentionMillis, 0);
+  }
+
+  public static Lake createLake(ObjectStore store, long snapshotRetentionMillis, long graceMillis)
+      throws IOException {
     SchemaDefinition schema = SchemaDefinition.capture(DDL);
     return Lake.create(
         store,
         new LakeConfig(
-            "test", CREATE_TIME_MILLIS, schema, 2, 2, 2, snapshotRetentionMillis, 0, "UTC", 0));
+            "test",
+            CREATE_TIME_MILLIS,
+            schema,
+            2,
+            2,
+            2,
+            snapshotRetentionMillis,
+            graceMillis,
+            "UTC",
+            0));
   }
 
   /** Returns rows with deletes and extreme values, whose optional values are NULL at random. */

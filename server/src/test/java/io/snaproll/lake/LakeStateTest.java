@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.Json;
@@ -53,6 +54,32 @@ class LakeStateTest {
 
     assertThat(append(List.of(proposal))).isEmpty();
     assertThat(state.getLatest().totalRowCount()).isEqualTo(createFile().rowCount());
+  }
+
+  @Test
+  void mergesOnlyWholePacksOfTheLevelBelow() {
+    for (int firstId = 1; firstId <= 5; firstId += 2) {
+      append(List.of());
+      append(List.of());
+      apply(new Command.AddPack(createPack(0, firstId, firstId + 1)));
+    }
+    Pack merged = createPack(1, 1, 4);
+    for (Pack invalid :
+        List.of(
+            createPack(1, 2, 4), createPack(1, 1, 3), createPack(2, 1, 4), createPack(1, 7, 8))) {
+      assertThat(apply(new Command.MergePacks(invalid))).isInstanceOf(Outcome.Refused.class);
+    }
+    assertThat(apply(new Command.MergePacks(merged))).isInstanceOf(Outcome.Applied.class);
+    reloadFromManifest();
+
+    assertThat(apply(new Command.MergePacks(merged))).isInstanceOf(Outcome.Refused.class);
+    assertThat(state.listPacks()).containsExactly(merged, createPack(0, 5, 6));
+    assertThat(state.getDataReferences().replacedFiles())
+        .extracting(
+            ReplacedFiles::directory,
+            ReplacedFiles::minBaseSnapshotId,
+            ReplacedFiles::maxBaseSnapshotId)
+        .containsExactly(tuple("data/_index/0/", 2L, 4L));
   }
 
   @Test
@@ -143,6 +170,11 @@ class LakeStateTest {
   private void reloadFromManifest() {
     byte[] json = Json.MAPPER.writeValueAsBytes(state.toManifest());
     state = new LakeState(CONFIG, Json.MAPPER.readValue(json, Manifest.class));
+  }
+
+  private static Pack createPack(int level, long firstId, long lastId) {
+    String indexKey = "data/_index/" + level + "/" + SnapshotKeys.format(lastId);
+    return new Pack(level, firstId, lastId, 0, 0, indexKey, List.of());
   }
 
   private static EventFile createFile() {

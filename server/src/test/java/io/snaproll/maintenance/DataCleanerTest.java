@@ -1,15 +1,21 @@
 package io.snaproll.maintenance;
 
+import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static io.snaproll.cluster.LocalCluster.commit;
+import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LocalCluster;
 import io.snaproll.datafile.DataKeys;
 import io.snaproll.datafile.EventFixtures;
+import io.snaproll.datafile.PackWriter;
 import io.snaproll.datafile.SmallFiles;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.Pack;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.store.DirectoryStore;
 import java.io.IOException;
@@ -22,16 +28,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataCleanerTest {
+  private static final long GRACE_MILLIS = 1_000;
+
   private final LocalCluster nodes = new LocalCluster();
   private Lake lake;
   private Cluster node;
-  private DataCleaner cleaner;
+  private StorePool deletePool;
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
-    lake = EventFixtures.createLake(DirectoryStore.create(directory), 60_000);
+    lake = EventFixtures.createLake(DirectoryStore.create(directory), 40, GRACE_MILLIS);
     node = nodes.startNode(lake);
-    cleaner = new DataCleaner(node, new StorePool(node.environment(), "delete"), 0);
+    deletePool = new StorePool(node.environment(), "delete");
   }
 
   @AfterEach
@@ -40,44 +48,79 @@ class DataCleanerTest {
   }
 
   @Test
-  void longPinKeepsOlderFilesButNotThoseWrittenAfterIt() throws IOException {
-    String olderKey = writeFile();
-    commit(node, new Command.CreateTag("advance", null));
+  void longPinKeepsOlderFilesButNotThoseWrittenAfterIt() throws Exception {
+    String olderKey = commitFile();
     commit(node, new Command.CreatePin("pin", null, 600_000));
+    commitFile();
+    packSnapshots();
+    commitFile();
+    packSnapshots();
 
-    for (int i = 0; i < 3; i++) {
-      writeFile();
-      raiseOrphanBoundary();
-      assertThat(cleanAndListFiles()).containsExactly(olderKey);
-    }
+    waitUntil(() -> runNewJobsAndListSmallFiles().equals(List.of(olderKey)), TIMEOUT);
+    raiseOrphanBoundary();
+    assertThat(cleanAndListSmallFiles()).containsExactly(olderKey);
 
     commit(node, new Command.DeletePin("pin"));
-    assertThat(cleanAndListFiles()).isEmpty();
+    raiseOrphanBoundary();
+    assertThat(cleanAndListSmallFiles()).isEmpty();
+  }
+
+  @Test
+  void gracePeriodEndsThoughNoJobRunsTwice() throws Exception {
+    commitFile();
+    long startMillis = node.environment().monotonicMillis();
+    packSnapshots();
+
+    waitUntil(() -> runNewJobsAndListSmallFiles().isEmpty(), TIMEOUT);
+    assertThat(node.environment().monotonicMillis() - startMillis)
+        .isGreaterThanOrEqualTo(GRACE_MILLIS);
   }
 
   @Test
   void keepsAFileThatCanStillCommit() throws IOException {
     raiseOrphanBoundary();
-    String key = writeFile();
+    String key = writeFile().key();
     commit(node, new Command.CreateTag("advance", null));
+    assertThat(cleanAndListSmallFiles()).containsExactly(key);
 
-    assertThat(cleanAndListFiles()).containsExactly(key);
+    raiseOrphanBoundary();
+    assertThat(cleanAndListSmallFiles()).isEmpty();
   }
 
-  private String writeFile() throws IOException {
+  private EventFile writeFile() throws IOException {
     RowBatch rows =
         EventFixtures.createRows(lake.schema().tables().getFirst(), 1, 0, new Random(1));
     long baseSnapshotId = node.state().getLatest().id();
-    return SmallFiles.write(lake, List.of(new SmallFiles.RequestBatch(0, rows)), baseSnapshotId, 1)
-        .key();
+    return SmallFiles.write(lake, List.of(new SmallFiles.RequestBatch(0, rows)), baseSnapshotId, 1);
+  }
+
+  private String commitFile() throws IOException {
+    EventFile file = writeFile();
+    commit(node, new Command.CommitEvents(List.of(file), 1, List.of()));
+    return file.key();
+  }
+
+  private void packSnapshots() throws IOException {
+    List<Snapshot> snapshots = node.state().toManifest().listUnpackedSnapshots();
+    Pack pack = new PackWriter(lake).finish(snapshots, snapshots.getLast().id(), 1);
+    commit(node, new Command.AddPack(pack));
   }
 
   private void raiseOrphanBoundary() {
     commit(node, new Command.RaiseOrphanBoundary(node.state().getLatest().id() + 1));
   }
 
-  private List<String> cleanAndListFiles() throws IOException {
-    cleaner.run().join();
-    return lake.store().list(DataKeys.PREFIX);
+  /** New instances have no memory of earlier runs, as after a restart of every node. */
+  private List<String> runNewJobsAndListSmallFiles() throws IOException {
+    commit(node, new Command.DeleteTag("advance"));
+    new BoundaryRaiser(node, () -> Long.MAX_VALUE).run().join();
+    return cleanAndListSmallFiles();
+  }
+
+  private List<String> cleanAndListSmallFiles() throws IOException {
+    new DataCleaner(node, deletePool).run().join();
+    return lake.store().list(DataKeys.PREFIX).stream()
+        .filter(key -> key.contains("/small/"))
+        .toList();
   }
 }

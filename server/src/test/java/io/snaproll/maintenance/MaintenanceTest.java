@@ -23,6 +23,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Manifest;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.store.DirectoryStore;
@@ -30,6 +31,7 @@ import io.snaproll.store.InterceptedStore;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MaintenanceTest {
@@ -68,7 +72,8 @@ class MaintenanceTest {
     lake =
         EventFixtures.createLake(
             new InterceptedStore(store, (operation, key) -> interceptor.intercept(operation, key)),
-            60_000);
+            60_000,
+            GRACE_MILLIS);
     node = nodes.startNode(lake);
     ingest = new IngestService(node);
   }
@@ -91,7 +96,7 @@ class MaintenanceTest {
         };
     startMaintenance(node);
     startMaintenance(node);
-    commitUntil(() -> node.state().toManifest().packs().size() >= 8);
+    commitUntil(() -> hasPackOfLevel(Pack.MAX_FILE_LEVEL + 1));
     interceptor = (_, _) -> {};
 
     waitUntil(this::holdsOnlyReferencedFiles, TIMEOUT);
@@ -144,7 +149,7 @@ class MaintenanceTest {
     LakeState pinnedState = new CommitLog(lake).loadLatestState();
     Set<String> pinnedKeys = listReferencedKeys(pinnedState);
     startMaintenance(node);
-    commitUntil(() -> node.state().toManifest().packs().size() >= 2);
+    commitUntil(() -> hasPackOfLevel(1));
     waitForRuns(4 * GRACE_MILLIS / INTERVAL_MILLIS);
     assertEventsAreIntact(pinnedState);
 
@@ -158,7 +163,7 @@ class MaintenanceTest {
     commitUntil(() -> expectedRows.size() >= 20);
     LakeState oldState = new CommitLog(lake).loadLatestState();
     List<Long> deleteTimes = new CopyOnWriteArrayList<>();
-    StoreGate gate = new StoreGate("put", "_timeline");
+    StoreGate gate = new StoreGate("put", "_index");
     interceptor =
         (operation, key) -> {
           gate.intercept(operation, key);
@@ -177,9 +182,10 @@ class MaintenanceTest {
     assertThat(deleteTimes.getFirst()).isGreaterThanOrEqualTo(openMillis + GRACE_MILLIS);
   }
 
-  @Test
-  void slowPackCommitsAndDoesNotStarveOtherJobs() throws Exception {
-    StoreGate gate = new StoreGate("put", "/packed/");
+  @ParameterizedTest
+  @CsvSource({"put,0", "putParts,1"})
+  void slowPackCommitsAndDoesNotStarveOtherJobs(String operation, int level) throws Exception {
+    StoreGate gate = new StoreGate(operation, "/packed/");
     interceptor = gate;
     startMaintenance(node);
     commitUntil(gate::isReached);
@@ -188,10 +194,37 @@ class MaintenanceTest {
     waitUntil(() -> store.get("log/0000000000000001") == null, TIMEOUT);
     long openSnapshotId = node.state().getLatest().id();
 
+    CompletableFuture<Pack> firstPack = new CompletableFuture<>();
+    node.log()
+        .addListener(
+            () -> {
+              if (hasPackOfLevel(level)) {
+                firstPack.complete(node.state().findPack(1));
+              }
+            });
     gate.open();
-    waitUntil(() -> node.state().findPack(1) != null, TIMEOUT);
-    assertThat(SnapshotKeys.parse(node.state().findPack(1).timelineKey()))
-        .isLessThan(openSnapshotId);
+    assertThat(SnapshotKeys.parse(firstPack.join().indexKey())).isLessThan(openSnapshotId);
+  }
+
+  @Test
+  void pinKeepsThePacksOfAStateLoadedAfterItThroughTwoMerges() throws Exception {
+    startMaintenance(node);
+    commitUntil(() -> node.state().getPackedSnapshotId() > 0);
+    long pinnedId = node.state().getLatest().id();
+    commit(node, new Command.CreatePin("pin", pinnedId, 600_000));
+    List<LakeState> states = new ArrayList<>();
+    commitUntil(
+        () -> {
+          states.add(new LakeState(lake.config(), node.state().toManifest()));
+          return hasPackOfLevel(Pack.MAX_FILE_LEVEL + 1);
+        });
+    waitForRuns(4 * GRACE_MILLIS / INTERVAL_MILLIS);
+
+    for (LakeState state : states) {
+      assertEventsAreIntact(state, pinnedId);
+    }
+    commit(node, new Command.DeletePin("pin"));
+    waitUntil(this::holdsOnlyReferencedFiles, TIMEOUT);
   }
 
   @Test
@@ -244,7 +277,7 @@ class MaintenanceTest {
           runCount.incrementAndGet();
           return store.list("checkpoints/");
         };
-    new Maintenance(cluster, INTERVAL_MILLIS, GRACE_MILLIS, List.of(source)).start();
+    new Maintenance(cluster, INTERVAL_MILLIS, List.of(source)).start();
   }
 
   private void waitForRuns(long count) throws Exception {
@@ -273,26 +306,32 @@ class MaintenanceTest {
   }
 
   private void assertEventsAreIntact(LakeState state) throws IOException {
+    assertEventsAreIntact(state, state.getLatest().id());
+  }
+
+  private void assertEventsAreIntact(LakeState state, long lastSnapshotId) throws IOException {
     EventReader reader = new EventReader(lake, () -> state);
-    for (long id = 0; id <= state.getLatest().id(); id++) {
+    for (long id = 0; id <= lastSnapshotId; id++) {
       assertThat(formatRows(reader.read(id))).isEqualTo(expectedRows.getOrDefault(id, List.of()));
     }
+  }
+
+  private boolean hasPackOfLevel(int minLevel) {
+    return node.state().listPacks().stream().anyMatch(pack -> pack.level() >= minLevel);
   }
 
   private boolean holdsOnlyReferencedFiles() throws IOException {
     return Set.copyOf(store.list(DataKeys.PREFIX)).equals(listReferencedKeys(node.state()));
   }
 
-  private static Set<String> listReferencedKeys(LakeState state) {
+  private Set<String> listReferencedKeys(LakeState state) throws IOException {
     Manifest manifest = state.toManifest();
     Set<String> keys = new HashSet<>();
     manifest
         .listUnpackedSnapshots()
         .forEach(snapshot -> snapshot.files().forEach(file -> keys.add(file.file().key())));
-    for (Pack pack : manifest.packs()) {
-      keys.add(pack.timelineKey());
-      pack.files().forEach(file -> keys.add(file.key()));
-    }
+    PackIndex.listRecursively(store, manifest.packs(), Long.MAX_VALUE)
+        .forEach(pack -> keys.addAll(pack.listKeys()));
     return keys;
   }
 }

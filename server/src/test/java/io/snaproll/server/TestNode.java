@@ -51,13 +51,13 @@ public final class TestNode implements AutoCloseable {
             new InterceptedStore(
                 DirectoryStore.create(directory),
                 (operation, key) -> interceptor.intercept(operation, key)),
-            new LakeConfig("lake", 0, SCHEMA, 2, 1, 2, snapshotRetentionMillis, 0, "UTC", 0));
+            new LakeConfig("lake", 0, SCHEMA, 2, 1, 2, snapshotRetentionMillis, 600_000, "UTC", 0));
     Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
     node =
         new Node(
             new Cluster(environment, new LocalTransport.Network().connect(self), lake, self),
             new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake),
-            new MaintenanceSchedule(600_000, 600_000, 600_000));
+            new MaintenanceSchedule(600_000, 600_000));
     node.start();
     waitUntil(node::isReady, TIMEOUT);
   }

@@ -18,7 +18,6 @@ import io.snaproll.simulation.EventModel.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,19 +39,16 @@ final class History implements Storage.Listener {
   private record Commit(Snapshot snapshot, long durableMicros, int totalEventCount) {}
 
   private final Scheduler scheduler;
-  private final Storage storage;
   private final Lake lake;
   private final LakeState state;
   private final CommitListener commitListener;
   private final List<Commit> commits = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private final Set<Long> proposalIds = new HashSet<>();
-  private final Map<String, Long> snapshotIdsBySmallFileKey = new HashMap<>();
-  private final Set<String> packKeys = new HashSet<>();
+  private final DataFileCheck dataFiles;
 
   History(Scheduler scheduler, Scenario scenario, Storage storage, CommitListener commitListener) {
     this.scheduler = scheduler;
-    this.storage = storage;
     this.commitListener = commitListener;
     lake = new Lake(storage, scenario.config(), EventModel.SCHEMA);
     try {
@@ -60,6 +56,7 @@ final class History implements Storage.Listener {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    dataFiles = new DataFileCheck(scheduler, storage, state, scenario.config());
     commits.add(new Commit(state.getLatest(), 0, 0));
   }
 
@@ -144,12 +141,7 @@ final class History implements Storage.Listener {
   @Override
   public void onDeleted(String key) {
     if (key.startsWith("data/")) {
-      Long snapshotId = snapshotIdsBySmallFileKey.get(key);
-      scheduler.count(snapshotId == null ? Coverage.ORPHAN_DELETED : Coverage.DATA_FILE_DELETED);
-      scheduler.check(
-          !packKeys.contains(key) && (snapshotId == null || state.findPack(snapshotId) != null),
-          "%s was deleted while the log references it",
-          key);
+      dataFiles.checkDeletion(key);
     }
   }
 
@@ -164,30 +156,16 @@ final class History implements Storage.Listener {
     for (Proposal proposal : entry.proposals()) {
       Outcome outcome = outcomes.get(proposal.id());
       countProposal(proposal, outcome, hadLeader);
-      if (proposal.command() instanceof Command.AddPack(var pack)
-          && outcome instanceof Outcome.Applied) {
-        addPackKey(pack.timelineKey());
-        pack.files().forEach(file -> addPackKey(file.key()));
+      if (outcome instanceof Outcome.Applied) {
+        dataFiles.recordCommand(proposal.command());
       }
     }
-    for (Snapshot.CommittedFile file : state.getLatest().files()) {
-      checkDurable(file.file().key());
-      snapshotIdsBySmallFileKey.put(file.file().key(), entry.snapshotId());
-    }
+    dataFiles.recordSmallFiles(state.getLatest());
     List<Event> added =
         EventModel.toEvents(new EventReader(lake, () -> state).read(entry.snapshotId()));
     events.addAll(added);
     commits.add(new Commit(state.getLatest(), scheduler.getNowMicros(), events.size()));
     commitListener.onCommitted(entry.snapshotId(), added);
-  }
-
-  private void addPackKey(String key) {
-    checkDurable(key);
-    packKeys.add(key);
-  }
-
-  private void checkDurable(String key) {
-    scheduler.check(storage.isDurable(key), "%s was committed but is not durable", key);
   }
 
   private void countProposal(Proposal proposal, Outcome outcome, boolean hadLeader) {

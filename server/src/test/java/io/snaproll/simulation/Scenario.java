@@ -50,9 +50,7 @@ record Scenario(
     return new Scenario(
         config,
         new MaintenanceSchedule(
-            scheduler.drawDuration(60, 1_500),
-            scheduler.drawDuration(400, 4_000),
-            config.replacedFileGraceMillis()),
+            scheduler.drawDuration(60, 1_500), scheduler.drawDuration(400, 4_000)),
         scheduler.drawElement(List.of(1, 2, 2, 3, 3, 3, 4, 5)),
         scheduler.drawChance(0.5),
         scheduler.random().nextInt(1, 5),

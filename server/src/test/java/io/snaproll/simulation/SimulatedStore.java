@@ -181,7 +181,13 @@ final class SimulatedStore implements ObjectStore {
     if (key.startsWith("changelog/")) {
       scheduler.count(Coverage.CHANGE_LOG_READ);
     } else if (key.contains("/packed/")) {
-      scheduler.count(Coverage.PACK_READ);
+      boolean isReplay =
+          StackWalker.getInstance()
+              .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith(".EventReader")));
+      if (isReplay) {
+        scheduler.count(
+            key.contains("/packed/0/") ? Coverage.PACK_READ : Coverage.MERGED_PACK_READ);
+      }
     } else if (key.startsWith("index/") && key.contains("/files/")) {
       scheduler.count(Coverage.INDEX_RESTORE);
     } else if (key.startsWith("checkpoints/")) {

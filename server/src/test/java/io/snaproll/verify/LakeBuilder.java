@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.datafile.EventReader;
+import io.snaproll.datafile.MergedPackWriter;
 import io.snaproll.datafile.PackWriter;
 import io.snaproll.datafile.SmallFiles;
 import io.snaproll.datafile.SmallFiles.RequestBatch;
@@ -15,6 +16,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
+import io.snaproll.lake.Pack;
 import io.snaproll.lake.Proposal;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
@@ -101,5 +103,17 @@ public final class LakeBuilder {
     }
     return commit(
         List.of(new Command.AddPack(writer.finish(snapshots, state.getLatest().id(), nextId++))));
+  }
+
+  /** Merges all packs, which have one level, deletes their files and returns the snapshot id. */
+  long commitMerge() throws IOException {
+    List<Pack> sources = state.listPacks();
+    Pack merged = MergedPackWriter.write(lake, sources, state.getLatest().id(), nextId++);
+    if (merged.level() <= Pack.MAX_FILE_LEVEL) {
+      for (String key : sources.stream().flatMap(pack -> pack.listKeys().stream()).toList()) {
+        lake.store().delete(key);
+      }
+    }
+    return commit(List.of(new Command.MergePacks(merged)));
   }
 }

@@ -19,6 +19,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SnapshotSqlTest {
@@ -49,14 +50,16 @@ final class SnapshotSqlTest {
   private final Map<String, Event> winners = new HashMap<>();
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void everySnapshotEqualsTheModel(int seed) throws IOException {
+  @CsvSource({"1,0", "2,1", "3,3"})
+  void everySnapshotEqualsTheModel(int seed, int mergeCount) throws IOException {
     Random random = new Random(seed);
     LakeBuilder builder = new LakeBuilder(directory, DDL);
     List<List<String>> expectedBySnapshot = new ArrayList<>(List.of(List.of()));
     for (int snapshotId = 1; snapshotId <= 20; snapshotId++) {
       if (snapshotId == 6 || snapshotId == 12) {
         builder.commitPack();
+      } else if (snapshotId >= 13 && snapshotId < 13 + mergeCount) {
+        builder.commitMerge();
       } else {
         List<Command> commands = new ArrayList<>();
         for (int count = random.nextInt(4); count > 0; count--) {

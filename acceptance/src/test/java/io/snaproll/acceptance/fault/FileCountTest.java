@@ -31,10 +31,13 @@ class FileCountTest {
   private static final Duration LOAD_DURATION = Duration.ofSeconds(90);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
 
-  private static final Pattern PACK_KEY = Pattern.compile("data/(_timeline|[^/]+/packed)/.*");
+  private static final Pattern PACK_KEY = Pattern.compile("data/(_index|[^/]+/packed)/.*");
 
   /** Ten index files for each of the 12 key buckets. */
   private static final int MAX_OLD_INDEX_FILE_COUNT = 120;
+
+  /** The permanent pin keeps up to three packs of levels 0 and 1, of three files each. */
+  private static final int MAX_OLD_UNMERGED_FILE_COUNT = 18;
 
   @Test
   void fileCountsLevelOff() {
@@ -70,6 +73,7 @@ class FileCountTest {
     assertThat(check.listOldFiles("index", 30)).hasSizeLessThanOrEqualTo(MAX_OLD_INDEX_FILE_COUNT);
     assertThat(check.listOldFiles("data", 45).stream().filter(check::isPack).count())
         .isBetween(1L, 50 + snapshotCount / 10);
+    check.assertPacksAreMerged();
     assertThat(
             check.listOldFiles("checkpoints", 30).stream()
                 .filter(check::isHeld)
@@ -87,6 +91,25 @@ class FileCountTest {
               listOldFiles(directoryName, maxAgeSeconds).stream()
                   .allMatch(file -> isPack(file) || isInIndexCheckpoint(file) || isHeld(file)),
           CLEANUP_TIMEOUT);
+    }
+
+    /** Packs below level 2 are replaced and deleted, and those of level 2 leave the state. */
+    void assertPacksAreMerged() {
+      Waiting.waitUntil(
+          "at most %d files of unmerged packs are older than 45 s"
+              .formatted(MAX_OLD_UNMERGED_FILE_COUNT),
+          () ->
+              listOldFiles("data", 45).stream().filter(this::isUnmergedPack).count()
+                  <= MAX_OLD_UNMERGED_FILE_COUNT,
+          CLEANUP_TIMEOUT);
+      Waiting.waitUntil(
+          "a pack of level 3 exists",
+          () -> Files.isDirectory(lakeDirectory.resolve("data/_index/3")),
+          CLEANUP_TIMEOUT);
+    }
+
+    private boolean isUnmergedPack(Path file) {
+      return isPack(file) && (file.getParent().endsWith("0") || file.getParent().endsWith("1"));
     }
 
     List<Path> listOldFiles(String directoryName, int ageSeconds) {

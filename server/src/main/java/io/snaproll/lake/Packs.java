@@ -1,0 +1,93 @@
+package io.snaproll.lake;
+
+import io.snaproll.common.ErrorCode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The packs of a {@link LakeState} and the files that they replaced. Its lock guards them. */
+final class Packs {
+  private final NavigableMap<Long, Pack> packsByFirstSnapshotId = new TreeMap<>();
+  private final List<ReplacedFiles> replacedFiles;
+
+  Packs(List<Pack> packs, List<ReplacedFiles> replacedFiles) {
+    packs.forEach(pack -> packsByFirstSnapshotId.put(pack.firstSnapshotId(), pack));
+    this.replacedFiles = new ArrayList<>(replacedFiles);
+  }
+
+  List<Pack> listPacks() {
+    return List.copyOf(packsByFirstSnapshotId.values());
+  }
+
+  List<ReplacedFiles> listReplacedFiles() {
+    return List.copyOf(replacedFiles);
+  }
+
+  @Nullable Pack findPack(long snapshotId) {
+    Map.Entry<Long, Pack> floor = packsByFirstSnapshotId.floorEntry(snapshotId);
+    return floor != null && snapshotId <= floor.getValue().lastSnapshotId()
+        ? floor.getValue()
+        : null;
+  }
+
+  long getPackedSnapshotId() {
+    return packsByFirstSnapshotId.isEmpty()
+        ? 0
+        : packsByFirstSnapshotId.lastEntry().getValue().lastSnapshotId();
+  }
+
+  /** Adds a pack of level 0 that replaces {@code smallFileKeys}. */
+  Outcome addPack(Pack pack, Collection<String> smallFileKeys, long entryId, long expiryMillis) {
+    if (pack.firstSnapshotId() != getPackedSnapshotId() + 1) {
+      return new Outcome.Refused(
+          ErrorCode.CONFLICT, "snapshot " + pack.firstSnapshotId() + " is already packed");
+    }
+    packsByFirstSnapshotId.put(pack.firstSnapshotId(), pack);
+    replacedFiles.addAll(ReplacedFiles.groupKeys(smallFileKeys, pack, entryId, expiryMillis));
+    return new Outcome.Applied();
+  }
+
+  /** Only a merge changes a range's packs, and it raises their level, so a stale one is refused. */
+  Outcome mergePacks(Pack merged, long entryId, long expiryMillis) {
+    NavigableMap<Long, Pack> sources =
+        packsByFirstSnapshotId.subMap(
+            merged.firstSnapshotId(), true, merged.lastSnapshotId(), true);
+    if (!sources.containsKey(merged.firstSnapshotId())
+        || sources.lastEntry().getValue().lastSnapshotId() != merged.lastSnapshotId()
+        || sources.values().stream().anyMatch(source -> source.level() != merged.level() - 1)) {
+      return new Outcome.Refused(
+          ErrorCode.CONFLICT,
+          "snapshots %d to %d are not whole packs of level %d"
+              .formatted(merged.firstSnapshotId(), merged.lastSnapshotId(), merged.level() - 1));
+    }
+    if (merged.level() <= Pack.MAX_FILE_LEVEL) {
+      List<String> keys =
+          sources.values().stream().flatMap(source -> source.listKeys().stream()).toList();
+      replacedFiles.addAll(ReplacedFiles.groupKeys(keys, merged, entryId, expiryMillis));
+    }
+    sources.clear();
+    packsByFirstSnapshotId.put(merged.firstSnapshotId(), merged);
+    return new Outcome.Applied();
+  }
+
+  /** Forgets the replaced files that cleanup can now delete. */
+  void expire(long logTimeMillis, long orphanBoundary, List<Hold> pins) {
+    List<ReplacedFiles> remaining =
+        replacedFiles.stream()
+            .map(
+                files ->
+                    files.expiryLogTimeMillis() > logTimeMillis
+                            || files.maxBaseSnapshotId() >= orphanBoundary
+                        ? files
+                        : files.selectPinned(pins))
+            .filter(Objects::nonNull)
+            .toList();
+    replacedFiles.clear();
+    replacedFiles.addAll(remaining);
+  }
+}

@@ -1,0 +1,91 @@
+package io.snaproll.lake;
+
+import com.google.common.collect.Range;
+import java.util.Collection;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one directory that a log entry replaced, which a reader of an earlier state may
+ * still need. They are described by the range of their base snapshot ids, so thousands of small
+ * files take one record. Cleanup spares the range for as long as the state has the record.
+ *
+ * @param directory a key prefix that ends with a slash
+ * @param isSmall whether each file holds only snapshots after its base
+ * @param firstSnapshotId the first snapshot whose events the files may hold
+ * @param replaceSnapshotId the entry that replaced the files
+ * @param expiryLogTimeMillis the end of the grace period
+ */
+public record ReplacedFiles(
+    String directory,
+    long minBaseSnapshotId,
+    long maxBaseSnapshotId,
+    boolean isSmall,
+    long firstSnapshotId,
+    long replaceSnapshotId,
+    long expiryLogTimeMillis) {
+
+  /** Returns one record for each directory of {@code keys}. */
+  static List<ReplacedFiles> groupKeys(
+      Collection<String> keys, Pack successor, long replaceSnapshotId, long expiryLogTimeMillis) {
+    Map<String, LongSummaryStatistics> basesByDirectory =
+        keys.stream()
+            .collect(
+                Collectors.groupingBy(
+                    key -> key.substring(0, key.lastIndexOf('/') + 1),
+                    TreeMap::new,
+                    Collectors.summarizingLong(SnapshotKeys::parse)));
+    return basesByDirectory.entrySet().stream()
+        .map(
+            bases ->
+                new ReplacedFiles(
+                    bases.getKey(),
+                    bases.getValue().getMin(),
+                    bases.getValue().getMax(),
+                    successor.level() == 0,
+                    successor.firstSnapshotId(),
+                    replaceSnapshotId,
+                    expiryLogTimeMillis))
+        .toList();
+  }
+
+  public Range<String> toKeyRange() {
+    return Range.closedOpen(
+        directory + SnapshotKeys.format(minBaseSnapshotId),
+        directory + SnapshotKeys.format(maxBaseSnapshotId + 1));
+  }
+
+  /**
+   * Returns the part that must stay after the grace period, or null. The holder of a pin loads a
+   * state after the pin was created, and reads only the files up to the pinned snapshot; so a long
+   * pin keeps a bounded number of files.
+   */
+  @Nullable ReplacedFiles selectPinned(List<Hold> pins) {
+    OptionalLong pinnedId =
+        pins.stream()
+            .filter(pin -> pin.createSnapshotId() < replaceSnapshotId)
+            .mapToLong(Hold::snapshotId)
+            .filter(snapshotId -> snapshotId >= firstSnapshotId)
+            .max();
+    if (pinnedId.isEmpty()) {
+      return null;
+    }
+    long maxBase =
+        isSmall ? Math.min(maxBaseSnapshotId, pinnedId.getAsLong() - 1) : maxBaseSnapshotId;
+    return maxBase < minBaseSnapshotId
+        ? null
+        : new ReplacedFiles(
+            directory,
+            minBaseSnapshotId,
+            maxBase,
+            isSmall,
+            firstSnapshotId,
+            replaceSnapshotId,
+            expiryLogTimeMillis);
+  }
+}
