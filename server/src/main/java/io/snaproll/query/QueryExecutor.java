@@ -89,7 +89,7 @@ public final class QueryExecutor {
     for (int i = 0; i < readers.length; i++) {
       long threshold = getThreshold(measure);
       if (leaders[i].otherBound() >= threshold) {
-        int[] series = pruner.pruneSeries(readers[i], readers[i].selectSeries(filter), threshold);
+        int[] series = pruner.findCandidates(readers[i], threshold);
         addCompleteRows(readers[i], leaders[i].removeFrom(series));
       }
     }

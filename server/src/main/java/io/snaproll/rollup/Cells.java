@@ -1,7 +1,6 @@
 package io.snaproll.rollup;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +79,7 @@ final class Cells {
   }
 
   /** Returns the series and the start times of the blocks that some readable snapshot has. */
-  CellIndex findVisibleBlocks(int seriesCount) {
+  CellIndex findVisibleBlocks() {
     CellIndex blocks = new CellIndex();
     for (Page page : pages.listPages()) {
       for (int entry = 0; entry < page.entryCapacity(); entry++) {
@@ -89,11 +88,7 @@ final class Cells {
         }
       }
     }
-    BitSet allSeries = new BitSet();
-    allSeries.set(0, seriesCount);
-    undoLog.scanRecords(
-        -1,
-        allSeries,
+    undoLog.scanAllRecords(
         (seriesIndex, time, records, imageOffset) -> {
           if (!Blocks.isZero(records, imageOffset, layout.accumulatorCount())) {
             blocks.intern(seriesIndex, layout.computeStartTime(time));
@@ -118,9 +113,12 @@ final class Cells {
     target.undoLog = undoLog.renumberSeries(renumbering);
   }
 
+  long estimatePageBytes() {
+    return pages.listPages().stream().mapToLong(Page::estimateSizeBytes).sum();
+  }
+
   long estimateSizeBytes() {
-    return pages.listPages().stream().mapToLong(Page::estimateSizeBytes).sum()
-        + undoLog.estimateSizeBytes();
+    return estimatePageBytes() + undoLog.estimateSizeBytes();
   }
 
   private @Nullable Page findPage(long startTime) {

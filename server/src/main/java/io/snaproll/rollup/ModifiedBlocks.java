@@ -2,6 +2,7 @@ package io.snaproll.rollup;
 
 import static io.snaproll.rollup.Blocks.SLOT_COUNT;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,6 +30,8 @@ final class ModifiedBlocks {
   private final CellIndex index = new CellIndex();
   private final List<BlockCopy> blocks = new ArrayList<>();
   private final BitSet series = new BitSet();
+  private long firstTime = Long.MAX_VALUE;
+  private long lastTime = Long.MIN_VALUE;
 
   ModifiedBlocks(TableLayout layout) {
     this.layout = layout;
@@ -48,11 +51,18 @@ final class ModifiedBlocks {
       series.set(seriesIndex);
     }
     blocks.get(number).selectedSlots |= slice.getSlotMask();
+    long startTime = slice.page().startTime();
+    firstTime = Math.min(firstTime, layout.computeTime(startTime, slice.fromSlot()));
+    lastTime =
+        Math.max(
+            lastTime,
+            LongMath.saturatedAdd(startTime, (slice.toSlot() - 1) * layout.bucketWidth()));
   }
 
   /** A cell keeps its first image. The last log must be newer than the last {@link #addBlock}. */
   void undoChanges(UndoLog undoLog, long snapshotId) {
-    undoLog.scanRecords(snapshotId, series, this::undoChange);
+    undoLog.scanRecords(
+        snapshotId, new UndoRuns.Selection(series, firstTime, lastTime), this::undoChange);
   }
 
   /** Passes the selected cells that exist, in the form of {@link TableReader#scan}. */

@@ -11,6 +11,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class Page {
   static final int ABSENT = -1;
 
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final CoarseColumns[] NO_COLUMNS = {};
   private static final int ENTRY_LENGTH = 2;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
   private static final int OBJECT_BYTES = 160;
@@ -38,6 +40,7 @@ final class Page {
   private final int entryCapacity;
   private final long[] slab;
   private final SeriesBounds bounds;
+  private volatile CoarseColumns[] columns = NO_COLUMNS;
   private volatile int freedBlockCount;
 
   /** By row capacity, 1 + the offset of a free block, whose first element continues the list. */
@@ -68,6 +71,28 @@ final class Page {
 
   SeriesBounds bounds() {
     return bounds;
+  }
+
+  CoarseColumns[] listColumns() {
+    return columns;
+  }
+
+  @Nullable CoarseColumns findColumns(int accumulatorIndex) {
+    for (CoarseColumns candidate : columns) {
+      if (candidate.accumulatorIndex() == accumulatorIndex) {
+        return candidate;
+      }
+    }
+    return null;
+  }
+
+  /** Adds, replaces or removes the columns of an accumulator. Writer only. */
+  void setColumns(int accumulatorIndex, @Nullable CoarseColumns newColumns) {
+    columns =
+        Stream.concat(
+                Arrays.stream(columns).filter(old -> old.accumulatorIndex() != accumulatorIndex),
+                Stream.ofNullable(newColumns))
+            .toArray(CoarseColumns[]::new);
   }
 
   /** Returns the size of the directory; entries are numbered from 0. */
@@ -160,8 +185,9 @@ final class Page {
         newMask >>> slot == 1 && rowCapacity == computeRowCapacity(countRows(location));
     boolean directoryFull = entry == ABSENT && entryCount >= entryCapacity - entryCapacity / 5 - 1;
     if (directoryFull || !(inPlace || canAllocate(rowCapacity))) {
-      return copy(IntUnaryOperator.identity(), rowCapacity * width, bounds)
-          .setCell(seriesIndex, slot, cell, snapshotId);
+      Page replacement = copy(IntUnaryOperator.identity(), rowCapacity * width, bounds);
+      replacement.columns = columns;
+      return replacement.setCell(seriesIndex, slot, cell, snapshotId);
     }
     entry = entry == ABSENT ? claimEntry(seriesIndex) : entry;
     ELEMENTS.setRelease(directory, entry * ENTRY_LENGTH, createKey(seriesIndex, snapshotId));
@@ -193,7 +219,8 @@ final class Page {
   long estimateSizeBytes() {
     return OBJECT_BYTES
         + ((long) directory.length + slab.length) * Long.BYTES
-        + bounds.estimateSizeBytes();
+        + bounds.estimateSizeBytes()
+        + Arrays.stream(columns).mapToLong(CoarseColumns::estimateSizeBytes).sum();
   }
 
   /** Writes the rows of the block at {@code location}, with a new cell, at {@code offset}. */

@@ -4,13 +4,17 @@ import static com.google.common.math.LongMath.saturatedAdd;
 import static io.snaproll.rollup.Blocks.countRowsBefore;
 import static io.snaproll.rollup.SeriesBounds.MAX_LEADER_COUNT;
 
+import com.google.common.primitives.Ints;
 import io.snaproll.rollup.PageSlices.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the series whose total of one accumulator can reach a threshold: is at least the threshold
@@ -35,6 +39,10 @@ public final class SeriesPruner {
 
   private static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
   private static final int BATCH_SIZE = 128;
+
+  /** The coarse totals of this many slices fit an int. */
+  private static final int MAX_COLUMN_SLICE_COUNT = 1_024;
+
   private static final int HAS_CELLS = 1;
   private static final int UNKNOWN_TOTAL = 2;
 
@@ -47,6 +55,7 @@ public final class SeriesPruner {
   private final int[] previousIndexes = new int[BATCH_SIZE];
   private final long[] totals = new long[BATCH_SIZE];
   private final byte[] flags = new byte[BATCH_SIZE];
+  private int[] coarseTotals = IntArrays.EMPTY_ARRAY;
   private long[] leaders = LongArrays.EMPTY_ARRAY;
   private long[] floors = LongArrays.EMPTY_ARRAY;
   private long[] margins = LongArrays.EMPTY_ARRAY;
@@ -60,10 +69,7 @@ public final class SeriesPruner {
   /** Selects matching series by their {@link SeriesBounds}, without reading any block. */
   public Leaders findLeaders(TableReader reader, long threshold) {
     TableLayout layout = reader.table().layout();
-    if (!descending
-        || layout.totals()
-        || !reader.hasOneTermPerCell()
-        || filter.indexedDimension() == layout.view().shardDimensionIndex()) {
+    if (!descending || layout.totals() || !isBounded(reader)) {
       return UNBOUNDED;
     }
     SeriesCatalog catalog = reader.catalog();
@@ -83,6 +89,15 @@ public final class SeriesPruner {
     selected.removeIf(seriesIndex -> seriesIndex >= seriesCount);
     return new Leaders(
         catalog.retainMatches(selected.toIntArray(), filter.filters(), -1), otherBound);
+  }
+
+  /**
+   * Returns the matching series that can reach {@code threshold}. It reads the blocks of them all
+   * unless every page has {@link CoarseColumns}, which it then requests for later queries.
+   */
+  public int[] findCandidates(TableReader reader, long threshold) {
+    int[] series = isBounded(reader) ? selectByColumns(reader, threshold) : null;
+    return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);
   }
 
   /** Returns those of {@code series} that can reach {@code threshold}, from their blocks. */
@@ -106,6 +121,58 @@ public final class SeriesPruner {
       }
     }
     return selected.toIntArray();
+  }
+
+  /** Returns whether the bounds of all series are worth reading, and cover whole cells. */
+  private boolean isBounded(TableReader reader) {
+    return reader.hasOneTermPerCell()
+        && filter.indexedDimension() != reader.table().layout().view().shardDimensionIndex();
+  }
+
+  private int @Nullable [] selectByColumns(TableReader reader, long threshold) {
+    List<Slice> slices = reader.slices();
+    CoarseColumns[] columns = new CoarseColumns[slices.size()];
+    boolean complete = true;
+    int shift = 0;
+    int slotCount = 0;
+    for (int i = 0; i < columns.length && slices.size() <= MAX_COLUMN_SLICE_COUNT; i++) {
+      Slice slice = slices.get(i);
+      CoarseColumns found = slice.page().findColumns(accumulatorIndex);
+      if (found == null) {
+        reader.table().columnSet().requestColumns(slice.page(), accumulatorIndex);
+        complete = false;
+      } else {
+        columns[i] = found;
+        shift = Math.max(shift, found.findMaxShift(slice));
+        slotCount += slice.toSlot() - slice.fromSlot();
+      }
+    }
+    if (!complete || slotCount == 0) {
+      return null;
+    }
+    int seriesCount = reader.catalog().seriesCount();
+    coarseTotals = IntArrays.grow(coarseTotals, seriesCount, 0);
+    Arrays.fill(coarseTotals, 0, seriesCount, 0);
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].addCells(slices.get(i), shift, coarseTotals, seriesCount);
+    }
+    VarHandle.acquireFence();
+    BitSet modified = reader.findModifiedSeries(seriesCount);
+    if (modified == null) {
+      return null;
+    }
+    // Each cell has lost less than one unit, so a total is below its coarse total plus slotCount.
+    long coarseThreshold = Ints.saturatedCast(threshold >> shift);
+    int min = descending ? Ints.saturatedCast(coarseThreshold - slotCount) : Integer.MIN_VALUE;
+    int max = descending ? Integer.MAX_VALUE : (int) coarseThreshold;
+    modified.stream().filter(i -> i < seriesCount).forEach(i -> coarseTotals[i] = min);
+    selected.clear();
+    for (int i = 0; i < seriesCount; i++) {
+      if (coarseTotals[i] >= min && coarseTotals[i] <= max) {
+        selected.add(i);
+      }
+    }
+    return reader.catalog().retainMatches(selected.toIntArray(), filter.filters(), -1);
   }
 
   /** The loads from the slab have a short loop of their own, so that their cache misses overlap. */

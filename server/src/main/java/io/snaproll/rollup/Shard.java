@@ -181,8 +181,7 @@ public final class Shard {
     // A reader checks its snapshot after it takes an undo log, so the state changes first.
     state = new State(current.snapshotId, oldestId, heldIds, current.tables);
     for (TableWriter writer : tableWriters) {
-      writer.table().release(oldestId, heldIds);
-      writer.compactIfSparse();
+      writer.release(oldestId, heldIds);
     }
     state = new State(current.snapshotId, oldestId, heldIds, listTables());
   }

@@ -8,19 +8,24 @@ import java.util.BitSet;
  * @param excess in units of 2^{@link Blocks#CELL_BITS}, the part of each cell that is too large for
  *     {@code cells}; nearly always empty
  */
-record Table(TableLayout layout, SeriesDictionary dictionary, Cells cells, Cells excess) {
+record Table(
+    TableLayout layout,
+    SeriesDictionary dictionary,
+    Cells cells,
+    Cells excess,
+    CoarseColumnSet columnSet) {
   static Table createEmpty(TableLayout layout, long snapshotId) {
-    return new Table(
-        layout,
-        new SeriesDictionary(layout),
-        new Cells(layout, snapshotId),
-        new Cells(layout, snapshotId));
+    return createEmpty(layout, new SeriesDictionary(layout), snapshotId);
   }
 
-  /** See {@link UndoLog#release}. Writer only. */
-  void release(long oldestSnapshotId, long[] heldSnapshotIds) {
-    cells.publishUndoLog(cells.undoLog().release(oldestSnapshotId, heldSnapshotIds));
-    excess.publishUndoLog(excess.undoLog().release(oldestSnapshotId, heldSnapshotIds));
+  private static Table createEmpty(
+      TableLayout layout, SeriesDictionary dictionary, long snapshotId) {
+    return new Table(
+        layout,
+        dictionary,
+        new Cells(layout, snapshotId),
+        new Cells(layout, snapshotId),
+        new CoarseColumnSet());
   }
 
   /** Estimates the directory entries and the series that have no block. Writer only. */
@@ -35,16 +40,15 @@ record Table(TableLayout layout, SeriesDictionary dictionary, Cells cells, Cells
   /** Returns a copy without the blocks and series that no readable snapshot has. Writer only. */
   Table compact() {
     SeriesCatalog catalog = dictionary.catalog();
-    CellIndex blocks = cells.findVisibleBlocks(catalog.seriesCount());
-    CellIndex excessBlocks = excess.findVisibleBlocks(catalog.seriesCount());
+    CellIndex blocks = cells.findVisibleBlocks();
+    CellIndex excessBlocks = excess.findVisibleBlocks();
     BitSet usedSeries = new BitSet();
     for (CellIndex index : new CellIndex[] {blocks, excessBlocks}) {
       for (int number = 0; number < index.size(); number++) {
         usedSeries.set(index.getSeriesIndex(number));
       }
     }
-    Table copy =
-        new Table(layout, dictionary.createSuccessor(), new Cells(layout, 0), new Cells(layout, 0));
+    Table copy = createEmpty(layout, dictionary.createSuccessor(), 0);
     int[] newIndexes = new int[catalog.seriesCount()];
     for (int i = usedSeries.nextSetBit(0); i >= 0; i = usedSeries.nextSetBit(i + 1)) {
       newIndexes[i] = copy.dictionary.intern(catalog.encodeKey(i, layout.seriesDimensions()));

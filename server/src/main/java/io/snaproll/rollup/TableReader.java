@@ -6,6 +6,7 @@ import static io.snaproll.rollup.Blocks.countRowsBefore;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.PageSlices.Slice;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +144,15 @@ public final class TableReader {
   boolean isModified(Page page, int entry) {
     return page.isModifiedAfter(entry, snapshotId)
         || initialNewestId - snapshotId > MAX_STAMPED_AGE;
+  }
+
+  /**
+   * Returns the series that have changed since the snapshot. Returns null if it cannot tell, or if
+   * there were more than {@code maxChangeCount} changes.
+   */
+  @Nullable BitSet findModifiedSeries(int maxChangeCount) {
+    UndoLog undoLog = table.cells().undoLog();
+    return shard.canRead(snapshotId) ? undoLog.findSeries(snapshotId, maxChangeCount) : null;
   }
 
   private void scanCells(

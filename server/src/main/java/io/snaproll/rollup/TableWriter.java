@@ -90,11 +90,20 @@ final class TableWriter {
     excessDeltas.clear();
   }
 
+  /** See {@link UndoLog#release}. The work that need not be part of an apply is done here too. */
+  void release(long oldestSnapshotId, long[] heldSnapshotIds) {
+    for (Cells cells : new Cells[] {table.cells(), table.excess()}) {
+      cells.publishUndoLog(cells.undoLog().release(oldestSnapshotId, heldSnapshotIds));
+    }
+    compactIfSparse();
+    table.columnSet().updateColumns(table);
+  }
+
   /**
    * Replaces the table by its compaction once most of its series or blocks have vanished, which
    * costs no more than the changes that led to it.
    */
-  void compactIfSparse() {
+  private void compactIfSparse() {
     long threshold =
         MIN_COMPACTED_GARBAGE_COUNT + table.cells().blockCount() + 2 * retainedGarbageCount;
     if (table.estimateGarbageCount() >= threshold) {
@@ -126,6 +135,8 @@ final class TableWriter {
       int seriesIndex = source.getSeriesIndex(number);
       System.arraycopy(values, number * cell.length, cell, 0, cell.length);
       Page page = cells.setCell(seriesIndex, source.getTime(number), cell, snapshotId);
+      CoarseColumnSet.setCell(
+          table, page, seriesIndex, table.layout().computeSlot(source.getTime(number)), cell);
       if (hasBounds) {
         page.bounds().recordCells(cell, cell.length);
         page.bounds().raiseBounds(catalog.getPartition(seriesIndex), seriesIndex, page);

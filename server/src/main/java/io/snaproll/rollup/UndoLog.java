@@ -3,11 +3,13 @@ package io.snaproll.rollup;
 import static io.snaproll.rollup.UndoRuns.IMAGE_OFFSET;
 import static io.snaproll.rollup.UndoRuns.TIME_OFFSET;
 
+import io.snaproll.rollup.UndoRuns.RecordConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The images that cells had before each snapshot changed them. A cell's value at snapshot S is the
@@ -16,6 +18,9 @@ import java.util.List;
  * <p>Records after {@code baseSnapshotId} are in fixed-size chunks, in snapshot order, with the low
  * 32 bits of the snapshot id above the series index. Earlier records matter only to held snapshots,
  * so they are consolidated into segments of {@link UndoRuns}, none of which spans a held snapshot.
+ *
+ * <p>A <em>span</em> is a fixed number of consecutive chunks. Readers that pass over a whole span
+ * cache it as a run, which later readers search; the writer does nothing for it.
  *
  * <p>An instance is immutable up to {@code end} once it is published. The writer appends beyond it
  * in the shared last chunk, which no reader of this instance accesses.
@@ -26,6 +31,8 @@ import java.util.List;
 record UndoLog(
     int stride, List<Segment> segments, long baseSnapshotId, Chunk[] chunks, int start, int end) {
   private static final int CHUNK_RECORD_COUNT = 128;
+  private static final int SPAN_CHUNK_COUNT = 32;
+  private static final int SPAN_RECORD_COUNT = SPAN_CHUNK_COUNT * CHUNK_RECORD_COUNT;
 
   /** A segment joins its predecessor at 1/4 of its length, so duplicates add at most a third. */
   private static final int MERGE_RATIO = 4;
@@ -33,12 +40,20 @@ record UndoLog(
   /** The run that undoes the snapshots from {@code firstSnapshotId} to {@code lastSnapshotId}. */
   record Segment(long firstSnapshotId, long lastSnapshotId, long[] run) {}
 
-  /** The series indexes are repeated in an array of their own, which a reader scans quickly. */
-  record Chunk(int[] seriesIndexes, long[] records) {}
+  /** Chunks are numbered consecutively; a multiple of the span's length starts a span. */
+  static final class Chunk {
+    private final int number;
+    private final long[] records;
 
-  @FunctionalInterface
-  interface RecordConsumer {
-    void accept(int seriesIndex, long time, long[] records, int imageOffset);
+    /** Repeats the series index of each record, so that a reader scans them quickly. */
+    private final int[] seriesIndexes = new int[CHUNK_RECORD_COUNT];
+
+    private volatile long @Nullable [] spanRun;
+
+    private Chunk(int number, int stride) {
+      this.number = number;
+      records = new long[CHUNK_RECORD_COUNT * stride];
+    }
   }
 
   @FunctionalInterface
@@ -57,7 +72,7 @@ record UndoLog(
     int chunkCount = Math.ceilDiv(newEnd, CHUNK_RECORD_COUNT);
     Chunk[] newChunks = chunkCount > chunks.length ? Arrays.copyOf(chunks, chunkCount) : chunks;
     for (int i = chunks.length; i < chunkCount; i++) {
-      newChunks[i] = new Chunk(new int[CHUNK_RECORD_COUNT], new long[CHUNK_RECORD_COUNT * stride]);
+      newChunks[i] = new Chunk(i == 0 ? 0 : newChunks[i - 1].number + 1, stride);
     }
     return new UndoLog(stride, segments, baseSnapshotId, newChunks, start, newEnd);
   }
@@ -71,27 +86,73 @@ record UndoLog(
     System.arraycopy(image, 0, chunk.records, offset + IMAGE_OFFSET, image.length);
   }
 
-  /** Passes the records of {@code series} after a snapshot, each cell's in snapshot order. */
-  void scanRecords(long snapshotId, BitSet series, RecordConsumer consumer) {
+  /**
+   * Passes at least the first record after a snapshot of each selected cell, and before the cell's
+   * other records.
+   */
+  void scanRecords(long snapshotId, UndoRuns.Selection selection, RecordConsumer consumer) {
     for (Segment segment : segments) {
       if (segment.firstSnapshotId > snapshotId) {
-        scanRun(segment.run, series, consumer);
+        UndoRuns.scanRun(segment.run, stride, selection, consumer);
       }
     }
-    long[] words = series.toLongArray();
+    long[] words = selection.series().toLongArray();
+    // Creating a span's run costs about as much as scanning the log, so a scan creates one.
+    boolean mayCreateRun = true;
     for (int index = findFirstAfter(snapshotId); index < end; ) {
       Chunk chunk = chunks[index / CHUNK_RECORD_COUNT];
       int from = index % CHUNK_RECORD_COUNT;
+      if (from == 0 && chunk.number % SPAN_CHUNK_COUNT == 0 && end - index >= SPAN_RECORD_COUNT) {
+        long[] run = chunk.spanRun;
+        if (run == null && mayCreateRun) {
+          mayCreateRun = false;
+          run = UndoRuns.createRun(copyRecords(index, index + SPAN_RECORD_COUNT), stride);
+          chunk.spanRun = run;
+        }
+        if (run != null) {
+          UndoRuns.scanRun(run, stride, selection, consumer);
+          index += SPAN_RECORD_COUNT;
+          continue;
+        }
+      }
       int to = Math.min(CHUNK_RECORD_COUNT, from + end - index);
       for (int i = from; i < to; i++) {
         int seriesIndex = chunk.seriesIndexes[i];
         int word = seriesIndex / Long.SIZE;
         if (word < words.length && (words[word] & (1L << seriesIndex)) != 0) {
-          passRecord(chunk.records, i * stride, consumer);
+          UndoRuns.passRecord(chunk.records, i * stride, consumer);
         }
       }
       index += to - from;
     }
+  }
+
+  void scanAllRecords(RecordConsumer consumer) {
+    for (Segment segment : segments) {
+      for (int offset = 0; offset < segment.run.length; offset += stride) {
+        UndoRuns.passRecord(segment.run, offset, consumer);
+      }
+    }
+    for (int index = start; index < end; index++) {
+      UndoRuns.passRecord(chunks[index / CHUNK_RECORD_COUNT].records, getOffset(index), consumer);
+    }
+  }
+
+  /**
+   * Returns the series that have a record after a snapshot, or null if there are more than {@code
+   * maxRecordCount} such records or some are in segments.
+   */
+  @Nullable BitSet findSeries(long snapshotId, int maxRecordCount) {
+    int first = findFirstAfter(snapshotId);
+    if (end - first > maxRecordCount
+        || (!segments.isEmpty() && segments.getLast().firstSnapshotId > snapshotId)) {
+      return null;
+    }
+    BitSet series = new BitSet();
+    for (int index = first; index < end; index++) {
+      series.set(chunks[index / CHUNK_RECORD_COUNT].seriesIndexes[index % CHUNK_RECORD_COUNT]);
+    }
+    return series;
   }
 
   /**
@@ -156,25 +217,11 @@ record UndoLog(
     for (Segment segment : segments) {
       sizeBytes += (long) segment.run.length * Long.BYTES;
     }
-    return sizeBytes;
-  }
-
-  private void scanRun(long[] run, BitSet series, RecordConsumer consumer) {
-    int offset = 0;
-    for (int seriesIndex = series.nextSetBit(0);
-        seriesIndex >= 0 && offset < run.length;
-        seriesIndex = series.nextSetBit(seriesIndex + 1)) {
-      for (offset = UndoRuns.findSeries(run, stride, offset, seriesIndex);
-          offset < run.length && UndoRuns.getSeriesIndex(run, offset) == seriesIndex;
-          offset += stride) {
-        passRecord(run, offset, consumer);
-      }
+    for (Chunk chunk : chunks) {
+      long[] spanRun = chunk.spanRun;
+      sizeBytes += spanRun == null ? 0 : (long) spanRun.length * Long.BYTES;
     }
-  }
-
-  private static void passRecord(long[] records, int offset, RecordConsumer consumer) {
-    int seriesIndex = UndoRuns.getSeriesIndex(records, offset);
-    consumer.accept(seriesIndex, records[offset + TIME_OFFSET], records, offset + IMAGE_OFFSET);
+    return sizeBytes;
   }
 
   private long[] renumberRecords(long[] records, SeriesRenumbering renumbering) {

@@ -2,6 +2,7 @@ package io.snaproll.rollup;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Operations on undo records in a {@code long[]}. A record is a series index (the low 32 bits of
@@ -11,6 +12,14 @@ import java.util.Arrays;
 final class UndoRuns {
   static final int TIME_OFFSET = 1;
   static final int IMAGE_OFFSET = 2;
+
+  /** The cells of some series in a closed interval of time. */
+  record Selection(BitSet series, long firstTime, long lastTime) {}
+
+  @FunctionalInterface
+  interface RecordConsumer {
+    void accept(int seriesIndex, long time, long[] records, int imageOffset);
+  }
 
   private UndoRuns() {}
 
@@ -52,29 +61,55 @@ final class UndoRuns {
     return length == run.length ? run : Arrays.copyOf(run, length);
   }
 
+  static void scanRun(long[] run, int stride, Selection selection, RecordConsumer consumer) {
+    int offset = 0;
+    for (int seriesIndex = selection.series.nextSetBit(0);
+        seriesIndex >= 0 && offset < run.length;
+        seriesIndex = selection.series.nextSetBit(seriesIndex + 1)) {
+      for (offset = findCell(run, stride, offset, seriesIndex, selection.firstTime);
+          offset < run.length
+              && getSeriesIndex(run, offset) == seriesIndex
+              && run[offset + TIME_OFFSET] <= selection.lastTime;
+          offset += stride) {
+        passRecord(run, offset, consumer);
+      }
+    }
+  }
+
+  static void passRecord(long[] records, int offset, RecordConsumer consumer) {
+    int seriesIndex = getSeriesIndex(records, offset);
+    consumer.accept(seriesIndex, records[offset + TIME_OFFSET], records, offset + IMAGE_OFFSET);
+  }
+
   /**
-   * Returns the offset of the first record of {@code run}, from {@code fromOffset} on, whose series
-   * is not below {@code seriesIndex}. A scan of many series finds it near, so the search gallops.
+   * Returns the offset of the first record of {@code run}, from {@code fromOffset} on, that is not
+   * before a cell. A scan of many series finds all but the first near, so the search gallops.
    */
-  static int findSeries(long[] run, int stride, int fromOffset, int seriesIndex) {
+  private static int findCell(long[] run, int stride, int fromOffset, int seriesIndex, long time) {
     int recordCount = run.length / stride;
     int low = fromOffset / stride;
-    int high = low;
+    int high = low == 0 ? recordCount : low;
     for (int step = 1;
-        high < recordCount && getSeriesIndex(run, high * stride) < seriesIndex;
+        high < recordCount && isBefore(run, high * stride, seriesIndex, time);
         step *= 4) {
       low = high + 1;
       high = Math.min(recordCount, high + step);
     }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (getSeriesIndex(run, middle * stride) < seriesIndex) {
+      if (isBefore(run, middle * stride, seriesIndex, time)) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
     return low * stride;
+  }
+
+  private static boolean isBefore(long[] run, int offset, int seriesIndex, long time) {
+    int storedIndex = getSeriesIndex(run, offset);
+    return storedIndex < seriesIndex
+        || (storedIndex == seriesIndex && run[offset + TIME_OFFSET] < time);
   }
 
   private static int compareCells(long[] left, int leftOffset, long[] right, int rightOffset) {
