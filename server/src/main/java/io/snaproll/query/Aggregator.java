@@ -51,13 +51,6 @@ final class Aggregator {
     return keyIndex;
   }
 
-  /** Adds one term to the row of a key that is not grouped by time. */
-  void addTotal(int keyIndex, long[] addends, int shift) {
-    int width = rows.accumulatorCount();
-    int row = findRow(keyIndex, 0);
-    rows.sums().addAll(row * width, addends, 0, width, shift);
-  }
-
   /** Adds terms in the form of {@link io.snaproll.rollup.CellConsumer} to the rows of a key. */
   void addTerms(int keyIndex, long startTime, int slotMask, long[] addends, int shift) {
     int offset = 0;

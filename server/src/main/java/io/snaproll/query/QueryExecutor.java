@@ -6,7 +6,6 @@ import io.snaproll.rollup.SeriesPruner;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -34,41 +33,48 @@ public final class QueryExecutor {
    */
   public static PartialResult execute(Query query, List<Shard> shards, long snapshotId) {
     QueryExecutor executor = new QueryExecutor(query);
+    TableReader[] readers =
+        TableReader.openAll(
+            shards,
+            query.view(),
+            query.readsTotals(),
+            query.timeRanges(),
+            executor.filter,
+            snapshotId);
     RowOrder.Key measure = query.order().findLeadingMeasure();
-    if (!query.hasShardLocalRows()) {
-      executor.sumShards(shards, snapshotId);
+    if (!query.hasShardLocalRows() && readers.length == 1) {
+      executor.addRows(readers[0], readers[0].selectSeries(executor.filter));
+    } else if (!query.hasShardLocalRows()) {
+      executor.sumShards(readers);
     } else if (measure != null
         && executor.seriesLocal
         && !query.isByTime()
         && query.limit() < Long.MAX_VALUE) {
-      executor.rankSeries(shards, snapshotId, measure);
+      executor.rankSeries(readers, measure);
     } else {
-      executor.readEachShard(shards, snapshotId);
+      executor.readEachShard(readers);
+    }
+    if (query.hasShardLocalRows() && executor.rows.size() > query.limit()) {
+      executor.applyLimit();
     }
     return new PartialResult(executor.rows);
   }
 
-  private void sumShards(List<Shard> shards, long snapshotId) {
-    boolean distinct = shards.size() == 1 && seriesLocal;
-    Aggregator aggregator = new Aggregator(rows, distinct);
-    for (Shard shard : shards) {
-      TableReader reader = openReader(shard, snapshotId);
-      scanSeries(reader, reader.selectSeries(filter), aggregator, distinct);
+  private void sumShards(TableReader[] readers) {
+    Aggregator aggregator = new Aggregator(rows, false);
+    for (TableReader reader : readers) {
+      aggregateSeries(reader, reader.selectSeries(filter), aggregator);
     }
     rows.retainRows(0, rows::hasLiveRows);
   }
 
   /** A row is complete once its shard is read, so the limit can be applied on the way. */
-  private void readEachShard(List<Shard> shards, long snapshotId) {
-    for (Shard shard : shards) {
-      TableReader reader = openReader(shard, snapshotId);
+  private void readEachShard(TableReader[] readers) {
+    for (TableReader reader : readers) {
       addCompleteRows(reader, reader.selectSeries(filter));
       if (QueryResult.exceedsJsonLimit(query, rows.size())) {
         return; // These rows are enough for the merge to refuse the query.
       }
-    }
-    if (rows.size() > query.limit()) {
-      applyLimit();
     }
   }
 
@@ -76,10 +82,9 @@ public final class QueryExecutor {
    * Reads the first rows by a measure, where each row is a series. The leaders of all shards set
    * the cutoff; a shard's other series are read only if their bound reaches it.
    */
-  private void rankSeries(List<Shard> shards, long snapshotId, RowOrder.Key measure) {
+  private void rankSeries(TableReader[] readers, RowOrder.Key measure) {
     SeriesPruner pruner = new SeriesPruner(filter, measure.column().index(), measure.descending());
-    TableReader[] readers = new TableReader[shards.size()];
-    Arrays.setAll(readers, i -> openReader(shards.get(i), snapshotId));
+    pruner.prefetchLeaders(readers);
     SeriesPruner.Leaders[] leaders = new SeriesPruner.Leaders[readers.length];
     for (int i = 0; i < readers.length; i++) {
       long threshold = getThreshold(measure);
@@ -92,9 +97,6 @@ public final class QueryExecutor {
         int[] series = pruner.findCandidates(readers[i], threshold);
         addCompleteRows(readers[i], leaders[i].removeFrom(series));
       }
-    }
-    if (rows.size() > query.limit()) {
-      applyLimit();
     }
   }
 
@@ -115,18 +117,13 @@ public final class QueryExecutor {
       return;
     }
     int firstRow = rows.size();
-    scanSeries(reader, series, new Aggregator(rows, seriesLocal), seriesLocal);
-    if (cutoffRow >= 0 || !reader.hasOneTermPerCell()) {
-      rows.retainRows(firstRow, this::isCandidate);
+    addRows(reader, series);
+    if (cutoffRow >= 0) {
+      rows.retainRows(firstRow, row -> query.order().compare(rows, row, cutoffRow) < 0);
     }
     if (rows.size() - rows.size() / 4 > query.limit()) {
       applyLimit();
     }
-  }
-
-  private boolean isCandidate(int row) {
-    return rows.hasLiveRows(row)
-        && (cutoffRow < 0 || query.order().compare(rows, row, cutoffRow) < 0);
   }
 
   private void applyLimit() {
@@ -139,48 +136,74 @@ public final class QueryExecutor {
     cutoffRow = order.length == 0 ? -1 : keptRows.get(0, order[order.length - 1]).cardinality();
   }
 
-  private TableReader openReader(Shard shard, long snapshotId) {
-    return shard.openReader(query.view(), query.readsTotals(), query.timeRanges(), snapshotId);
+  /** Adds the rows of {@code series} that exist, apart from the rows that are already there. */
+  private void addRows(TableReader reader, int[] series) {
+    int firstRow = rows.size();
+    if (seriesLocal && !query.isByTime()) {
+      addTotalRows(reader, series);
+    } else if (seriesLocal && reader.hasOneTermPerCell()) {
+      addCellRows(reader, series);
+      return;
+    } else {
+      aggregateSeries(reader, series, new Aggregator(rows, seriesLocal));
+    }
+    rows.retainRows(firstRow, rows::hasLiveRows);
   }
 
-  /** With {@code distinct}, no two series share a row. */
-  private void scanSeries(
-      TableReader reader, int[] series, Aggregator aggregator, boolean distinct) {
-    int cellCount = reader.prepareScan(series);
+  /** Adds one row for each series. */
+  private void addTotalRows(TableReader reader, int[] series) {
+    int firstKeyIndex = rows.addKeys(reader, series);
+    reader.prepareScan(series);
+    int firstRow = rows.size();
+    rows.reserve(series.length);
+    for (int position = 0; position < series.length; position++) {
+      rows.addRow(firstKeyIndex + position, 0);
+    }
+    int width = rows.accumulatorCount();
+    reader.scan(
+        series,
+        false,
+        (position, _, _, addends, shift) ->
+            rows.sums().addAll((firstRow + position) * width, addends, 0, width, shift));
+  }
+
+  /** Adds one row for each cell. */
+  private void addCellRows(TableReader reader, int[] series) {
+    int firstKeyIndex = rows.addKeys(reader, series);
+    rows.reserve(reader.prepareScan(series));
+    reader.scan(
+        series,
+        true,
+        (position, startTime, slotMask, addends, _) ->
+            rows.addRows(firstKeyIndex + position, startTime, slotMask, addends));
+  }
+
+  private void aggregateSeries(TableReader reader, int[] series, Aggregator aggregator) {
     int[] keyIndexes = findKeys(reader, series, aggregator);
+    reader.prepareScan(series);
     boolean byTime = query.isByTime();
-    if (distinct) {
-      rows.reserve(byTime ? cellCount : series.length);
-    }
-    if (!byTime) {
-      reader.scan(
-          series,
-          false,
-          (position, _, _, addends, shift) ->
-              aggregator.addTotal(keyIndexes[position], addends, shift));
-    } else if (distinct && reader.hasOneTermPerCell()) {
-      reader.scan(
-          series,
-          true,
-          (position, startTime, slotMask, addends, _) ->
-              rows.addRows(keyIndexes[position], startTime, slotMask, addends));
-    } else {
-      reader.scan(
-          series,
-          true,
-          (position, startTime, slotMask, addends, shift) ->
-              aggregator.addTerms(keyIndexes[position], startTime, slotMask, addends, shift));
-    }
+    reader.scan(
+        series,
+        byTime,
+        (position, startTime, slotMask, addends, shift) ->
+            aggregator.addTerms(
+                keyIndexes[position],
+                byTime ? startTime : 0,
+                byTime ? slotMask : 1,
+                addends,
+                shift));
   }
 
   private int[] findKeys(TableReader reader, int[] series, Aggregator aggregator) {
     int[] keyDimensions = query.keyDimensions();
     DimensionValue[] key = new DimensionValue[keyDimensions.length];
+    DimensionValue[] values = new DimensionValue[Math.multiplyExact(series.length, key.length)];
+    for (int i = 0; i < key.length; i++) {
+      reader.copyValues(keyDimensions[i], series, values, i, key.length);
+    }
     int[] keyIndexes = new int[series.length];
     for (int position = 0; position < series.length; position++) {
-      for (int i = 0; i < key.length; i++) {
-        key[i] = reader.getValue(keyDimensions[i], series[position]);
-      }
+      System.arraycopy(values, position * key.length, key, 0, key.length);
       keyIndexes[position] = aggregator.findKey(key);
     }
     return keyIndexes;

@@ -3,8 +3,10 @@ package io.snaproll.query;
 import static io.snaproll.change.Changes.NULL_TIME;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.TableReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 
@@ -70,6 +72,18 @@ final class Rows {
       keyValues[offset + i] = key[i];
     }
     return keyCount++;
+  }
+
+  /** Adds the key of each of {@code series}, in order, and returns the index of the first. */
+  int addKeys(TableReader reader, int[] series) {
+    int firstKeyIndex = keyCount;
+    keyCount += series.length;
+    keyValues = ObjectArrays.grow(keyValues, Math.multiplyExact(keyCount, keyWidth));
+    for (int i = 0; i < keyWidth; i++) {
+      reader.copyValues(
+          query.keyDimensions()[i], series, keyValues, firstKeyIndex * keyWidth + i, keyWidth);
+    }
+    return firstKeyIndex;
   }
 
   /** Appends a row whose sums are 0 and returns its index. */

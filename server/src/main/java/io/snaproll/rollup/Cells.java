@@ -16,6 +16,9 @@ final class Cells {
   private long entryCount;
   private long blockCount;
 
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedBits;
+
   Cells(TableLayout layout, long snapshotId) {
     this.layout = layout;
     undoLog = UndoLog.createEmpty(layout.accumulatorCount(), snapshotId);
@@ -40,6 +43,26 @@ final class Cells {
 
   long blockCount() {
     return blockCount;
+  }
+
+  /** Loads the cache lines of the cells of {@code deltas}, in loops whose cache misses overlap. */
+  void prefetchCells(Deltas deltas) {
+    @Nullable Page[] deltaPages = new Page[deltas.size()];
+    long bits = 0;
+    for (int number = 0; number < deltaPages.length; number++) {
+      Page page = findPage(layout.computeStartTime(deltas.getTime(number)));
+      deltaPages[number] = page;
+      bits |= page == null ? 0 : page.prefetchEntry(deltas.getSeriesIndex(number));
+    }
+    for (int number = 0; number < deltaPages.length; number++) {
+      Page page = deltaPages[number];
+      int slot = layout.computeSlot(deltas.getTime(number));
+      bits |=
+          page == null
+              ? 0
+              : page.prefetchRows(page.findLocation(deltas.getSeriesIndex(number)), slot, slot + 1);
+    }
+    prefetchedBits = bits;
   }
 
   /** Sets {@code cell} to the newest accumulators, which are zeros if the cell does not exist. */

@@ -42,9 +42,11 @@ final class Deltas {
     return offset;
   }
 
-  void add(int seriesIndex, long time, int accumulatorIndex, long addend) {
+  void add(int seriesIndex, long time, long[] source, int sourceOffset) {
     int offset = findOffset(seriesIndex, time);
-    addends[offset + accumulatorIndex] += addend;
+    for (int i = 0; i < width; i++) {
+      addends[offset + i] += source[sourceOffset + i];
+    }
   }
 
   void clear() {

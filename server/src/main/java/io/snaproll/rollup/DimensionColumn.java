@@ -6,90 +6,144 @@ import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
- * One dimension's value for each series, and the series of each value as a linked list from the
- * newest. The writer adds a series before it publishes it as the head of its list, so readers need
- * no lock. The arrays have a fixed capacity, and a full column is replaced by a copy.
+ * One dimension's value for each series, and a posting list of the series of each value. The writer
+ * fills a list before it publishes its length or its offset, so readers need no lock. The arrays
+ * have a fixed capacity, and a full column is replaced by a copy.
+ *
+ * <p>A list is its length, the two halves of the value's number, and the series. Its capacity is
+ * the next power of two, and a full list moves to the end of the array.
  */
 final class DimensionColumn {
-  static final int NO_SERIES = -1;
+  static final int NO_LIST = -1;
 
-  private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
+  private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
+  private static final int HEADER_LENGTH = 3;
+  private static final int MIN_LIST_CAPACITY = 4;
   private static final int VALUE_SIZE_BYTES = 40;
 
   private final DimensionValue[] values;
-  private final int[] previousSeries;
 
-  /** {@link HashBuckets} of each value's newest series. */
+  /** {@link HashBuckets} of the offsets of the lists. */
   private final long[] buckets;
 
-  private int distinctCount;
+  private final int[] lists;
+  private int listsLength;
+  private int listCount;
 
   DimensionColumn() {
-    this(new DimensionValue[0], new int[0], HashBuckets.create(), 0);
+    this(new DimensionValue[0], HashBuckets.create(), new int[0]);
   }
 
-  private DimensionColumn(
-      DimensionValue[] values, int[] previousSeries, long[] buckets, int distinctCount) {
+  private DimensionColumn(DimensionValue[] values, long[] buckets, int[] lists) {
     this.values = values;
-    this.previousSeries = previousSeries;
     this.buckets = buckets;
-    this.distinctCount = distinctCount;
+    this.lists = lists;
   }
 
   DimensionValue getValue(int seriesIndex) {
     return values[seriesIndex];
   }
 
-  /** Returns the newest series that has {@code value}, or {@link #NO_SERIES}. */
-  int findNewestSeries(DimensionValue value) {
+  /** Loads the cache lines of a value's bucket and of its probable list, without a branch. */
+  long prefetchList(int hash) {
+    int list = HashBuckets.getValue(buckets[HashBuckets.getHomeBucket(buckets, hash)]);
+    return lists.length == 0 ? 0 : lists[Math.max(0, list)];
+  }
+
+  /** Returns the list of {@code value}, or {@link #NO_LIST}. */
+  int findList(DimensionValue value) {
     int hash = (int) value.computeShardHash();
     for (int bucket = HashBuckets.getHomeBucket(buckets, hash);
         ;
         bucket = HashBuckets.getNextBucket(buckets, bucket)) {
-      long element = (long) ELEMENTS.getAcquire(buckets, bucket);
-      int seriesIndex = HashBuckets.getValue(element);
-      if (element == 0
-          || (HashBuckets.getHash(element) == hash && value.equals(values[seriesIndex]))) {
-        return seriesIndex;
+      long element = (long) LONGS.getAcquire(buckets, bucket);
+      int list = HashBuckets.getValue(element);
+      if (list == NO_LIST || (HashBuckets.getHash(element) == hash && hasValue(list, value))) {
+        return list;
       }
     }
   }
 
-  /** Returns the next older series with the same value, or {@link #NO_SERIES}. */
-  int getPreviousSeries(int seriesIndex) {
-    return previousSeries[seriesIndex];
+  /** Returns the number of series in a list that are below {@code seriesCount}. */
+  int countSeries(int list, int seriesCount) {
+    int count = (int) INTS.getAcquire(lists, list);
+    while (count > 0 && lists[list + HEADER_LENGTH + count - 1] >= seriesCount) {
+      count--;
+    }
+    return count;
   }
 
-  /** Returns whether {@link #addSeries} needs a {@link #copy} first. Writer only. */
-  boolean isFull() {
-    return HashBuckets.isFull(buckets, distinctCount);
+  void copySeries(int list, int count, int[] target, int offset) {
+    System.arraycopy(lists, list + HEADER_LENGTH, target, offset, count);
   }
 
-  DimensionColumn copy(int seriesCapacity) {
-    return new DimensionColumn(
-        Arrays.copyOf(values, seriesCapacity),
-        Arrays.copyOf(previousSeries, seriesCapacity),
-        isFull() ? HashBuckets.grow(buckets) : buckets.clone(),
-        distinctCount);
+  /** Returns this column, or a copy if it has no room for a series. Writer only. */
+  DimensionColumn ensureCapacity(int seriesIndex, DimensionValue value) {
+    int neededLength = listsLength + computeNewListLength(findList(value));
+    boolean bucketsFull = HashBuckets.isFull(buckets, listCount);
+    if (seriesIndex < values.length && neededLength <= lists.length && !bucketsFull) {
+      return this;
+    }
+    DimensionColumn copy =
+        new DimensionColumn(
+            Arrays.copyOf(values, seriesIndex + seriesIndex / 4 + 4),
+            bucketsFull ? HashBuckets.grow(buckets) : buckets.clone(),
+            Arrays.copyOf(lists, neededLength + neededLength / 4));
+    copy.listsLength = listsLength;
+    copy.listCount = listCount;
+    return copy;
   }
 
   /** Series with equal values share one instance. Writer only. */
   void addSeries(int seriesIndex, DimensionValue value) {
-    int previous = findNewestSeries(value);
-    values[seriesIndex] = previous == NO_SERIES ? value : values[previous];
-    previousSeries[seriesIndex] = previous;
-    distinctCount += previous == NO_SERIES ? 1 : 0;
+    int oldList = findList(value);
+    int count = oldList == NO_LIST ? 0 : lists[oldList];
+    values[seriesIndex] = oldList == NO_LIST ? value : values[lists[oldList + HEADER_LENGTH]];
+    int newListLength = computeNewListLength(oldList);
+    if (newListLength == 0) {
+      lists[oldList + HEADER_LENGTH + count] = seriesIndex;
+      INTS.setRelease(lists, oldList, count + 1);
+      return;
+    }
+    int list = listsLength;
+    listsLength += newListLength;
+    listCount += oldList == NO_LIST ? 1 : 0;
+    lists[list] = count + 1;
+    lists[list + 1] = (int) value.number();
+    lists[list + 2] = (int) (value.number() >>> Integer.SIZE);
+    copySeries(oldList, count, lists, list + HEADER_LENGTH);
+    lists[list + HEADER_LENGTH + count] = seriesIndex;
     int hash = (int) value.computeShardHash();
     int bucket = HashBuckets.getHomeBucket(buckets, hash);
-    while (HashBuckets.getValue(buckets[bucket]) != previous) {
+    while (HashBuckets.getValue(buckets[bucket]) != oldList) {
       bucket = HashBuckets.getNextBucket(buckets, bucket);
     }
-    ELEMENTS.setRelease(buckets, bucket, HashBuckets.createElement(hash, seriesIndex));
+    LONGS.setRelease(buckets, bucket, HashBuckets.createElement(hash, list));
   }
 
   long estimateSizeBytes() {
-    return (long) values.length * (Long.BYTES + Integer.BYTES)
-        + (long) buckets.length * Long.BYTES
-        + (long) distinctCount * VALUE_SIZE_BYTES;
+    return ((long) values.length + buckets.length) * Long.BYTES
+        + (long) lists.length * Integer.BYTES
+        + (long) listCount * VALUE_SIZE_BYTES;
+  }
+
+  /** Text and NULL have the number 0, so any other number identifies its value. */
+  private boolean hasValue(int list, DimensionValue value) {
+    long number =
+        Integer.toUnsignedLong(lists[list + 1]) | ((long) lists[list + 2] << Integer.SIZE);
+    return number == value.number()
+        && (number != 0 || value.equals(values[lists[list + HEADER_LENGTH]]));
+  }
+
+  /** Returns the length of the list that replaces {@code list} to add a series, or 0. */
+  private int computeNewListLength(int list) {
+    if (list == NO_LIST) {
+      return HEADER_LENGTH + MIN_LIST_CAPACITY;
+    }
+    int count = lists[list];
+    return count >= MIN_LIST_CAPACITY && Integer.bitCount(count) == 1
+        ? HEADER_LENGTH + 2 * count
+        : 0;
   }
 }

@@ -128,6 +128,23 @@ final class Page {
     return directory[computeHomeEntry(seriesIndex) * ENTRY_LENGTH];
   }
 
+  /** Loads the cache lines of the two rows whose difference is the total of a range of slots. */
+  long prefetchRows(long location, int fromSlot, int toSlot) {
+    if (location == 0) {
+      return 0;
+    }
+    int first = Math.max(0, countRowsBefore(getSlotMask(location), fromSlot) - 1) * width;
+    int last = Math.max(1, countRowsBefore(getSlotMask(location), toSlot)) * width - 1;
+    int offset = getOffset(location);
+    return slab[offset + first] | slab[offset + (first + last) / 2] | slab[offset + last];
+  }
+
+  /** Returns the location of a series' block, which is 0 if it has none. */
+  long findLocation(int seriesIndex) {
+    int entry = findEntry(seriesIndex);
+    return entry == ABSENT ? 0 : getLocation(entry);
+  }
+
   /** Returns {@link #ABSENT} for an unused entry. */
   int getSeriesIndex(int entry) {
     return (int) (long) ELEMENTS.getOpaque(directory, entry * ENTRY_LENGTH) - 1;
@@ -161,8 +178,7 @@ final class Page {
 
   /** Sets {@code cell} to the accumulators in a slot, or to zeros. Writer only. */
   void readCell(int seriesIndex, int slot, long[] cell) {
-    int entry = findEntry(seriesIndex);
-    long location = entry == ABSENT ? 0 : getLocation(entry);
+    long location = findLocation(seriesIndex);
     if ((getSlotMask(location) & (1 << slot)) == 0) {
       Arrays.fill(cell, 0);
     } else {

@@ -18,6 +18,16 @@ record PageTree(long[] keys, Object[] children) {
 
   private static final int MAX_CHILD_COUNT = 64;
 
+  /** Loads the cache lines of this node's last two children that start by {@code time}. */
+  long prefetchPages(long time) {
+    int index = findFloorIndex(time);
+    return index > 0
+            && children[index] instanceof Page page
+            && children[index - 1] instanceof Page previous
+        ? page.startTime() | previous.startTime()
+        : 0;
+  }
+
   boolean isEmpty() {
     return keys.length == 0;
   }

@@ -58,6 +58,15 @@ final class SeriesBounds {
     return (long) ELEMENTS.getAcquire(array, accumulatorIndex);
   }
 
+  /** Loads the cache lines that {@link #readLeaders} reads. */
+  long prefetchLeaders(int partition, int accumulatorIndex) {
+    long[] array = getPartition(partition);
+    int start = width + accumulatorIndex * MAX_LEADER_COUNT;
+    return array.length < start + MAX_LEADER_COUNT
+        ? 0
+        : array[start] | array[start + MAX_LEADER_COUNT / 2] | array[start + MAX_LEADER_COUNT - 1];
+  }
+
   /** Must be called for each cell that is stored, before {@link #raiseBounds}. Writer only. */
   void recordCells(long[] cells, int length) {
     long bits = 0;
@@ -71,7 +80,7 @@ final class SeriesBounds {
 
   /** Makes the bounds of a series cover its block in {@code page}. Writer only. */
   void raiseBounds(int partition, int seriesIndex, Page page) {
-    long location = page.getLocation(page.findEntry(seriesIndex));
+    long location = page.findLocation(seriesIndex);
     if (location == 0) {
       return;
     }

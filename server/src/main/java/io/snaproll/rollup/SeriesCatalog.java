@@ -1,9 +1,5 @@
 package io.snaproll.rollup;
 
-import static io.snaproll.rollup.DimensionColumn.NO_SERIES;
-
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -12,25 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The dimension values of a table's series, for any thread. The writer appends series, which have
- * no cell at any published snapshot yet, and replaces a full catalog by a copy.
- *
- * <p>A <em>partition</em> is the series of one unit. {@link SeriesBounds} keeps partitions apart,
- * because a ranking compares the sums of one unit.
+ * no cell at any published snapshot yet, and replaces a catalog whose columns are full. A series
+ * exists once {@link #seriesCount} includes it.
  */
 final class SeriesCatalog {
-  static final int MAX_PARTITION = 255;
-
-  /** All shards share the instances of the units, which therefore stay in the CPU caches. */
-  private static final Interner<DimensionValue> UNITS = Interners.newWeakInterner();
-
   private final TableLayout layout;
 
   /** By dimension index; the columns of dimensions that do not identify a series are empty. */
   private final DimensionColumn[] columns;
 
-  private final byte[] partitions;
   private volatile int seriesCount;
-  private volatile int partitionCount;
 
   /** The range of {@link SeriesFilter#computeHashPrefix} over the shard dimension's values. */
   private volatile int minHashPrefix = Integer.MAX_VALUE;
@@ -41,18 +28,12 @@ final class SeriesCatalog {
     this.layout = layout;
     columns = new DimensionColumn[layout.view().dimensions().size()];
     Arrays.setAll(columns, _ -> new DimensionColumn());
-    partitions = new byte[0];
   }
 
-  private SeriesCatalog(SeriesCatalog source, int capacity) {
+  private SeriesCatalog(SeriesCatalog source, DimensionColumn[] columns) {
+    this.columns = columns;
     layout = source.layout;
-    columns = source.columns.clone();
-    for (int dimension : layout.seriesDimensions()) {
-      columns[dimension] = columns[dimension].copy(capacity);
-    }
-    partitions = Arrays.copyOf(source.partitions, capacity);
     seriesCount = source.seriesCount;
-    partitionCount = source.partitionCount;
     minHashPrefix = source.minHashPrefix;
     maxHashPrefix = source.maxHashPrefix;
   }
@@ -61,28 +42,27 @@ final class SeriesCatalog {
     return seriesCount;
   }
 
-  int partitionCount() {
-    return partitionCount;
-  }
-
   DimensionValue getValue(int dimension, int seriesIndex) {
     return columns[dimension].getValue(seriesIndex);
-  }
-
-  int getPartition(int seriesIndex) {
-    return Byte.toUnsignedInt(partitions[seriesIndex]);
-  }
-
-  /** Returns the partition of a unit, or -1 if no series has it. */
-  int findPartition(DimensionValue unit) {
-    int seriesIndex = columns[layout.findUnitDimension()].findNewestSeries(unit);
-    return seriesIndex == NO_SERIES ? -1 : getPartition(seriesIndex);
   }
 
   int[] listSeries() {
     int[] series = new int[seriesCount];
     Arrays.setAll(series, i -> i);
     return series;
+  }
+
+  /** Loads the cache lines that {@link #selectSeries} reads for a list of the shard dimension. */
+  long prefetchSeries(SeriesFilter filter) {
+    long bits = 0;
+    if (filter.listsShardValues()) {
+      DimensionColumn column = columns[filter.indexedDimension()];
+      int to = filter.countValuesBelow(maxHashPrefix + 1L);
+      for (int rank = filter.countValuesBelow(minHashPrefix); rank < to; rank++) {
+        bits |= column.prefetchList((int) filter.getValue(rank).computeShardHash());
+      }
+    }
+    return bits;
   }
 
   int[] selectSeries(SeriesFilter filter) {
@@ -118,62 +98,54 @@ final class SeriesCatalog {
     return writer.toByteArray();
   }
 
-  /** Returns this catalog, or its replacement if it was full. Writer only. */
-  SeriesCatalog addSeries(DimensionValue[] values, int partition) {
+  /** Returns this catalog, or its replacement if a column was full. Writer only. */
+  @SuppressWarnings("ReferenceEquality") // A column that had room is modified in place.
+  SeriesCatalog addSeries(DimensionValue[] values) {
     int seriesIndex = seriesCount;
-    boolean full = seriesIndex == partitions.length;
-    for (DimensionColumn column : columns) {
-      full |= column.isFull();
-    }
-    if (full) {
-      return new SeriesCatalog(this, seriesIndex + seriesIndex / 4 + 4)
-          .addSeries(values, partition);
-    }
-    partitions[seriesIndex] = (byte) partition;
-    partitionCount = Math.max(partitionCount, partition + 1);
+    SeriesCatalog target = this;
     for (int dimension : layout.seriesDimensions()) {
       DimensionValue value = values[dimension];
-      columns[dimension].addSeries(
-          seriesIndex, dimension == layout.findUnitDimension() ? UNITS.intern(value) : value);
+      DimensionColumn column = columns[dimension].ensureCapacity(seriesIndex, value);
+      if (column != columns[dimension]) {
+        DimensionColumn[] newColumns = target.columns.clone();
+        newColumns[dimension] = column;
+        target = new SeriesCatalog(target, newColumns);
+      }
+      column.addSeries(seriesIndex, value);
       if (dimension == layout.view().shardDimensionIndex()) {
-        minHashPrefix = Math.min(minHashPrefix, SeriesFilter.computeHashPrefix(value));
-        maxHashPrefix = Math.max(maxHashPrefix, SeriesFilter.computeHashPrefix(value));
+        target.minHashPrefix = Math.min(minHashPrefix, SeriesFilter.computeHashPrefix(value));
+        target.maxHashPrefix = Math.max(maxHashPrefix, SeriesFilter.computeHashPrefix(value));
       }
     }
-    seriesCount = seriesIndex + 1;
-    return this;
+    target.seriesCount = seriesIndex + 1;
+    return target;
   }
 
   long estimateSizeBytes() {
-    return partitions.length
-        + Arrays.stream(columns).mapToLong(DimensionColumn::estimateSizeBytes).sum();
+    return Arrays.stream(columns).mapToLong(DimensionColumn::estimateSizeBytes).sum();
   }
 
   /** A shard has one range of hashes, which spares it the lookups of other shards' values. */
   private int[] readLists(SeriesFilter filter) {
     DimensionColumn column = columns[filter.indexedDimension()];
-    boolean isShardDimension = filter.indexedDimension() == layout.view().shardDimensionIndex();
-    int from = isShardDimension ? filter.countValuesBelow(minHashPrefix) : 0;
-    int to = isShardDimension ? filter.countValuesBelow(maxHashPrefix + 1L) : filter.valueCount();
-    int[] series = new int[4];
-    int count = 0;
+    int from = filter.listsShardValues() ? filter.countValuesBelow(minHashPrefix) : 0;
+    int to =
+        filter.listsShardValues()
+            ? filter.countValuesBelow(maxHashPrefix + 1L)
+            : filter.valueCount();
+    int[] series = IntArrays.EMPTY_ARRAY;
+    int length = 0;
     for (int rank = from; rank < to; rank++) {
-      for (int seriesIndex = column.findNewestSeries(filter.getValue(rank));
-          seriesIndex != NO_SERIES;
-          seriesIndex = column.getPreviousSeries(seriesIndex)) {
-        if (count == series.length) {
-          series = Arrays.copyOf(series, 4 * count);
+      int list = column.findList(filter.getValue(rank));
+      if (list != DimensionColumn.NO_LIST) {
+        int count = column.countSeries(list, seriesCount);
+        if (length + count > series.length) {
+          series = Arrays.copyOf(series, 2 * length + count);
         }
-        series[count++] = seriesIndex;
+        column.copySeries(list, count, series, length);
+        length += count;
       }
     }
-    // A series that is being added may be in one column only.
-    int publishedCount = seriesCount;
-    int keptCount = 0;
-    for (int i = 0; i < count; i++) {
-      series[keptCount] = series[i];
-      keptCount += series[i] < publishedCount ? 1 : 0;
-    }
-    return IntArrays.trim(series, keptCount);
+    return IntArrays.trim(series, length);
   }
 }

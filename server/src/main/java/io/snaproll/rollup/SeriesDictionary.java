@@ -5,7 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -22,9 +21,6 @@ final class SeriesDictionary {
 
   private final TableLayout layout;
 
-  /** Each of the first units has its own partition, and all later ones share the last. */
-  private final Object2IntOpenHashMap<DimensionValue> partitionsByUnit;
-
   /** {@link HashBuckets} of offsets in {@code entries}. */
   private long[] buckets = HashBuckets.create();
 
@@ -32,27 +28,32 @@ final class SeriesDictionary {
   private byte[] entries = ByteArrays.EMPTY_ARRAY;
 
   private int entriesLength;
+  private byte[] partitions = ByteArrays.EMPTY_ARRAY;
   private volatile SeriesCatalog catalog;
 
   SeriesDictionary(TableLayout layout) {
-    this(layout, new Object2IntOpenHashMap<>());
-  }
-
-  private SeriesDictionary(
-      TableLayout layout, Object2IntOpenHashMap<DimensionValue> partitionsByUnit) {
     this.layout = layout;
-    this.partitionsByUnit = partitionsByUnit;
     catalog = new SeriesCatalog(layout);
   }
 
-  /** Returns an empty dictionary that assigns the same partitions. */
-  SeriesDictionary createSuccessor() {
-    return new SeriesDictionary(layout, partitionsByUnit);
+  static int hashKey(byte[] bytes, int offset, int length) {
+    return KEY_HASHER.hashBytesToInt(bytes, offset, length);
   }
 
   /** Returns a catalog with at least the series of all published snapshots, in any thread. */
   SeriesCatalog catalog() {
     return catalog;
+  }
+
+  /** Returns the partition of a series, as {@link UnitPartitions} numbers it. */
+  int getPartition(int seriesIndex) {
+    return Byte.toUnsignedInt(partitions[seriesIndex]);
+  }
+
+  /** Loads the cache lines of a key's bucket and of its probable entry, without a branch. */
+  long prefetchKey(int hash) {
+    int offset = HashBuckets.getValue(buckets[HashBuckets.getHomeBucket(buckets, hash)]);
+    return entries.length == 0 ? 0 : entries[Math.max(0, offset)];
   }
 
   int intern(byte[] key) {
@@ -61,7 +62,7 @@ final class SeriesDictionary {
 
   /** Returns the index of the series, which is added if it is new. */
   int intern(byte[] bytes, int offset, int length) {
-    int hash = KEY_HASHER.hashBytesToInt(bytes, offset, length);
+    int hash = hashKey(bytes, offset, length);
     int bucket = HashBuckets.getHomeBucket(buckets, hash);
     for (; buckets[bucket] != 0; bucket = HashBuckets.getNextBucket(buckets, bucket)) {
       int keyOffset = HashBuckets.getValue(buckets[bucket]) + Integer.BYTES;
@@ -77,7 +78,10 @@ final class SeriesDictionary {
   }
 
   long estimateSizeBytes() {
-    return (long) buckets.length * Long.BYTES + entries.length + catalog.estimateSizeBytes();
+    return (long) buckets.length * Long.BYTES
+        + entries.length
+        + partitions.length
+        + catalog.estimateSizeBytes();
   }
 
   private int addSeries(byte[] key) {
@@ -95,16 +99,14 @@ final class SeriesDictionary {
     for (int dimension : layout.seriesDimensions()) {
       values[dimension] = DimensionValue.read(reader);
     }
+    partitions = ByteArrays.grow(partitions, seriesIndex + 1);
     int unitDimension = layout.findUnitDimension();
-    catalog =
-        catalog.addSeries(values, unitDimension < 0 ? 0 : findPartition(values[unitDimension]));
-    return seriesIndex;
-  }
-
-  private int findPartition(DimensionValue unit) {
-    if (partitionsByUnit.size() < SeriesCatalog.MAX_PARTITION) {
-      partitionsByUnit.putIfAbsent(unit, partitionsByUnit.size());
+    if (unitDimension >= 0) {
+      UnitPartitions.Unit unit = layout.units().internUnit(values[unitDimension]);
+      values[unitDimension] = unit.value();
+      partitions[seriesIndex] = (byte) unit.partition();
     }
-    return partitionsByUnit.getOrDefault(unit, SeriesCatalog.MAX_PARTITION);
+    catalog = catalog.addSeries(values);
+    return seriesIndex;
   }
 }

@@ -14,6 +14,7 @@ public final class SeriesFilter {
 
   private final @Nullable DimensionFilter[] filters;
   private final int indexedDimension;
+  private final boolean listsShardValues;
   private final DimensionValue[] values;
 
   /** The hash prefix and the index of each of {@code values}, in ascending order. */
@@ -33,6 +34,7 @@ public final class SeriesFilter {
       }
     }
     indexedDimension = dimension;
+    listsShardValues = dimension == view.shardDimensionIndex();
     values = listedValues;
     rankedValues = new long[values.length];
     for (int i = 0; i < values.length; i++) {
@@ -55,6 +57,10 @@ public final class SeriesFilter {
   /** Returns -1 if no dimension has a list. */
   int indexedDimension() {
     return indexedDimension;
+  }
+
+  boolean listsShardValues() {
+    return listsShardValues;
   }
 
   int valueCount() {

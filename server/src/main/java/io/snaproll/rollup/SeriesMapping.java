@@ -1,6 +1,7 @@
 package io.snaproll.rollup;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeriesMapping {
   private final TableWriter source;
-  private final IntArrayList targetIndexes = new IntArrayList();
+
+  /** By source series, 1 + the target series, or 0 if it is not known yet. */
+  private int[] targetIndexes = IntArrays.EMPTY_ARRAY;
+
   private @Nullable SeriesDictionary sourceDictionary;
   private @Nullable SeriesDictionary targetDictionary;
 
@@ -17,24 +21,27 @@ final class SeriesMapping {
     this.source = source;
   }
 
-  /** Returns the index of a source series in {@code target}, to which it is added if it is new. */
+  /** Returns the series of each delta in {@code target}, to which new ones are added. */
   @SuppressWarnings("ReferenceEquality")
-  int mapSeries(int sourceIndex, TableWriter target) {
-    if (sourceDictionary != source.table().dictionary()
-        || targetDictionary != target.table().dictionary()) {
-      sourceDictionary = source.table().dictionary();
-      targetDictionary = target.table().dictionary();
-      targetIndexes.clear();
-      targetIndexes.trim();
+  int[] mapSeries(Deltas deltas, TableWriter target) {
+    SeriesDictionary from = source.table().dictionary();
+    SeriesDictionary to = target.table().dictionary();
+    if (sourceDictionary != from || targetDictionary != to) {
+      sourceDictionary = from;
+      targetDictionary = to;
+      targetIndexes = IntArrays.EMPTY_ARRAY;
     }
-    while (targetIndexes.size() <= sourceIndex) {
-      targetIndexes.add(-1);
+    targetIndexes = IntArrays.grow(targetIndexes, from.catalog().seriesCount());
+    int[] result = new int[deltas.size()];
+    Arrays.setAll(result, number -> targetIndexes[deltas.getSeriesIndex(number)] - 1);
+    for (int number = 0; number < result.length; number++) {
+      if (result[number] < 0) {
+        int sourceIndex = deltas.getSeriesIndex(number);
+        int[] dimensions = target.table().layout().seriesDimensions();
+        result[number] = to.intern(from.catalog().encodeKey(sourceIndex, dimensions));
+        targetIndexes[sourceIndex] = result[number] + 1;
+      }
     }
-    if (targetIndexes.getInt(sourceIndex) < 0) {
-      int[] dimensions = target.table().layout().seriesDimensions();
-      byte[] key = source.table().dictionary().catalog().encodeKey(sourceIndex, dimensions);
-      targetIndexes.set(sourceIndex, target.table().dictionary().intern(key));
-    }
-    return targetIndexes.getInt(sourceIndex);
+    return result;
   }
 }

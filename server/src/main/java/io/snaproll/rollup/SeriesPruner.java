@@ -50,6 +50,7 @@ public final class SeriesPruner {
   private final int accumulatorIndex;
   private final boolean descending;
   private final IntArrayList selected = new IntArrayList();
+  private final CellIndex candidates = new CellIndex();
   private final int[] entries = new int[BATCH_SIZE];
   private final int[] lastIndexes = new int[BATCH_SIZE];
   private final int[] previousIndexes = new int[BATCH_SIZE];
@@ -57,13 +58,30 @@ public final class SeriesPruner {
   private final byte[] flags = new byte[BATCH_SIZE];
   private int[] coarseTotals = IntArrays.EMPTY_ARRAY;
   private long[] leaders = LongArrays.EMPTY_ARRAY;
+  private long[] marginSums = LongArrays.EMPTY_ARRAY;
   private long[] floors = LongArrays.EMPTY_ARRAY;
   private long[] margins = LongArrays.EMPTY_ARRAY;
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedBits;
 
   public SeriesPruner(SeriesFilter filter, int accumulatorIndex, boolean descending) {
     this.filter = filter;
     this.accumulatorIndex = accumulatorIndex;
     this.descending = descending;
+  }
+
+  /** Loads the cache lines of the leaders of all shards, in a loop whose cache misses overlap. */
+  public void prefetchLeaders(TableReader[] readers) {
+    int partition = readers.length == 0 ? -1 : findOnlyPartition(readers[0].table().layout());
+    long bits = 0;
+    for (int i = 0; i < readers.length && descending && partition >= 0; i++) {
+      List<Slice> slices = readers[i].slices();
+      for (int j = 0; j < slices.size(); j++) {
+        bits |= slices.get(j).page().bounds().prefetchLeaders(partition, accumulatorIndex);
+      }
+    }
+    prefetchedBits = bits;
   }
 
   /** Selects matching series by their {@link SeriesBounds}, without reading any block. */
@@ -73,16 +91,16 @@ public final class SeriesPruner {
       return UNBOUNDED;
     }
     SeriesCatalog catalog = reader.catalog();
-    int fromPartition = 0;
-    int toPartition = catalog.partitionCount();
-    if (filter.valueCount() == 1 && filter.indexedDimension() == layout.findUnitDimension()) {
-      toPartition = catalog.findPartition(filter.getValue(0)) + 1;
-      fromPartition = Math.max(0, toPartition - 1);
-    }
+    int onlyPartition = findOnlyPartition(layout);
+    int fromPartition = Math.max(0, onlyPartition);
+    int toPartition = onlyPartition < 0 ? layout.units().countPartitions() : onlyPartition + 1;
     selected.clear();
     long otherBound = 0;
     for (int partition = fromPartition; partition < toPartition; partition++) {
       otherBound = Math.max(otherBound, selectLeaders(reader.slices(), partition, threshold));
+    }
+    if (selected.isEmpty()) {
+      return new Leaders(IntArrays.EMPTY_ARRAY, otherBound);
     }
     // A leader that the writer has just added may be missing from the reader's catalog.
     int seriesCount = catalog.seriesCount();
@@ -125,8 +143,14 @@ public final class SeriesPruner {
 
   /** Returns whether the bounds of all series are worth reading, and cover whole cells. */
   private boolean isBounded(TableReader reader) {
-    return reader.hasOneTermPerCell()
-        && filter.indexedDimension() != reader.table().layout().view().shardDimensionIndex();
+    return reader.hasOneTermPerCell() && !filter.listsShardValues();
+  }
+
+  /** Returns -1 unless the filter selects one unit. */
+  private int findOnlyPartition(TableLayout layout) {
+    return filter.valueCount() == 1 && filter.indexedDimension() == layout.findUnitDimension()
+        ? layout.units().getPartition(filter.getValue(0))
+        : -1;
   }
 
   private int @Nullable [] selectByColumns(TableReader reader, long threshold) {
@@ -180,6 +204,9 @@ public final class SeriesPruner {
     Page page = slice.page();
     long[] slab = page.slab();
     int width = reader.table().layout().accumulatorCount();
+    for (int i = 0; i < count; i++) {
+      prefetchedBits |= page.prefetchEntry(series[start + i]);
+    }
     for (int i = 0; i < count; i++) {
       int entry = page.findEntry(series[start + i]);
       long location = entry == Page.ABSENT ? 0 : page.getLocation(entry);
@@ -243,8 +270,9 @@ public final class SeriesPruner {
 
   /** Selects the leaders whose margins add up to {@code requiredMargin}, which is positive. */
   private void selectByMargin(int sliceCount, long marginSum, long requiredMargin) {
-    CellIndex candidates = new CellIndex();
-    long[] marginSums = new long[sliceCount * MAX_LEADER_COUNT];
+    candidates.clear();
+    marginSums = LongArrays.ensureCapacity(marginSums, sliceCount * MAX_LEADER_COUNT);
+    Arrays.fill(marginSums, 0);
     for (int i = 0; i < sliceCount; i++) {
       long minMargin = Math.max(1, requiredMargin - (marginSum - margins[i]));
       for (int j = i * MAX_LEADER_COUNT; j < (i + 1) * MAX_LEADER_COUNT; j++) {

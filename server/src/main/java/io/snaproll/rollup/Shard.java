@@ -1,6 +1,5 @@
 package io.snaproll.rollup;
 
-import io.snaproll.change.ChangeReader;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.schema.Schema;
@@ -141,7 +140,7 @@ public final class Shard {
     }
     List<Shard> changed = Arrays.stream(targets).filter(Objects::nonNull).toList();
     try {
-      routeChanges(changes, targets, targets[shardsById.length]);
+      collectChanges(changes, targets, targets[shardsById.length]);
       changed.forEach(Shard::checkRowCounts);
       changed.forEach(Shard::applyChanges);
     } finally {
@@ -227,6 +226,10 @@ public final class Shard {
     return Arrays.stream(state.tables).mapToLong(Table::estimateSizeBytes).sum();
   }
 
+  Table getTable(View view, boolean totals) {
+    return state.tables[getTableIndex(view, totals)];
+  }
+
   void checkReadable(long snapshotId) {
     var _ = getReadableState(snapshotId);
   }
@@ -235,17 +238,19 @@ public final class Shard {
     return TABLES_PER_VIEW * view.id() + (totals ? 1 : 0);
   }
 
-  private static void routeChanges(
+  /** The last of {@code targets} is {@code combinedTotals}. */
+  private static void collectChanges(
       List<byte[]> changes, @Nullable Shard[] targets, @Nullable Shard combinedTotals) {
-    for (byte[] changeArray : changes) {
-      ChangeReader reader = new ChangeReader(changeArray);
-      while (reader.nextRecord()) {
-        Shard shard = targets[reader.shardId()];
-        if (shard != null) {
-          int viewId = reader.viewId();
-          shard.viewWriters[viewId].addChange(
-              reader, combinedTotals == null ? null : combinedTotals.viewWriters[viewId]);
-        }
+    ViewWriter[] @Nullable [] writers = new ViewWriter[targets.length - 1][];
+    for (int i = 0; i < writers.length; i++) {
+      Shard shard = targets[i];
+      writers[i] = shard == null ? null : shard.viewWriters;
+    }
+    changes.forEach(new ChangeRouter(writers)::routeChanges);
+    for (ViewWriter[] shardWriters : writers) {
+      for (int viewId = 0; shardWriters != null && viewId < shardWriters.length; viewId++) {
+        shardWriters[viewId].sumChanges(
+            combinedTotals == null ? null : combinedTotals.viewWriters[viewId]);
       }
     }
   }

@@ -15,14 +15,9 @@ record Table(
     Cells excess,
     CoarseColumnSet columnSet) {
   static Table createEmpty(TableLayout layout, long snapshotId) {
-    return createEmpty(layout, new SeriesDictionary(layout), snapshotId);
-  }
-
-  private static Table createEmpty(
-      TableLayout layout, SeriesDictionary dictionary, long snapshotId) {
     return new Table(
         layout,
-        dictionary,
+        new SeriesDictionary(layout),
         new Cells(layout, snapshotId),
         new Cells(layout, snapshotId),
         new CoarseColumnSet());
@@ -48,7 +43,7 @@ record Table(
         usedSeries.set(index.getSeriesIndex(number));
       }
     }
-    Table copy = createEmpty(layout, dictionary.createSuccessor(), 0);
+    Table copy = createEmpty(layout, 0);
     int[] newIndexes = new int[catalog.seriesCount()];
     for (int i = usedSeries.nextSetBit(0); i >= 0; i = usedSeries.nextSetBit(i + 1)) {
       newIndexes[i] = copy.dictionary.intern(catalog.encodeKey(i, layout.seriesDimensions()));

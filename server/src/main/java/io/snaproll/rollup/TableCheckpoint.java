@@ -94,7 +94,6 @@ final class TableCheckpoint {
     int slabLength = Math.multiplyExact(rowCapacity + rowCapacity / 16, width);
     SeriesBounds bounds = new SeriesBounds(width);
     Page page = new Page(startTime, width, blockCount, slabLength, bounds);
-    SeriesCatalog catalog = table.dictionary().catalog();
     long[] rows = new long[Blocks.SLOT_COUNT * width];
     for (int block = 0, seriesIndex = 0; block < blockCount; block++) {
       seriesIndex += (int) reader.readSigned();
@@ -109,7 +108,7 @@ final class TableCheckpoint {
       }
       page.addBlock(seriesIndex, slotMask, rows, snapshotId);
       if (hasBounds) {
-        bounds.raiseBounds(catalog.getPartition(seriesIndex), seriesIndex, page);
+        bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
       }
     }
     return page;

@@ -2,7 +2,9 @@ package io.snaproll.rollup;
 
 import static io.snaproll.change.Changes.NULL_TIME;
 
+import com.google.common.collect.MapMaker;
 import io.snaproll.schema.View;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -12,15 +14,34 @@ import java.util.stream.IntStream;
  * @param seriesDimensions the indexes of the dimensions that identify a series: all but the time
  */
 record TableLayout(
-    View view, boolean totals, int[] seriesDimensions, int accumulatorCount, long bucketWidth) {
+    View view,
+    boolean totals,
+    int[] seriesDimensions,
+    int accumulatorCount,
+    long bucketWidth,
+    UnitPartitions units) {
+  private static final Map<Key, TableLayout> LAYOUTS = new MapMaker().weakValues().makeMap();
+
+  private record Key(View view, boolean totals) {}
+
+  /** Returns the one instance that the tables of all shards share. */
   static TableLayout of(View view, boolean totals) {
+    return LAYOUTS.computeIfAbsent(new Key(view, totals), _ -> create(view, totals));
+  }
+
+  private static TableLayout create(View view, boolean totals) {
     int[] seriesDimensions =
         IntStream.range(0, view.dimensions().size())
             .filter(i -> i != view.timeDimensionIndex())
             .filter(i -> !totals || i != view.shardDimensionIndex())
             .toArray();
     return new TableLayout(
-        view, totals, seriesDimensions, view.accumulatorCount(), view.timeBucketWidth());
+        view,
+        totals,
+        seriesDimensions,
+        view.accumulatorCount(),
+        view.timeBucketWidth(),
+        new UnitPartitions());
   }
 
   /** Returns the index of the unit dimension, or -1 unless it identifies a series. */

@@ -5,6 +5,7 @@ import static io.snaproll.rollup.Blocks.countRowsBefore;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.PageSlices.Slice;
+import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableReader {
   /** A scan of up to this many blocks loads all their cache lines at once. */
-  private static final int MAX_PREFETCHED_BLOCK_COUNT = 128;
+  private static final int MAX_PREFETCHED_BLOCK_COUNT = 1_024;
 
   /** A directory that has fewer entries than 1/4 of a scan's series is traversed, not probed. */
   private static final int TRAVERSAL_RATIO = 4;
@@ -60,13 +61,37 @@ public final class TableReader {
             : PageSlices.findSlices(excessPages, timeRanges, bucketWidth);
   }
 
+  /**
+   * Opens each shard like {@link Shard#openReader}. The objects of a shard are rarely in the CPU
+   * caches, so short loops over the shards, whose cache misses overlap, load them first.
+   */
+  public static TableReader[] openAll(
+      List<Shard> shards,
+      View view,
+      boolean totals,
+      TimeRanges timeRanges,
+      SeriesFilter filter,
+      long snapshotId) {
+    long bits = shards.size() > 1 ? prefetchTables(shards, view, totals, timeRanges, filter) : 0;
+    TableReader[] readers = new TableReader[shards.size()];
+    for (int i = 0; i < readers.length; i++) {
+      readers[i] = shards.get(i).openReader(view, totals, timeRanges, snapshotId);
+      readers[i].prefetchedBits = bits;
+    }
+    return readers;
+  }
+
   /** Returns the indexes of the matching series. A series may have no cell at this snapshot. */
   public int[] selectSeries(SeriesFilter filter) {
     return catalog.selectSeries(filter);
   }
 
-  public DimensionValue getValue(int dimensionIndex, int seriesIndex) {
-    return catalog.getValue(dimensionIndex, seriesIndex);
+  /** Stores a dimension's value for each of {@code series}, {@code stride} elements apart. */
+  public void copyValues(
+      int dimensionIndex, int[] series, DimensionValue[] target, int offset, int stride) {
+    for (int position = 0; position < series.length; position++) {
+      target[offset + position * stride] = catalog.getValue(dimensionIndex, series[position]);
+    }
   }
 
   /** Returns whether a scan passes each cell in a single term, and only cells that exist. */
@@ -75,8 +100,8 @@ public final class TableReader {
   }
 
   /**
-   * Estimates the number of cells of {@code series}. For a few series, it loads the cache lines of
-   * a subsequent scan, in loops whose cache misses overlap.
+   * Estimates the number of cells of {@code series}. For few blocks, it loads the cache lines of a
+   * subsequent scan, in loops whose cache misses overlap.
    */
   public int prepareScan(int[] series) {
     if ((long) series.length * slices.size() > MAX_PREFETCHED_BLOCK_COUNT) {
@@ -92,14 +117,10 @@ public final class TableReader {
     int cellCount = 0;
     for (int i = 0; i < slices.size(); i++) {
       Slice slice = slices.get(i);
-      Page page = slice.page();
       for (int seriesIndex : series) {
-        int entry = page.findEntry(seriesIndex);
-        long location = entry == Page.ABSENT ? 0 : page.getLocation(entry);
-        int slotMask = Blocks.getSlotMask(location);
-        int lastRow = Math.max(0, countRowsBefore(slotMask, slice.toSlot()) - 1);
-        cellCount += Integer.bitCount(slotMask & slice.getSlotMask());
-        bits |= location == 0 ? 0 : page.slab()[Blocks.getOffset(location) + lastRow * width];
+        long location = slice.page().findLocation(seriesIndex);
+        cellCount += Integer.bitCount(Blocks.getSlotMask(location) & slice.getSlotMask());
+        bits |= slice.page().prefetchRows(location, slice.fromSlot(), slice.toSlot());
       }
     }
     prefetchedBits = bits;
@@ -153,6 +174,27 @@ public final class TableReader {
   @Nullable BitSet findModifiedSeries(int maxChangeCount) {
     UndoLog undoLog = table.cells().undoLog();
     return shard.canRead(snapshotId) ? undoLog.findSeries(snapshotId, maxChangeCount) : null;
+  }
+
+  private static long prefetchTables(
+      List<Shard> shards, View view, boolean totals, TimeRanges timeRanges, SeriesFilter filter) {
+    Table[] tables = new Table[shards.size()];
+    for (int i = 0; i < tables.length; i++) {
+      tables[i] = shards.get(i).getTable(view, totals);
+    }
+    long bits = 0;
+    for (Table table : tables) {
+      bits |= table.dictionary().catalog().seriesCount();
+      bits |= table.cells().pages().keys().length | table.excess().pages().keys().length;
+    }
+    long lastTime = timeRanges.size() == 0 ? 0 : timeRanges.getLastTime(timeRanges.size() - 1);
+    for (Table table : tables) {
+      bits |= table.cells().pages().prefetchPages(lastTime);
+    }
+    for (Table table : tables) {
+      bits |= table.dictionary().catalog().prefetchSeries(filter);
+    }
+    return bits;
   }
 
   private void scanCells(

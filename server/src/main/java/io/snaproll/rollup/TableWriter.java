@@ -2,6 +2,9 @@ package io.snaproll.rollup;
 
 import static io.snaproll.rollup.Blocks.CELL_BITS;
 
+import io.snaproll.change.ChangeReader;
+import java.util.Arrays;
+
 /** Collects the changes of one snapshot to a table, and applies them. Writer only. */
 final class TableWriter {
   private static final int MIN_COMPACTED_GARBAGE_COUNT = 64;
@@ -24,12 +27,34 @@ final class TableWriter {
     return table;
   }
 
-  void addChange(int seriesIndex, long time, long[] addends, boolean negate) {
-    int offset = deltas.findOffset(seriesIndex, time);
-    long[] sums = deltas.addends();
-    for (int i = 0; i < addends.length; i++) {
-      sums[offset + i] =
-          addWithCarry(sums[offset + i], addends[i], negate ? -1 : 1, seriesIndex, time, i);
+  void addChange(ChangeReader change) {
+    int keyLength = change.readSeriesKey();
+    int seriesIndex =
+        table.dictionary().intern(change.array(), change.seriesKeyOffset(), keyLength);
+    long time = change.readTime();
+    change.readAddends(cell);
+    addDelta(seriesIndex, time, cell, 0, change.isRetraction() ? -1 : 1);
+  }
+
+  /** Adds the collected changes to those of {@code target}. */
+  void copyChanges(SeriesMapping mapping, TableWriter target) {
+    if (deltas.size() == 0) {
+      return;
+    }
+    int[] targetIndexes = mapping.mapSeries(deltas, target);
+    for (int number = 0; number < targetIndexes.length; number++) {
+      target.addDelta(
+          targetIndexes[number], deltas.getTime(number), deltas.addends(), number * cell.length, 1);
+    }
+    if (excessDeltas.size() > 0) {
+      targetIndexes = mapping.mapSeries(excessDeltas, target);
+      for (int number = 0; number < targetIndexes.length; number++) {
+        target.excessDeltas.add(
+            targetIndexes[number],
+            excessDeltas.getTime(number),
+            excessDeltas.addends(),
+            number * cell.length);
+      }
     }
   }
 
@@ -41,16 +66,14 @@ final class TableWriter {
         true,
         (position, startTime, slotMask, cells, shift) -> {
           int seriesIndex = table.dictionary().intern(source.encodeKey(series[position]));
-          for (int mask = slotMask, offset = 0; mask != 0; mask &= mask - 1) {
+          for (int mask = slotMask, offset = 0;
+              mask != 0;
+              mask &= mask - 1, offset += cell.length) {
             long time = table.layout().computeTime(startTime, Integer.numberOfTrailingZeros(mask));
-            System.arraycopy(cells, offset, cell, 0, cell.length);
-            offset += cell.length;
             if (shift == 0) {
-              addChange(seriesIndex, time, cell, false);
+              addDelta(seriesIndex, time, cells, offset, 1);
             } else {
-              for (int i = 0; i < cell.length; i++) {
-                excessDeltas.add(seriesIndex, time, i, cell[i]);
-              }
+              excessDeltas.add(seriesIndex, time, cells, offset);
             }
           }
         });
@@ -62,6 +85,9 @@ final class TableWriter {
    * @throws IllegalStateException if a row count would become negative
    */
   void checkRowCounts() {
+    if (deltas.size() > 0) {
+      table.cells().prefetchCells(deltas);
+    }
     for (int number = 0; number < deltas.size(); number++) {
       long addend = deltas.addends()[number * cell.length];
       if (addend < 0) {
@@ -112,6 +138,15 @@ final class TableWriter {
     }
   }
 
+  private void addDelta(int seriesIndex, long time, long[] addends, int addendsOffset, int sign) {
+    int offset = deltas.findOffset(seriesIndex, time);
+    long[] sums = deltas.addends();
+    for (int i = 0; i < cell.length; i++) {
+      sums[offset + i] =
+          addWithCarry(sums[offset + i], addends[addendsOffset + i], sign, seriesIndex, time, i);
+    }
+  }
+
   /** Logs each old cell and turns its delta into the new cell; then stores the new cells. */
   private void applyDeltas(Deltas source, boolean isExcess, long snapshotId) {
     Cells cells = isExcess ? table.excess() : table.cells();
@@ -130,7 +165,9 @@ final class TableWriter {
     }
     cells.publishUndoLog(undoLog);
     boolean hasBounds = !isExcess && !table.layout().totals();
-    SeriesCatalog catalog = table.dictionary().catalog();
+    int[] partitions = new int[hasBounds ? source.size() : 0];
+    Arrays.setAll(
+        partitions, number -> table.dictionary().getPartition(source.getSeriesIndex(number)));
     for (int number = 0; number < source.size(); number++) {
       int seriesIndex = source.getSeriesIndex(number);
       System.arraycopy(values, number * cell.length, cell, 0, cell.length);
@@ -139,7 +176,7 @@ final class TableWriter {
           table, page, seriesIndex, table.layout().computeSlot(source.getTime(number)), cell);
       if (hasBounds) {
         page.bounds().recordCells(cell, cell.length);
-        page.bounds().raiseBounds(catalog.getPartition(seriesIndex), seriesIndex, page);
+        page.bounds().raiseBounds(partitions[number], seriesIndex, page);
       }
     }
   }
@@ -154,7 +191,8 @@ final class TableWriter {
     }
     long lowSum = value + sign * (addend & CELL_MASK);
     long carry = sign * (addend >> CELL_BITS) + (lowSum >> CELL_BITS);
-    excessDeltas.add(seriesIndex, time, accumulatorIndex, carry);
+    int offset = excessDeltas.findOffset(seriesIndex, time);
+    excessDeltas.addends()[offset + accumulatorIndex] += carry;
     return lowSum & CELL_MASK;
   }
 }

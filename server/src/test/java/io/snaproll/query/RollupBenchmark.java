@@ -45,11 +45,13 @@ final class RollupBenchmark {
   private static final String TOP = "currency=C0&group_by=seller_id&order_by=-net_cents&limit=";
 
   private final BenchmarkData data;
+  private final long pinnedId;
   private long readId;
 
   private RollupBenchmark(Shape shape) {
     long baseBytes = measureHeapBytes();
     data = new BenchmarkData(shape);
+    pinnedId = data.snapshotId;
     long heapBytes = measureHeapBytes() - baseBytes;
     long groupCount = data.countGroups();
     System.out.printf(
@@ -69,11 +71,11 @@ final class RollupBenchmark {
 
   private void run() {
     readId = data.snapshotId;
+    timeQuery("top 10, 7 days, never asked", () -> TOP + 10 + formatRange(7, 0), false);
     timeQuery("top 10, 7 days", () -> TOP + 10 + formatRange(7, 0));
     timeQuery("top 10, 30 days", () -> TOP + 10 + formatRange(30, 0));
     timeQuery("bottom 10, 7 days", () -> TOP.replace("-", "") + 10 + formatRange(7, 0));
-    long pinnedId = data.snapshotId;
-    timeApply(60, pinnedId);
+    timeApply(60);
     readId = data.snapshotId;
     timeTiles("");
     timeWideQueries();
@@ -85,7 +87,7 @@ final class RollupBenchmark {
   }
 
   /** Applies 87,000 events for each simulated second, with 40 s of retention and one pin. */
-  private void timeApply(int secondCount, long pinnedId) {
+  private void timeApply(int secondCount) {
     long applyNanos = 0;
     long releaseNanos = 0;
     long byteCount = 0;
@@ -158,7 +160,15 @@ final class RollupBenchmark {
   }
 
   private void timeQuery(String label, Supplier<String> parameters) {
+    timeQuery(label, parameters, true);
+  }
+
+  /** A release creates the coarse columns that earlier queries have requested. */
+  private void timeQuery(String label, Supplier<String> parameters, boolean releases) {
     measureWarmNanos(parameters, 1);
+    if (releases) {
+      data.fixture.release(0, pinnedId);
+    }
     long nanos = measureWarmNanos(parameters, 1);
     int batchSize = Math.clamp(2_000_000 / nanos, 1, 1_000);
     measureWarmNanos(parameters, batchSize);
