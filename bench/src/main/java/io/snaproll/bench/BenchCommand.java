@@ -36,6 +36,9 @@ final class BenchCommand implements Callable<Integer> {
   private static final int SESSION_COUNT = 43_000;
   private static final int MAX_EVENT_LOOPS = 16;
 
+  /** A loop cannot borrow the idle connections of another. */
+  private static final int MIN_CONNECTIONS_PER_EVENT_LOOP = 6;
+
   /** With their refund rows, these events stay just below the API's 1,000,000 rows. */
   private static final int MAX_EVENTS_PER_REQUEST = 950_000;
 
@@ -195,6 +198,12 @@ final class BenchCommand implements Callable<Integer> {
       Marketplace marketplace, PartitionProxy proxy, ProcessGroup processes, PrintWriter out)
       throws IOException, InterruptedException {
     return switch (serverKind) {
+      case POSTGRES ->
+          new PostgresServer(
+              PostgresProcess.start(clusterOptions, processes, out),
+              marketplace,
+              tileMix,
+              ingestRequestSizes.isEmpty());
       case NETTY -> new NettyServer(clusterOptions, processes, tileMix);
       case SNAPROLL -> {
         BenchCluster cluster =
@@ -286,9 +295,13 @@ final class BenchCommand implements Callable<Integer> {
       SplittableRandom random,
       PrintWriter out)
       throws IOException, InterruptedException {
+    int connections = requireNonNullElse(connectionCount, server.getDefaultConnectionCount());
     // A quarter of the cores stays free for the event stream, the checker and the collector.
     int eventLoopCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 4, 1, MAX_EVENT_LOOPS);
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() * 3L / 4,
+            1,
+            Math.clamp(connections / MIN_CONNECTIONS_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS));
     var settings =
         new SessionGroup.Settings(
             server,
@@ -298,7 +311,6 @@ final class BenchCommand implements Callable<Integer> {
             SESSION_COUNT,
             workload.checker::submitSample,
             workload.monitor);
-    int connections = requireNonNullElse(connectionCount, server.getDefaultConnectionCount());
     out.printf(
         "load: %s tiles over %,d connections, %,d events/s in %,d requests/s%n",
         tileMix, connections, eventRate, eventRate == 0 ? 0 : requestRate);

@@ -1,6 +1,8 @@
 package io.snaproll.bench;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,16 @@ enum Dimension {
 
   static long combineMasks(List<Dimension> dimensions) {
     return dimensions.stream().mapToLong(dimension -> dimension.mask).sum();
+  }
+
+  /** Converts a row of dimension values, as they are packed, and measures to the API's values. */
+  static List<@Nullable Object> decodeRow(List<Dimension> dimensions, long[] values) {
+    List<@Nullable Object> row = new ArrayList<>();
+    for (Dimension dimension : dimensions) {
+      row.add(dimension.getValue(dimension.pack((int) values[row.size()])));
+    }
+    Arrays.stream(values, row.size(), values.length).forEach(row::add);
+    return row;
   }
 
   String getColumnName() {

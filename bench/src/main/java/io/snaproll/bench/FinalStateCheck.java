@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares every group of every view with the model, at one snapshot. Slices of sellers bound the
@@ -15,11 +16,11 @@ final class FinalStateCheck {
   private static final int SELLERS_PER_SLICE = 2000;
 
   /** The groups of one view and an inclusive range of sellers. */
-  record Slice(String viewName, int index, long minSellerId, long maxSellerId, long snapshotId) {}
+  record Slice(ViewModel view, int index, long minSellerId, long maxSellerId, long snapshotId) {}
 
-  /** Reads a slice from the server as CSV with a header, in the API's default order. */
+  /** Reads a slice from the server as CSV lines with a header, in the API's default order. */
   interface Exporter {
-    String exportSlice(Slice slice) throws InterruptedException;
+    List<String> exportSlice(Slice slice) throws InterruptedException;
   }
 
   private FinalStateCheck() {}
@@ -37,6 +38,12 @@ final class FinalStateCheck {
     return groupCount;
   }
 
+  static List<String> formatCsvLines(ViewModel view, List<List<@Nullable Object>> rows) {
+    return Stream.concat(Stream.of(view.getColumnNames(view.getDimensions())), rows.stream())
+        .map(row -> row.stream().map(value -> Objects.toString(value, "")).collect(joining(",")))
+        .toList();
+  }
+
   private static long compareSlice(
       Exporter exporter, ViewModel view, int sliceIndex, int sliceCount, long snapshotId)
       throws InterruptedException {
@@ -44,7 +51,7 @@ final class FinalStateCheck {
     int lastSellerId = firstSellerId + SELLERS_PER_SLICE - 1;
     Slice slice =
         new Slice(
-            view.getName(),
+            view,
             sliceIndex,
             sliceIndex == 0 ? Long.MIN_VALUE : firstSellerId,
             sliceIndex == sliceCount - 1 ? Long.MAX_VALUE : lastSellerId,
@@ -52,18 +59,11 @@ final class FinalStateCheck {
     ViewModel.Aggregation aggregation = view.startAggregation(view.getDimensions());
     aggregation.includeAllDays(
         key -> (Dimension.SELLER.unpack(key) - 1) / SELLERS_PER_SLICE == sliceIndex);
-    List<String> expectedLines =
-        Stream.concat(
-                Stream.of(view.getColumnNames(view.getDimensions())), aggregation.toRows().stream())
-            .map(
-                row -> row.stream().map(value -> Objects.toString(value, "")).collect(joining(",")))
-            .toList();
-    // No value contains a comma or a quote, so quoting is optional and carries no information.
-    String csv = exporter.exportSlice(slice).replace("\"", "");
+    List<String> expectedLines = formatCsvLines(view, aggregation.toRows());
     String query =
         "the export of %s for sellers %d to %d at snapshot %d"
             .formatted(view.getName(), firstSellerId, lastSellerId, snapshotId);
-    AnswerChecker.requireEqualRows(query, expectedLines, csv.lines().toList());
+    AnswerChecker.requireEqualRows(query, expectedLines, exporter.exportSlice(slice));
     return expectedLines.size() - 1L;
   }
 }

@@ -21,15 +21,15 @@ import org.jspecify.annotations.Nullable;
  * has arrived. Not thread-safe.
  */
 final class Model {
+  static final List<String> REVENUE_MEASURES =
+      List.of("order_count", "gross_cents", "refund_cents", "net_cents");
+
   private static final ZoneId REFUND_ZONE = ZoneId.of("America/New_York");
 
   private final Orders orders;
   private final BytePerOrder appliedVersions = new BytePerOrder();
   private final ViewModel revenue =
-      new ViewModel(
-          Tile.VIEW_NAME,
-          List.of(SELLER, DAY, CURRENCY),
-          List.of("order_count", "gross_cents", "refund_cents", "net_cents"));
+      new ViewModel(Tile.VIEW_NAME, List.of(SELLER, DAY, CURRENCY), REVENUE_MEASURES);
   private final ViewModel refunds =
       new ViewModel(
           "seller_daily_refunds",

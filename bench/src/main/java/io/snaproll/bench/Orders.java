@@ -144,7 +144,7 @@ final class Orders {
     StringBuilder json = new StringBuilder(events.length * 230);
     for (long event : events) {
       Order order = computeOrder(getOrderIndex(event), getVersion(event));
-      String orderId = formatId(getOrderIndex(event));
+      String orderId = computeOrderId(event).toString();
       json.append("{\"_table\":\"orders\",\"order_id\":\"").append(orderId);
       json.append("\",\"version\":").append(getVersion(event));
       if (order.state() == State.DELETED) {
@@ -159,7 +159,7 @@ final class Orders {
       Refund refund = order.refund();
       if (refund != null) {
         json.append("{\"_table\":\"refunds\",\"refund_id\":\"");
-        json.append(formatId(event | REFUND_ID_BIT));
+        json.append(computeRefundId(event));
         json.append("\",\"version\":1,\"order_id\":\"").append(orderId).append('"');
         appendDimensions(json, order, "refund_time", refund.epochSecond());
         String reason = getReasonName(refund.reason());
@@ -183,9 +183,17 @@ final class Orders {
     json.append('"');
   }
 
+  UUID computeOrderId(long event) {
+    return computeId(getOrderIndex(event));
+  }
+
+  UUID computeRefundId(long event) {
+    return computeId(event | REFUND_ID_BIT);
+  }
+
   /** The MurmurHash3 finalizer is a bijection, so distinct indexes get distinct random ids. */
-  private String formatId(long index) {
+  private UUID computeId(long index) {
     long highBits = HashCommon.murmurHash3(~seed + index);
-    return new UUID(highBits, HashCommon.murmurHash3(highBits ^ seed)).toString();
+    return new UUID(highBits, HashCommon.murmurHash3(highBits ^ seed));
   }
 }

@@ -72,11 +72,14 @@ final class ProcessGroup implements AutoCloseable {
 
   /** Writes the marketplace schema to the temporary directory. */
   Path writeSchemaFile() throws IOException {
-    Path file = directory.resolve("marketplace.sql");
-    try (InputStream schema = ProcessGroup.class.getResourceAsStream("/marketplace.sql")) {
-      Files.copy(requireNonNull(schema), file);
+    return Files.writeString(
+        directory.resolve("marketplace.sql"), readResource("/marketplace.sql"));
+  }
+
+  static String readResource(String name) throws IOException {
+    try (InputStream resource = requireNonNull(ProcessGroup.class.getResourceAsStream(name))) {
+      return new String(resource.readAllBytes(), UTF_8);
     }
-    return file;
   }
 
   /**

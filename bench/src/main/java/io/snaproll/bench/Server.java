@@ -14,6 +14,7 @@ interface Server extends AutoCloseable {
   /** The values of {@code --server}. */
   enum Kind {
     SNAPROLL,
+    POSTGRES,
     NETTY;
 
     @Override

@@ -80,12 +80,17 @@ final class SnaprollServer implements Server {
   }
 
   /** The slices rotate over the nodes. */
-  private String exportSlice(FinalStateCheck.Slice slice) throws InterruptedException {
+  private List<String> exportSlice(FinalStateCheck.Slice slice) throws InterruptedException {
     String target =
         "/v1/rollups/%s?format=csv&snapshot=%d&seller_id.gte=%d&seller_id.lte=%d"
             .formatted(
-                slice.viewName(), slice.snapshotId(), slice.minSellerId(), slice.maxSellerId());
-    return client.query(slice.index(), target, slice.snapshotId()).body();
+                slice.view().getName(),
+                slice.snapshotId(),
+                slice.minSellerId(),
+                slice.maxSellerId());
+    String csv = client.query(slice.index(), target, slice.snapshotId()).body();
+    // No value contains a comma or a quote, so quoting is optional and carries no information.
+    return csv.replace("\"", "").lines().toList();
   }
 
   @Override

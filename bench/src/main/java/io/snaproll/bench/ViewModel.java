@@ -37,6 +37,10 @@ final class ViewModel {
   }
 
   List<String> getColumnNames(List<Dimension> groupBy) {
+    return listColumnNames(groupBy, measureNames);
+  }
+
+  static List<String> listColumnNames(List<Dimension> groupBy, List<String> measureNames) {
     return Stream.concat(groupBy.stream().map(Dimension::getColumnName), measureNames.stream())
         .toList();
   }

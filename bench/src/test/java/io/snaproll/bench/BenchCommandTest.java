@@ -1,27 +1,24 @@
 package io.snaproll.bench;
 
+import static io.snaproll.bench.CommandOutcome.runMain;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.bench.MockServer.Defect;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BenchCommandTest {
   private static final String SMALL_RUN =
-      "--seed 7 --sellers 4500 --days 40 --history-events 500 --event-rate 600 --request-rate 30"
-          + " --query-rate 200 --warm-up 200ms --duration 1500ms --connections 16";
-
-  private record Outcome(int exitCode, String output) {}
+      " --seed 7 --sellers 4500 --days 40 --history-events 500 --warm-up 200ms --duration 1500ms ";
+  private static final String TILE_LOAD =
+      "--event-rate 600 --request-rate 30 --query-rate 200 --connections 16";
 
   @Test
   void scoresACorrectServerThatAnswersStaleAndFailsWrites() throws IOException {
     try (MockServer server = new MockServer(Defect.NONE)) {
-      Outcome outcome = runBench(server);
+      CommandOutcome outcome = runBench(server);
       assertThat(outcome.exitCode()).as(outcome.output()).isZero();
       assertThat(outcome.output()).containsPattern("seller series .* [1-9][0-9]*\\R");
       assertThat(outcome.output()).containsPattern("final state: all [0-9,]+ groups");
@@ -35,7 +32,10 @@ class BenchCommandTest {
   @Test
   void catchesATileThatIsOffByOneCent() throws IOException {
     try (MockServer server = new MockServer(Defect.TOP_SELLERS_OFF_BY_ONE_CENT)) {
-      assertFails(runBench(server), "wrong answer to /v1/rollups/", "order_by=-net_cents");
+      assertFails(
+          runBench(server, TILE_LOAD + " --tiles weekly-top-sellers"),
+          "wrong answer to /v1/rollups/",
+          "order_by=-net_cents");
     }
   }
 
@@ -50,6 +50,17 @@ class BenchCommandTest {
   void catchesALostEventThatNoTileReads() throws IOException {
     try (MockServer server = new MockServer(Defect.LOSES_A_REFUND)) {
       assertFails(runBench(server), "wrong answer to the export of seller_daily_refunds");
+    }
+  }
+
+  @Test
+  void ingestGivesARateOnlyIfNoEventIsLost() throws IOException {
+    try (MockServer server = new MockServer(Defect.NONE)) {
+      assertThat(runBench(server, "--ingest 30 --writers 3").output())
+          .containsPattern("highest ingest rate: [1-9][0-9]* events/s in requests of 30");
+    }
+    try (MockServer server = new MockServer(Defect.LOSES_A_REFUND)) {
+      assertFails(runBench(server, "--ingest 30 --writers 3"), "seller_daily_refunds");
     }
   }
 
@@ -73,23 +84,16 @@ class BenchCommandTest {
     assertThat(runMain("bench", "--drills", "lake-full").output()).contains("--lake", "tmpfs");
   }
 
-  private static void assertFails(Outcome outcome, String... expectedParts) {
-    assertThat(outcome.output()).contains(expectedParts).doesNotContain("highest passing rate");
+  private static void assertFails(CommandOutcome outcome, String... expectedParts) {
+    assertThat(outcome.output()).contains(expectedParts).doesNotContain("highest ");
     assertThat(outcome.exitCode()).isEqualTo(1);
   }
 
-  private static Outcome runBench(MockServer server) {
-    return runMain(
-        Stream.concat(
-                Stream.of("bench", "--url", server.getUrl().toString()),
-                Stream.of(SMALL_RUN.split(" ")))
-            .toArray(String[]::new));
+  private static CommandOutcome runBench(MockServer server) {
+    return runBench(server, TILE_LOAD);
   }
 
-  private static Outcome runMain(String... args) {
-    StringWriter output = new StringWriter();
-    PrintWriter writer = new PrintWriter(output, true);
-    int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(args);
-    return new Outcome(exitCode, output.toString());
+  private static CommandOutcome runBench(MockServer server, String options) {
+    return runMain(("bench --url " + server.getUrl() + SMALL_RUN + options).split(" "));
   }
 }

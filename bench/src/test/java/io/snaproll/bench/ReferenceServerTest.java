@@ -1,0 +1,74 @@
+package io.snaproll.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** Runs each reference at a tiny size. {@code .ci/run} installs PostgreSQL. */
+@EnabledOnOs(OS.LINUX)
+class ReferenceServerTest {
+  // No machine has this many cores, so the test's process is not pinned.
+  private static final String SMALL_RUN =
+      "--seed 7 --sellers 300 --days 40 --history-events 5000 --cores-per-node 9999"
+          + " --warm-up 300ms --duration 1500ms ";
+  private static final String EQUAL_FINAL_STATE =
+      "final state: all [0-9,]+ groups .* equal the model";
+
+  @Test
+  void postgresAnswersEveryTileTypeLikeTheModel() throws IOException {
+    String output = runPostgres("--event-rate 2000 --query-rate 1500");
+    for (TileType type : TileType.ALL) {
+      assertThat(output).containsPattern(formatCheckedRowPattern(type));
+    }
+  }
+
+  @Test
+  void postgresComputesTopSellersOfAnyWeek() throws IOException {
+    assertThat(runPostgres("--tiles weekly-top-sellers --event-rate 0 --query-rate 100"))
+        .containsPattern(formatCheckedRowPattern(TileType.TOP_SELLERS));
+  }
+
+  @Test
+  void postgresKeepsItsRollupsExactUnderConcurrentWriters() throws IOException {
+    assertThat(runPostgres("--ingest 20,500"))
+        .containsPattern("rate: [1-9][0-9]* events/s in requests of 20, [1-9][0-9]* events/s");
+  }
+
+  @Test
+  void nettyReturnsABodyOfTheModelsMeanLength() throws IOException {
+    String output =
+        runBench("--server netty --tiles seller-series --query-rate 300 --connections 8");
+    assertThat(output)
+        .containsPattern("(?s)fixed body: ([1-9][0-9,]{2,}) bytes.*mean body \\1 bytes");
+  }
+
+  private static String formatCheckedRowPattern(TileType type) {
+    return type.getLabel() + " .* [1-9][0-9]*\\R";
+  }
+
+  private static String runPostgres(String options) throws IOException {
+    assumeTrue(PostgresProcess.isInstalled(), "initdb is not on the PATH");
+    String output = runBench("--server postgres " + options);
+    assertThat(output).containsPattern(EQUAL_FINAL_STATE);
+    return output;
+  }
+
+  private static String runBench(String options) throws IOException {
+    String arguments = "bench " + SMALL_RUN + options + " --port " + findFreePort();
+    CommandOutcome outcome = CommandOutcome.runMain(arguments.split(" "));
+    assertThat(outcome.exitCode()).as(outcome.output()).isZero();
+    return outcome.output();
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}
