@@ -13,14 +13,15 @@ import java.util.function.IntUnaryOperator;
  * decreases, so it holds for every snapshot and needs no versions.
  *
  * <p>A partition is one array: each accumulator's floor, then each accumulator's leaders. A leader
- * is one long, the bits of its bound as a float and its series index, or 0 if it is unused. The
- * writer raises the floor before it replaces a leader, and a reader reads the floor last.
+ * is one long, its rounded bound and its series index, or 0 if it is unused. The writer raises the
+ * floor before it replaces a leader, and a reader reads the floor last.
  */
 final class SeriesBounds {
   static final int MAX_LEADER_COUNT = 16;
 
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long[][] NO_PARTITIONS = {};
+  private static final int FRACTION_BITS = 24;
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
   private final int width;
@@ -38,7 +39,9 @@ final class SeriesBounds {
   }
 
   static long getBound(long leader) {
-    return (long) Float.intBitsToFloat((int) (leader >>> Integer.SIZE));
+    long code = leader >>> Integer.SIZE;
+    long shift = Math.max(0, (code >>> FRACTION_BITS) - 1);
+    return (code - (shift << FRACTION_BITS)) << shift;
   }
 
   /**
@@ -171,10 +174,10 @@ final class SeriesBounds {
     return array;
   }
 
-  /** Rounds the bound up. */
+  /** Rounds the bound up to its leading bits, and puts the number of omitted bits above them. */
   private static long createLeader(int seriesIndex, long bound) {
-    float rounded = (float) bound;
-    int bits = Float.floatToRawIntBits((long) rounded < bound ? Math.nextUp(rounded) : rounded);
-    return ((long) bits << Integer.SIZE) | seriesIndex;
+    long shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(bound) - FRACTION_BITS - 1);
+    long code = (shift << FRACTION_BITS) + ((bound - 1) >> shift) + 1;
+    return (code << Integer.SIZE) | seriesIndex;
   }
 }
