@@ -7,6 +7,7 @@ import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
 import io.snaproll.runtime.Trigger;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -19,12 +20,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Applies the change feed to a fixed set of shards, one snapshot after the other, and frees their
- * expired versions. Shards that start ahead of the others skip snapshots until they are level.
- * Everything runs on one single-threaded executor, which owns the shards until {@link #close}.
+ * expired versions. Shards that start ahead of the others skip snapshots until they are level. One
+ * single-threaded executor owns the shards until {@link #close}, except while a {@link
+ * ParallelApplier} has them.
  */
 final class ShardReplay {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplay.class);
-  private static final int MAX_SNAPSHOTS_PER_TASK = 64;
+  private static final int MAX_PARALLEL_BATCH_SIZE = 64;
   private static final long RELEASE_INTERVAL_MILLIS = 500;
   private static final long GAP_CHECK_INTERVAL_MILLIS = 1_000;
 
@@ -45,6 +47,7 @@ final class ShardReplay {
   private final @Nullable Shard[] shardsById;
   private final BitSet shardIds = new BitSet();
   private final Executor executor;
+  private final @Nullable ParallelApplier parallelApplier;
   private final Listener listener;
   private final Trigger trigger;
   private final ChangeFeed.Subscription subscription;
@@ -52,13 +55,21 @@ final class ShardReplay {
   private long snapshotId;
   private long nextReleaseTurn = Long.MIN_VALUE;
   private long nextGapCheckMillis = Long.MIN_VALUE;
+  private boolean applying;
   private boolean closed;
 
-  ShardReplay(Context context, Collection<Shard> shards, Executor executor, Listener listener) {
+  /** Without {@code parallelApplier}, {@code executor} applies and reports each snapshot. */
+  ShardReplay(
+      Context context,
+      Collection<Shard> shards,
+      Executor executor,
+      @Nullable ParallelApplier parallelApplier,
+      Listener listener) {
     cluster = context.cluster();
     catalog = context.catalog();
     this.shards = List.copyOf(shards);
     this.executor = executor;
+    this.parallelApplier = parallelApplier;
     this.listener = listener;
     shardsById = new Shard[cluster.lake().config().shardCount()];
     for (Shard shard : shards) {
@@ -100,26 +111,50 @@ final class ShardReplay {
   }
 
   private void advance() {
-    int appliedCount = 0;
+    if (closed || applying) {
+      return;
+    }
+    List<List<byte[]>> batch = pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
+    if (batch.isEmpty()) {
+      finishBatch(0);
+    } else if (parallelApplier == null) {
+      Shard.apply(shardsById, combinedTotals, snapshotId + 1, batch.getFirst());
+      finishBatch(1);
+    } else {
+      applying = true;
+      parallelApplier.applyBatch(
+          shards,
+          shardsById.length,
+          snapshotId + 1,
+          batch,
+          () -> executor.execute(() -> finishBatch(batch.size())));
+    }
+  }
+
+  private List<List<byte[]>> pollBatch(int maxSnapshotCount) {
+    List<List<byte[]>> batch = new ArrayList<>();
     // The local log tells which snapshots are held, so the shards never run ahead of it.
-    while (!closed && snapshotId < cluster.state().getLatest().id()) {
+    long snapshotCount = Math.min(maxSnapshotCount, cluster.state().getLatest().id() - snapshotId);
+    while (batch.size() < snapshotCount) {
       List<byte[]> changes = subscription.poll();
       if (changes == null) {
         checkGap();
         break;
       }
-      Shard.apply(shardsById, combinedTotals, ++snapshotId, changes);
-      listener.onProgress(this);
-      if (++appliedCount == MAX_SNAPSHOTS_PER_TASK) {
-        trigger.fire();
-        break;
-      }
+      batch.add(changes);
     }
-    if (!closed && appliedCount == 0) {
-      listener.onProgress(this);
-    }
+    return batch;
+  }
+
+  private void finishBatch(int snapshotCount) {
+    applying = false;
+    snapshotId += snapshotCount;
+    listener.onProgress(this);
     if (!closed) {
       releaseDueShards();
+      if (snapshotCount > 0) {
+        trigger.fire();
+      }
     }
   }
 
@@ -170,7 +205,7 @@ final class ShardReplay {
   }
 
   private void resolveGap(long gapSnapshotId, ShardCheckpoints.Listing listing) {
-    if (closed || snapshotId != gapSnapshotId) {
+    if (closed || applying || snapshotId != gapSnapshotId) {
       return;
     }
     Retention retention = cluster.state().getRetention();

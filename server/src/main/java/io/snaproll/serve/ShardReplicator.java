@@ -157,7 +157,7 @@ final class ShardReplicator implements ShardReplay.Listener {
       replay = null;
       publish(ServedShards.NONE);
     } else {
-      replay = new ShardReplay(context, shards, executor, this);
+      replay = new ShardReplay(context, shards, executor, null, this);
       wake();
     }
   }

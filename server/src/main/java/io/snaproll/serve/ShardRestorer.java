@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rebuilds shards from their checkpoints and the change log, on a thread of its own so that the
+ * Rebuilds shards from their checkpoints and the change log, on threads of its own so that the
  * shards in service are not delayed. One restore runs at a time.
  */
 final class ShardRestorer {
@@ -24,6 +24,7 @@ final class ShardRestorer {
   private final Cluster cluster;
   private final LongPredicate isCaughtUp;
   private final Executor executor;
+  private final ParallelApplier parallelApplier;
   private volatile @Nullable ShardReplay replay;
 
   ShardRestorer(ShardReplay.Context context, LongPredicate isCaughtUp) {
@@ -31,6 +32,7 @@ final class ShardRestorer {
     this.isCaughtUp = isCaughtUp;
     cluster = context.cluster();
     executor = cluster.environment().createBackgroundExecutor("restore", 1);
+    parallelApplier = new ParallelApplier(cluster.environment());
   }
 
   /** Hands over the caught-up shards, or none if the restore failed and should be repeated. */
@@ -85,7 +87,7 @@ final class ShardRestorer {
             callback.accept(restored);
           }
         };
-    replay = new ShardReplay(context, shards, executor, listener);
+    replay = new ShardReplay(context, shards, executor, parallelApplier, listener);
     wake();
   }
 }
