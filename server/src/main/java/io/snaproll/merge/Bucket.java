@@ -65,6 +65,10 @@ final class Bucket {
     return tail == null ? -1 : tail.getLastSnapshotId();
   }
 
+  boolean isOpening() {
+    return callingFactory && isAssigned();
+  }
+
   boolean isAssigned() {
     return getOwnerIds().contains(cluster.self().nodeId());
   }

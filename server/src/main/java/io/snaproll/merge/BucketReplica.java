@@ -79,6 +79,10 @@ final class BucketReplica {
     return merger.getOverlayBytes() + unsealedChangeBytes >= bufferBytes;
   }
 
+  boolean isFlushing() {
+    return flushing;
+  }
+
   /** Starts no further task. */
   void stop() {
     stopped = true;

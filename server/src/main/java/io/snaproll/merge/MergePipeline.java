@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replicas that advance together, so that each snapshot is read once for all of them and their
@@ -13,25 +15,30 @@ import java.util.function.Supplier;
  * thread owns it.
  */
 final class MergePipeline {
+  private static final Logger LOG = LoggerFactory.getLogger(MergePipeline.class);
   private static final long MIN_JOIN_DISTANCE = 1_024;
+  private static final long MAX_START_DELAY_MILLIS = 500;
   private static final int MIN_ROWS_PER_TASK = 512;
 
   private final MergeContext context;
   private final List<BucketReplica> replicas = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
+  private final long createMillis;
   private EventPrefetcher prefetcher;
   private int runningTaskCount;
   private boolean live;
 
   MergePipeline(MergeContext context, BucketReplica replica) {
     this.context = context;
+    createMillis = context.getNowMillis();
     replicas.add(replica);
     prefetcher = new EventPrefetcher(context, replica.getSnapshotId() + 1);
   }
 
   /**
    * Moves the replicas to one of {@code pipelines} that is at the same position or shortly behind,
-   * if there is one. Returns whether this pipeline has no replica left, and so has ended.
+   * if there is one. A live pipeline joins only an older one. Returns whether this pipeline has no
+   * replica left, and so has ended.
    */
   boolean tryDissolve(List<MergePipeline> pipelines) {
     if (runningTaskCount > 0) {
@@ -39,14 +46,13 @@ final class MergePipeline {
     }
     replicas.removeIf(BucketReplica::isStopped);
     long snapshotId = prefetcher.getTakenSnapshotId();
-    live |= context.isCaughtUp(snapshotId);
-    // Waiting for a pipeline that is this far behind at most doubles the rest of the replay.
-    long maxDistance =
-        live ? 0 : Math.max(MIN_JOIN_DISTANCE, context.getLatestSnapshotId() - snapshotId);
-    for (MergePipeline other : pipelines) {
-      long distance = snapshotId - other.prefetcher.getTakenSnapshotId();
-      if (!other.equals(this) && distance >= 0 && distance <= maxDistance) {
-        other.live |= live;
+    if (!live && context.isCaughtUp(snapshotId)) {
+      live = true;
+      LOG.debug("{} buckets have caught up at snapshot {}", replicas.size(), snapshotId);
+    }
+    for (MergePipeline other :
+        pipelines.subList(0, live ? pipelines.indexOf(this) : pipelines.size())) {
+      if (!other.equals(this) && canJoin(other)) {
         other.replicas.addAll(replicas);
         replicas.clear();
         break;
@@ -58,9 +64,20 @@ final class MergePipeline {
     return replicas.isEmpty();
   }
 
-  /** Starts the reads and the merge step that are possible now. */
-  void advance() {
-    MergeContext.Workers workers = live ? context.liveWorkers() : context.replayWorkers();
+  /**
+   * Starts the reads and the merge step that are possible now.
+   *
+   * @param isNodeStarting whether the node serves nothing yet, so that a replay need not yield
+   * @param isBucketOpening whether another replica is about to start a replay that it could share
+   */
+  void advance(boolean isNodeStarting, boolean isBucketOpening) {
+    if (!live
+        && isBucketOpening
+        && context.getNowMillis() < createMillis + MAX_START_DELAY_MILLIS) {
+      return;
+    }
+    MergeContext.Workers workers =
+        live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
     if (runningTaskCount == 0 && replicas.stream().noneMatch(BucketReplica::isFull)) {
       skipMergedSnapshots();
       prefetcher.startReads(workers.readExecutor());
@@ -70,6 +87,19 @@ final class MergePipeline {
       }
     }
     prefetcher.startReads(workers.readExecutor());
+  }
+
+  /** A live pipeline neither waits for a replay's threads nor for a flush that a replay began. */
+  private boolean canJoin(MergePipeline other) {
+    long snapshotId = prefetcher.getTakenSnapshotId();
+    long distance = snapshotId - other.prefetcher.getTakenSnapshotId();
+    if (distance < 0 || (other.live && replicas.stream().anyMatch(BucketReplica::isFlushing))) {
+      return false;
+    }
+    // Waiting for a pipeline that is no further behind at most doubles the rest of the replay.
+    return live
+        ? other.live && distance == 0
+        : distance <= Math.max(MIN_JOIN_DISTANCE, context.getLatestSnapshotId() - snapshotId);
   }
 
   private void skipMergedSnapshots() {

@@ -28,6 +28,7 @@ public final class MergeService implements AutoCloseable {
   private final ChangeServer changeServer;
   private final List<Bucket> buckets = new ArrayList<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
+  private boolean starting = true;
   private volatile boolean caughtUp;
 
   /** Creates a service that owns {@code factory}. Nothing runs until {@link #start}. */
@@ -92,7 +93,8 @@ public final class MergeService implements AutoCloseable {
         pipelines.remove(i);
       }
     }
-    pipelines.forEach(MergePipeline::advance);
+    boolean isBucketOpening = buckets.stream().anyMatch(Bucket::isOpening);
+    pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));
     long[] snapshotIds = buckets.stream().mapToLong(Bucket::getSnapshotId).toArray();
     cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds));
     caughtUp =
@@ -100,5 +102,6 @@ public final class MergeService implements AutoCloseable {
             && buckets.stream()
                 .allMatch(
                     bucket -> !bucket.isAssigned() || context.isCaughtUp(bucket.getSnapshotId()));
+    starting &= !caughtUp;
   }
 }

@@ -159,6 +159,55 @@ final class MergeServiceTest {
   }
 
   @Test
+  void liveBucketsNeverWaitForBackgroundThreads() throws IOException {
+    MergeFixture fixture = createHistory("a", "b", "c");
+    Subscriber subscriber = fixture.new Subscriber(ALL_SHARD_IDS, 1);
+    subscriber.waitForLatest(5_000);
+    fixture.cluster.backgroundDelayMillis = 700;
+    fixture.cluster.kill("c");
+    for (int i = 0; i < 80; i++) {
+      fixture.commitRandomRows(5);
+      subscriber.waitForLatest(LIVE_TIMEOUT_MILLIS);
+      fixture.cluster.runFor(i % 4 == 0 ? 1_100 : 100);
+    }
+    assertThat(countLocalIndexes(fixture)).containsEntry("a", 3).containsEntry("b", 3);
+    assertThat(getNode(fixture, "a").isCaughtUp()).isTrue();
+  }
+
+  @Test
+  void replaysOnceAndInTheForegroundAfterARestart() throws IOException {
+    MergeFixture fixture = createHistory("a");
+    fixture.disks.clear();
+    fixture.deleteAll("index/");
+    fixture.cluster.backgroundDelayMillis = 2_000;
+    List<String> readKeys = recordEventReads(fixture);
+    fixture.cluster.waitUntil(fixture.start("a")::isCaughtUp, 3_000);
+    assertThat(readKeys).containsExactlyInAnyOrderElementsOf(fixture.store.list("data/"));
+  }
+
+  @Test
+  void downloadsInsteadOfReplayingOntoAnOldDisk() throws IOException {
+    MergeFixture fixture = createHistory("a", "b");
+    fixture.cluster.kill("b");
+    fixture.commit(createDistinctRows(5_000));
+    fixture.cluster.runFor(8_000);
+    List<String> readKeys = recordEventReads(fixture);
+    fixture.cluster.waitUntil(fixture.start("b")::isCaughtUp);
+    assertThat(readKeys).isEmpty();
+
+    fixture.cluster.kill("b");
+    fixture.commitRandomRows(3);
+    fixture.cluster.runFor(8_000);
+    readKeys.clear();
+    fixture.cluster.waitUntil(fixture.start("b")::isCaughtUp);
+    assertThat(readKeys).as("a few events are replayed instead").isNotEmpty();
+
+    fixture.cluster.kill("a");
+    fixture.commitRandomRows(100);
+    fixture.new Subscriber(ALL_SHARD_IDS, 1).waitForLatest(5_000);
+  }
+
+  @Test
   void stopsMergingAtBoundWhileChangeLogIsUnwritable() throws IOException {
     MergeFixture fixture = new MergeFixture(3, "a");
     Node node = getNode(fixture, "a");

@@ -34,6 +34,7 @@ final class TestCluster {
   final Random random;
   final Map<String, Node> nodes = new TreeMap<>();
   double messageLossProbability;
+  long backgroundDelayMillis;
   InterceptedStore.Interceptor mergeStoreInterceptor = (_, _) -> {};
 
   private final Lake lake;
@@ -148,6 +149,12 @@ final class TestCluster {
     @Override
     public Executor createExecutor(String name, int threadCount) {
       return task -> enqueue(threadCount == 1 ? 0 : drawDelayMillis(), task);
+    }
+
+    @Override
+    public Executor createBackgroundExecutor(String name, int threadCount) {
+      return task ->
+          enqueue(backgroundDelayMillis + (threadCount == 1 ? 0 : drawDelayMillis()), task);
     }
 
     @Override
