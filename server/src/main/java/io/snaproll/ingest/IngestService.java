@@ -27,6 +27,8 @@ public final class IngestService {
   private static final long TICK_MILLIS = 50;
   private static final long HOLDING_TICK_MILLIS = 10;
   private static final long SLOW_GROUP_MILLIS = 10;
+  private static final long LINGER_MILLIS = 5;
+  private static final long MAX_LINGER_ROW_COUNT = 2_000;
   private static final int MAX_IN_FLIGHT_GROUP_COUNT = 8;
   private static final long MAX_GROUP_ROW_COUNT = 20_000;
   private static final long MAX_WAITING_WINDOW_COUNT = 3;
@@ -60,6 +62,8 @@ public final class IngestService {
   private final List<Group> inFlightGroups = new ArrayList<>();
   private final VisibilityLag lag;
   private boolean holding;
+  private int expectedRequestCount;
+  private long lingerEndMillis;
   private boolean tickScheduled;
   private volatile boolean backlogged;
 
@@ -173,15 +177,36 @@ public final class IngestService {
     if (waitingGroups.isEmpty() || inFlightGroups.size() >= MAX_IN_FLIGHT_GROUP_COUNT) {
       return false;
     }
-    return inFlightGroups.isEmpty()
-        || waitingGroups.size() > 1
-        || inFlightGroups.getLast().isOversized()
+    if (waitingGroups.size() > 1) {
+      return true;
+    }
+    if (inFlightGroups.isEmpty()) {
+      return !shouldLinger(waitingGroups.getFirst());
+    }
+    return inFlightGroups.getLast().isOversized()
         || environment.monotonicMillis() - inFlightGroups.getLast().startMillis
             >= SLOW_GROUP_MILLIS;
   }
 
+  /**
+   * A commit costs as much as a thousand rows, so a small group waits briefly for the clients that
+   * the last commit answered. A single client never waits.
+   */
+  private boolean shouldLinger(Group group) {
+    return group.requests.size() < expectedRequestCount
+        && group.rowCount < MAX_LINGER_ROW_COUNT
+        && environment.monotonicMillis() < lingerEndMillis;
+  }
+
   private void finish(Group group, Outcome outcome) {
     inFlightGroups.remove(group);
+    expectedRequestCount =
+        group.requests.size()
+            + (waitingGroups.isEmpty() ? 0 : waitingGroups.getFirst().requests.size());
+    if (expectedRequestCount > 1) {
+      lingerEndMillis = environment.monotonicMillis() + LINGER_MILLIS;
+      environment.schedule(LINGER_MILLIS, executor, this::startGroups);
+    }
     release(group.sizeBytes);
     switch (outcome) {
       case Outcome.EventsCommitted(long[] snapshotIds) -> {

@@ -1,9 +1,5 @@
 package io.snaproll.server;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingInputStream;
-import com.google.common.io.ByteStreams;
-import com.google.common.io.CountingInputStream;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -31,21 +27,21 @@ import org.jspecify.annotations.Nullable;
 final class EventEndpoints {
   static final long MAX_BODY_BYTES = 256L << 20;
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
-  private static final long LARGE_BODY_BYTES = 4L << 20;
+  private static final long MAX_TINY_BODY_BYTES = 4L << 10;
+  private static final long MIN_LARGE_BODY_BYTES = 4L << 20;
+  private static final int TYPICAL_GZIP_RATIO = 6;
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
   private static final long MAX_QUEUE_MILLIS = 5_000;
 
   record Acknowledgement(long snapshotId, long rowCount) {}
 
-  private record Body(List<RowBatch> batches, long digest) {}
+  private record ParsedBody(List<RowBatch> batches, long digest) {}
 
   private final Node node;
   private final Environment environment;
   private final Schema schema;
   private final EventParser parser;
   private final Executor parseExecutor;
-
-  /** Large bodies have their own threads, so small ones never queue behind them. */
   private final Executor largeParseExecutor;
 
   EventEndpoints(Node node) {
@@ -90,10 +86,8 @@ final class EventEndpoints {
     }
     ingest.checkBacklog();
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
-    long bodyBytes = request.bodyChunks().stream().mapToLong(chunk -> chunk.length).sum();
     return CompletableFuture.supplyAsync(
-            () -> parse(request, table, ingest, deadlineMillis),
-            bodyBytes < LARGE_BODY_BYTES ? parseExecutor : largeParseExecutor)
+            () -> parse(request, table, ingest, deadlineMillis), selectExecutor(request))
         .thenCompose(
             body -> {
               long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
@@ -104,7 +98,21 @@ final class EventEndpoints {
         .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));
   }
 
-  private Body parse(
+  /**
+   * A tiny body is parsed on the event loop, in less time than waking a thread takes. Large bodies
+   * have their own threads, so small ones never queue behind them.
+   */
+  private Executor selectExecutor(ApiRequest request) {
+    long bodyBytes = request.bodyChunks().stream().mapToLong(chunk -> chunk.length).sum();
+    boolean encoded = request.head().headers().contains(HttpHeaderNames.CONTENT_ENCODING);
+    if (bodyBytes <= MAX_TINY_BODY_BYTES && !encoded) {
+      return Runnable::run;
+    }
+    long textBytes = encoded ? bodyBytes * TYPICAL_GZIP_RATIO : bodyBytes;
+    return textBytes < MIN_LARGE_BODY_BYTES ? parseExecutor : largeParseExecutor;
+  }
+
+  private ParsedBody parse(
       ApiRequest request, @Nullable Table table, IngestService ingest, long deadlineMillis) {
     if (environment.monotonicMillis() > deadlineMillis) {
       throw new RequestException(ErrorCode.OVERLOADED, "too many requests wait to be parsed");
@@ -114,27 +122,11 @@ final class EventEndpoints {
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(request.head()), "text/csv")
             ? EventFormat.CSV
             : EventFormat.JSON_LINES;
-    try (CountingInputStream counted =
-        new CountingInputStream(ByteStreams.limit(decompress(request), MAX_BODY_BYTES + 1))) {
-      HashingInputStream hashed = new HashingInputStream(Hashing.murmur3_128(), counted);
-      List<RowBatch> batches;
-      try {
-        batches = parser.parse(hashed, format, table);
-      } finally {
-        // The limit cuts a row short; that error must not hide its cause.
-        checkSize(counted.getCount());
-      }
-      return new Body(batches, hashed.hash().asLong() + (table == null ? -1 : table.id()));
+    try (EventBody body = new EventBody(decompress(request))) {
+      List<RowBatch> batches = parser.parse(body, format, table);
+      return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));
     } catch (IOException e) {
       throw RequestException.invalid("the body is not valid gzip: " + e.getMessage());
-    }
-  }
-
-  private static void checkSize(long byteCount) {
-    if (byteCount > MAX_BODY_BYTES) {
-      throw new RequestException(
-          ErrorCode.TOO_LARGE,
-          "the decompressed body is above the limit of " + MAX_BODY_BYTES + " bytes");
     }
   }
 

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,17 @@ class IngestServiceTest {
           .containsExactlyInAnyOrderElementsOf(formatRows(entry.getValue()));
     }
     assertThat(lake.store().list(DataKeys.PREFIX)).hasSizeLessThan(requests.size());
+  }
+
+  @Test
+  void lingeringGroupStartsAlthoughNoOtherRequestArrives() {
+    for (int requestCount : new int[] {50, 1, 20, 1}) {
+      Stream.generate(() -> ingest.submit(List.of(createRows(0, 1)), null, 0))
+          .limit(requestCount)
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    assertThat(node.state().getLatest().totalRowCount()).isEqualTo(72);
   }
 
   @Test

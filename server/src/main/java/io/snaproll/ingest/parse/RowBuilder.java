@@ -129,12 +129,13 @@ final class RowBuilder {
     if (length > asciiText.length) {
       return false;
     }
-    int allBits = 0;
     for (int i = 0; i < length; i++) {
-      allBits |= utf8[start + i];
+      if (utf8[start + i] < 0) {
+        return false;
+      }
       asciiText[i] = (char) utf8[start + i];
     }
-    return allBits >= 0;
+    return true;
   }
 
   void setField(int fieldIndex, char[] text, int offset, int length) {
