@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.util.ResourceLeakDetector;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.TcpTransport;
 import io.snaproll.lake.Lake;
@@ -30,6 +31,8 @@ public final class NodeProcess {
 
   /** Blocks until SIGTERM or SIGINT, then finishes the requests in flight. */
   public static void run(NodeOptions options) throws IOException, InterruptedException {
+    // Sampling buffers for leaks takes 2% of a tile's time. In-process tests keep it on.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Lake lake = Lake.open(ObjectStores.open(options.lakeUri()));
     ObjectStores.checkPutIfAbsent(lake.store());
     MaintenanceSchedule schedule = MaintenanceSchedule.load();
