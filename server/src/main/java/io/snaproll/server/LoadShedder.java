@@ -4,7 +4,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Detects that one event loop has more queries than it can answer. Requests queue in the sockets,
- * where they cannot be counted, so it times the loop's iterations instead. After several long ones
+ * where they cannot be counted, so it times the loop's iterations instead. After 20 long ones
  * in a row, which one pause cannot cause, each iteration answers queries for 100 ms and refuses the
  * rest. Owned by the event loop.
  */
@@ -13,7 +13,7 @@ final class LoadShedder {
   static final long PROBE_INTERVAL_MILLIS = 20;
 
   private static final long MAX_ITERATION_MILLIS = 100;
-  private static final int MIN_LONG_ITERATION_COUNT = 5;
+  private static final int MIN_LONG_ITERATION_COUNT = 20;
 
   private final LongSupplier monotonicMillis;
   private long iterationStartMillis;

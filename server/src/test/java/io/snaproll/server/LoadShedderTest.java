@@ -19,7 +19,7 @@ class LoadShedderTest {
 
   @Test
   void refusesTheEndOfEachIterationUntilOneIsShort() {
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < 20; i++) {
       runIteration(150);
     }
     nowMillis += 100;
