@@ -1,36 +1,80 @@
 package io.snaproll.runtime;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.util.Map;
 
 /**
- * Lowers a thread's scheduling priority on Linux, where the JVM ignores {@link Thread#setPriority}.
- * Threads that it starts afterwards inherit the priority.
+ * Sets a thread's scheduling parameters on Linux, where the JVM ignores {@link Thread#setPriority}.
+ * Threads that it starts afterwards inherit them. Elsewhere the methods do nothing.
  */
-final class ThreadPriority {
+public final class ThreadPriority {
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+
   /** Such a thread gets a tenth of a normal thread's share of a busy processor. */
   private static final int BACKGROUND_NICE_INCREMENT = 10;
+
+  private static final long SHORT_TIME_SLICE_NANOS = 300_000;
+
+  // sched_setattr(2) and its struct sched_attr. Older C libraries have no function for it.
+  private static final Map<String, Long> SYSCALL_BY_ARCHITECTURE =
+      Map.of("amd64", 314L, "aarch64", 274L);
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final long NICE_OFFSET = 16;
+  private static final long RUNTIME_OFFSET = 24;
 
   private ThreadPriority() {}
 
   static void lowerCurrentThread() {
-    // Elsewhere the nice value belongs to the whole process.
-    if (!"Linux".equals(System.getProperty("os.name"))) {
+    if (IS_LINUX) {
+      addNice(BACKGROUND_NICE_INCREMENT);
+    }
+  }
+
+  /**
+   * Lets the thread preempt others when it wakes, without a larger share of the processor. Kernels
+   * before 6.12 ignore the request.
+   */
+  public static void shortenCurrentTimeSlice() {
+    Long syscallNumber = SYSCALL_BY_ARCHITECTURE.get(System.getProperty("os.arch"));
+    if (!IS_LINUX || syscallNumber == null) {
       return;
     }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+      attributes.set(JAVA_INT, NICE_OFFSET, addNice(0));
+      attributes.set(JAVA_LONG, RUNTIME_OFFSET, SHORT_TIME_SLICE_NANOS);
+      callFunction(
+          "syscall",
+          FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+          syscallNumber,
+          0L,
+          attributes,
+          0L);
+    }
+  }
+
+  /** Returns the thread's new nice value. */
+  private static int addNice(int increment) {
+    return callFunction("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT), increment);
+  }
+
+  private static int callFunction(String name, FunctionDescriptor descriptor, Object... arguments) {
     Linker linker = Linker.nativeLinker();
     try {
-      var _ =
-          (int)
-              linker
-                  .downcallHandle(
-                      linker.defaultLookup().findOrThrow("nice"),
-                      FunctionDescriptor.of(JAVA_INT, JAVA_INT))
-                  .invokeExact(BACKGROUND_NICE_INCREMENT);
+      return (int)
+          linker
+              .downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor)
+              .invokeWithArguments(arguments);
     } catch (Throwable e) {
-      throw new IllegalStateException("cannot call nice", e);
+      throw new IllegalStateException("cannot call " + name, e);
     }
   }
 }

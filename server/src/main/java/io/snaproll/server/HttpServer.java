@@ -10,6 +10,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.snaproll.cluster.Sockets;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.ThreadPriority;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ final class HttpServer implements AutoCloseable {
     this.stallTimeout = stallTimeout;
     eventLoops = Sockets.createEventLoops("http", environment.processorCount());
     for (EventExecutor eventLoop : eventLoops) {
+      eventLoop.execute(ThreadPriority::shortenCurrentTimeSlice);
       LoadShedder shedder = new LoadShedder(environment::monotonicMillis);
       sheddersByEventLoop.put(eventLoop, shedder);
       var _ =

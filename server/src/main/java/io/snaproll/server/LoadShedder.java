@@ -4,8 +4,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Detects that one event loop has more queries than it can answer. Requests queue in the sockets,
- * where they cannot be counted, so it times the loop's iterations instead. After 20 long ones
- * in a row, which one pause cannot cause, each iteration answers queries for 100 ms and refuses the
+ * where they cannot be counted, so it times the loop's iterations instead. After 20 long ones in a
+ * row, which one pause cannot cause, each iteration answers queries for 100 ms and refuses the
  * rest. Owned by the event loop.
  */
 final class LoadShedder {
