@@ -1,11 +1,15 @@
 package io.snaproll.query;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.LeaderSelector;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.SeriesPruner;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -78,24 +82,45 @@ public final class QueryExecutor {
     }
   }
 
-  /**
-   * Reads the first rows by a measure, where each row is a series. The leaders of all shards set
-   * the cutoff; a shard's other series are read only if their bound reaches it.
-   */
+  /** Reads the first rows by a measure, where each row is a series. */
   private void rankSeries(TableReader[] readers, RowOrder.Key measure) {
     SeriesPruner pruner = new SeriesPruner(filter, measure.column().index(), measure.descending());
-    pruner.prefetchLeaders(readers);
-    SeriesPruner.Leaders[] leaders = new SeriesPruner.Leaders[readers.length];
-    for (int i = 0; i < readers.length; i++) {
-      long threshold = getThreshold(measure);
-      leaders[i] = pruner.findLeaders(readers[i], threshold);
-      addCompleteRows(readers[i], pruner.pruneSeries(readers[i], leaders[i].series(), threshold));
+    if (measure.descending() && readers.length > 0) {
+      rankByLeaders(readers, measure, pruner);
+    } else {
+      for (TableReader reader : readers) {
+        addCompleteRows(reader, pruner.findCandidates(reader, getThreshold(measure)));
+      }
     }
-    for (int i = 0; i < readers.length; i++) {
+  }
+
+  /**
+   * The leaders of the shards with the highest bounds set the cutoff; a shard's other series are
+   * read only if their bound reaches it.
+   */
+  private void rankByLeaders(TableReader[] readers, RowOrder.Key measure, SeriesPruner pruner) {
+    LeaderSelector selector = new LeaderSelector(readers[0], filter, measure.column().index());
+    long[] maxBounds = new long[readers.length];
+    Arrays.setAll(maxBounds, i -> selector.findMaxBound(readers[i]));
+    int[] order = new int[readers.length];
+    Arrays.setAll(order, i -> i);
+    IntArrays.quickSort(order, (left, right) -> Long.compare(maxBounds[right], maxBounds[left]));
+    List<LeaderSelector.Leaders> leadersByRank = new ArrayList<>();
+    for (int rank = 0;
+        rank < order.length && maxBounds[order[rank]] >= getThreshold(measure);
+        rank++) {
+      TableReader reader = readers[order[rank]];
       long threshold = getThreshold(measure);
-      if (leaders[i].otherBound() >= threshold) {
-        int[] series = pruner.findCandidates(readers[i], threshold);
-        addCompleteRows(readers[i], leaders[i].removeFrom(series));
+      leadersByRank.add(selector.findLeaders(reader, threshold));
+      addCompleteRows(
+          reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
+    }
+    for (int rank = 0; rank < leadersByRank.size(); rank++) {
+      TableReader reader = readers[order[rank]];
+      LeaderSelector.Leaders leaders = leadersByRank.get(rank);
+      long threshold = getThreshold(measure);
+      if (leaders.otherBound() >= threshold) {
+        addCompleteRows(reader, leaders.removeFrom(pruner.findCandidates(reader, threshold)));
       }
     }
   }
@@ -153,7 +178,7 @@ public final class QueryExecutor {
   /** Adds one row for each series. */
   private void addTotalRows(TableReader reader, int[] series) {
     int firstKeyIndex = rows.addKeys(reader, series);
-    reader.prepareScan(series);
+    reader.prepareScan(series, false);
     int firstRow = rows.size();
     rows.reserve(series.length);
     for (int position = 0; position < series.length; position++) {
@@ -170,7 +195,7 @@ public final class QueryExecutor {
   /** Adds one row for each cell. */
   private void addCellRows(TableReader reader, int[] series) {
     int firstKeyIndex = rows.addKeys(reader, series);
-    rows.reserve(reader.prepareScan(series));
+    rows.reserve(reader.prepareScan(series, true));
     reader.scan(
         series,
         true,
@@ -180,8 +205,8 @@ public final class QueryExecutor {
 
   private void aggregateSeries(TableReader reader, int[] series, Aggregator aggregator) {
     int[] keyIndexes = findKeys(reader, series, aggregator);
-    reader.prepareScan(series);
     boolean byTime = query.isByTime();
+    reader.prepareScan(series, byTime);
     reader.scan(
         series,
         byTime,

@@ -1,7 +1,6 @@
 package io.snaproll.query;
 
 import com.google.common.math.LongMath;
-import com.google.common.primitives.Ints;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.ResultColumn.Kind;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -9,7 +8,6 @@ import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +18,15 @@ final class RowOrder {
   /** One column of {@code order_by}. */
   record Key(ResultColumn column, boolean descending) {}
 
-  /** The grid of times and keys may have this many slots beyond twice the number of rows. */
-  private static final int EXTRA_GRID_SLOT_COUNT = 256;
+  /** A counting sort by time may have this many counters beyond twice the number of rows. */
+  private static final int EXTRA_TIME_COUNT = 1_024;
 
   private final Key[] keys;
-
-  /** The time, if it is the first or the last of {@code keys} and none of them is a measure. */
-  private final @Nullable Key gridTimeKey;
-
   private final Key[] keysWithoutTime;
+  private final boolean hasMeasure;
+
+  /** The index of the time in {@code keys}, or their number if it is absent. */
+  private final int timePosition;
 
   RowOrder(List<Key> orderBy, List<ResultColumn> groupBy) {
     List<Key> all = new ArrayList<>(orderBy);
@@ -40,13 +38,8 @@ final class RowOrder {
     keys = all.toArray(Key[]::new);
     keysWithoutTime =
         all.stream().filter(key -> key.column.kind() != Kind.TIME).toArray(Key[]::new);
-    gridTimeKey =
-        all.isEmpty() || all.stream().anyMatch(key -> key.column.kind() == Kind.MEASURE)
-            ? null
-            : Stream.of(all.getFirst(), all.getLast())
-                .filter(key -> key.column.kind() == Kind.TIME)
-                .findFirst()
-                .orElse(null);
+    hasMeasure = all.stream().anyMatch(key -> key.column.kind() == Kind.MEASURE);
+    timePosition = (int) all.stream().takeWhile(key -> key.column.kind() != Kind.TIME).count();
   }
 
   @Nullable Key findLeadingMeasure() {
@@ -55,75 +48,22 @@ final class RowOrder {
 
   /** Returns the indexes of the first {@code limit} rows, in order. */
   int[] sort(Rows rows, long limit) {
-    int[] indexes = gridTimeKey == null || rows.size() < 2 ? null : sortInGrid(rows, gridTimeKey);
-    if (indexes == null) {
-      indexes = new int[rows.size()];
-      Arrays.setAll(indexes, i -> i);
-      IntArrays.mergeSort(indexes, (left, right) -> compare(rows, left, right));
+    int[] indexes = new int[rows.size()];
+    for (int row = 0; row < indexes.length; row++) {
+      indexes[row] = row;
+    }
+    if (indexes.length > 1) {
+      int[] sorted = hasMeasure ? null : sortByCounting(rows, indexes);
+      if (sorted != null) {
+        indexes = sorted;
+      } else {
+        IntArrays.mergeSort(indexes, (left, right) -> compare(rows, left, right));
+      }
     }
     return limit < indexes.length ? Arrays.copyOf(indexes, (int) limit) : indexes;
   }
 
   int compare(Rows rows, int left, int right) {
-    return compare(keys, rows, left, right);
-  }
-
-  /**
-   * Sorts without comparing rows: no two have the same time and key, so each has its own slot in a
-   * grid of times and key ranks. Returns null if the grid would be sparse.
-   */
-  private int @Nullable [] sortInGrid(Rows rows, Key timeKey) {
-    long minTime = Long.MAX_VALUE;
-    long maxTime = Long.MIN_VALUE;
-    for (int row = 0; row < rows.size(); row++) {
-      minTime = Math.min(minTime, rows.getTime(row));
-      maxTime = Math.max(maxTime, rows.getTime(row));
-    }
-    int keyCount = rows.keyCount();
-    int maxSlotCount = Ints.saturatedCast(2L * rows.size() + EXTRA_GRID_SLOT_COUNT);
-    if (LongMath.saturatedSubtract(maxTime, minTime) >= maxSlotCount / keyCount) {
-      return null;
-    }
-    int timeCount = (int) (maxTime - minTime) + 1;
-    boolean timeLeads = keys[0].column.kind() == Kind.TIME;
-    int timeStride = timeLeads ? keyCount : 1;
-    int keyStride = timeLeads ? 1 : timeCount;
-    int[] keyRanks = rankKeys(rows);
-    int[] rowsPlusOne = new int[timeCount * keyCount];
-    for (int row = 0; row < rows.size(); row++) {
-      int timeRank =
-          (int) (timeKey.descending ? maxTime - rows.getTime(row) : rows.getTime(row) - minTime);
-      rowsPlusOne[timeRank * timeStride + keyRanks[rows.getKeyIndex(row)] * keyStride] = row + 1;
-    }
-    int count = 0;
-    for (int rowPlusOne : rowsPlusOne) {
-      rowsPlusOne[count] = rowPlusOne - 1;
-      count += Integer.signum(rowPlusOne);
-    }
-    return count == rowsPlusOne.length ? rowsPlusOne : Arrays.copyOf(rowsPlusOne, count);
-  }
-
-  /** Returns the rank of each key index that has a row. Equal keys have the same rank. */
-  private int[] rankKeys(Rows rows) {
-    int[] ranks = new int[rows.keyCount()];
-    int[] sampleRows = new int[ranks.length];
-    int count = 0;
-    for (int row = 0; row < rows.size(); row++) {
-      if (ranks[rows.getKeyIndex(row)] == 0) {
-        ranks[rows.getKeyIndex(row)] = -1;
-        sampleRows[count++] = row;
-      }
-    }
-    IntComparator comparator = (left, right) -> compare(keysWithoutTime, rows, left, right);
-    IntArrays.mergeSort(sampleRows, 0, count, comparator);
-    for (int i = 0, rank = 0; i < count; i++) {
-      rank += i > 0 && comparator.compare(sampleRows[i - 1], sampleRows[i]) != 0 ? 1 : 0;
-      ranks[rows.getKeyIndex(sampleRows[i])] = rank;
-    }
-    return ranks;
-  }
-
-  private static int compare(Key[] keys, Rows rows, int left, int right) {
     for (Key key : keys) {
       boolean leftNull = rows.isNull(left, key.column);
       if (leftNull != rows.isNull(right, key.column)) {
@@ -132,6 +72,99 @@ final class RowOrder {
       int order = leftNull ? 0 : compareValues(rows, left, right, key.column);
       if (order != 0) {
         return key.descending ? -Integer.signum(order) : order;
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Compares only the keys, which many rows share, and then sorts the rows with a stable pass for
+   * the key columns after the time, the time, and the key columns before it. Returns null if the
+   * times are too far apart.
+   */
+  private int @Nullable [] sortByCounting(Rows rows, int[] indexes) {
+    long minTime = Long.MAX_VALUE;
+    long maxTime = Long.MIN_VALUE;
+    for (int row = 0; row < indexes.length; row++) {
+      minTime = Math.min(minTime, rows.getTime(row));
+      maxTime = Math.max(maxTime, rows.getTime(row));
+    }
+    long timeSpan = LongMath.saturatedSubtract(maxTime, minTime);
+    if (timeSpan > Math.min(1 << 30, 2L * indexes.length + EXTRA_TIME_COUNT)) {
+      return null;
+    }
+    int[] digits = new int[indexes.length];
+    if (timePosition < keysWithoutTime.length) {
+      int rankCount = rankKeys(rows, timePosition, keysWithoutTime.length, digits);
+      indexes = sortByDigits(indexes, digits, rankCount);
+    }
+    if (timeSpan > 0) {
+      boolean descending = keys[timePosition].descending;
+      for (int row = 0; row < digits.length; row++) {
+        digits[row] =
+            (int) (descending ? maxTime - rows.getTime(row) : rows.getTime(row) - minTime);
+      }
+      indexes = sortByDigits(indexes, digits, (int) timeSpan + 1);
+    }
+    if (timePosition > 0) {
+      indexes = sortByDigits(indexes, digits, rankKeys(rows, 0, timePosition, digits));
+    }
+    return indexes;
+  }
+
+  private static int[] sortByDigits(int[] indexes, int[] digits, int digitCount) {
+    if (digitCount == 1) {
+      return indexes;
+    }
+    int[] starts = new int[digitCount + 1];
+    for (int digit : digits) {
+      starts[digit + 1]++;
+    }
+    for (int digit = 1; digit < digitCount; digit++) {
+      starts[digit] += starts[digit - 1];
+    }
+    int[] sorted = new int[indexes.length];
+    for (int row : indexes) {
+      sorted[starts[digits[row]]++] = row;
+    }
+    return sorted;
+  }
+
+  /**
+   * Sets each row's digit to the rank of its key by {@code keysWithoutTime} from index {@code from}
+   * up to {@code to}, and returns the number of ranks.
+   */
+  private int rankKeys(Rows rows, int from, int to, int[] digits) {
+    int[] ranks = new int[rows.keyCount()];
+    int[] keyIndexes = new int[Math.min(ranks.length, digits.length)];
+    int count = 0;
+    for (int row = 0; row < digits.length; row++) {
+      if (ranks[rows.getKeyIndex(row)] == 0) {
+        ranks[rows.getKeyIndex(row)] = -1;
+        keyIndexes[count++] = rows.getKeyIndex(row);
+      }
+    }
+    IntComparator comparator = (left, right) -> compareKeys(rows, from, to, left, right);
+    IntArrays.mergeSort(keyIndexes, 0, count, comparator);
+    int rank = 0;
+    for (int i = 0; i < count; i++) {
+      rank += i > 0 && comparator.compare(keyIndexes[i - 1], keyIndexes[i]) != 0 ? 1 : 0;
+      ranks[keyIndexes[i]] = rank;
+    }
+    for (int row = 0; row < digits.length; row++) {
+      digits[row] = ranks[rows.getKeyIndex(row)];
+    }
+    return rank + 1;
+  }
+
+  private int compareKeys(Rows rows, int from, int to, int leftKeyIndex, int rightKeyIndex) {
+    for (int i = from; i < to; i++) {
+      Key key = keysWithoutTime[i];
+      DimensionValue left = rows.getKeyValue(leftKeyIndex, key.column);
+      DimensionValue right = rows.getKeyValue(rightKeyIndex, key.column);
+      int order = left.compareTo(right);
+      if (order != 0) {
+        return key.descending && !left.isNull() && !right.isNull() ? -Integer.signum(order) : order;
       }
     }
     return 0;

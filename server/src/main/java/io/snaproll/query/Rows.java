@@ -149,13 +149,17 @@ final class Rows {
     return keyValues[keyIndex * keyWidth + keyPosition];
   }
 
+  DimensionValue getKeyValue(int keyIndex, ResultColumn column) {
+    return getKeyValue(keyIndex, query.getKeyPosition(column.index()));
+  }
+
   long getTime(int row) {
     return times[row];
   }
 
   /** Returns the value of a column of kind KEY. */
   DimensionValue getValue(int row, ResultColumn column) {
-    return getKeyValue(keyIndexes[row], query.getKeyPosition(column.index()));
+    return getKeyValue(keyIndexes[row], column);
   }
 
   int getSumIndex(int row, int accumulatorIndex) {

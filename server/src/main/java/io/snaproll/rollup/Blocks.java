@@ -23,6 +23,11 @@ final class Blocks {
     return ((long) slotMask << Integer.SIZE) | offset;
   }
 
+  /** Returns the mask of the slots from {@code fromSlot} up to {@code toSlot}. */
+  static int createSlotMask(int fromSlot, int toSlot) {
+    return (int) ((1L << toSlot) - (1L << fromSlot));
+  }
+
   static int getSlotMask(long location) {
     return (int) (location >>> Integer.SIZE);
   }
@@ -50,7 +55,7 @@ final class Blocks {
   /** Sets the start of {@code result} to the total of the rows, of which there is at least one. */
   static void sumRows(long[] slab, int offset, int width, int fromRow, int toRow, long[] result) {
     int last = offset + (toRow - 1) * width;
-    int previous = offset + Math.max(0, fromRow - 1) * width;
+    int previous = fromRow == 0 ? last : offset + (fromRow - 1) * width;
     long previousMask = fromRow == 0 ? 0 : -1;
     for (int i = 0; i < width; i++) {
       result[i] = slab[last + i] - (slab[previous + i] & previousMask);

@@ -60,7 +60,8 @@ final class Cells {
       bits |=
           page == null
               ? 0
-              : page.prefetchRows(page.findLocation(deltas.getSeriesIndex(number)), slot, slot + 1);
+              : page.prefetchTotal(
+                  page.findLocation(deltas.getSeriesIndex(number)), slot, slot + 1);
     }
     prefetchedBits = bits;
   }

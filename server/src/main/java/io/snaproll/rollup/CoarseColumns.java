@@ -3,6 +3,7 @@ package io.snaproll.rollup;
 import static io.snaproll.rollup.Blocks.SLOT_COUNT;
 
 import io.snaproll.rollup.PageSlices.Slice;
+import java.util.BitSet;
 
 /**
  * One accumulator of a {@link Page} in the other layout: for each slot, a column over the series
@@ -17,13 +18,19 @@ final class CoarseColumns {
   /** The largest cell of a new column has this many bits, which leaves it room to grow fourfold. */
   private static final int INITIAL_BITS = Short.SIZE - 3;
 
+  private static final int LANE_COUNT = Long.SIZE / Short.SIZE;
+  private static final long LANE_MASK = 0xFFFF;
+  private static final long SIGN_BITS = 0x8000_8000_8000_8000L;
+  private static final long EVEN_LANE_ONES = 0x0000_0001_0000_0001L;
+
   private final int accumulatorIndex;
-  private final int seriesCapacity;
+  private final int columnLength;
 
   /** By slot, the number of low bits that its elements omit; they are rounded down. */
   private final byte[] shifts = new byte[SLOT_COUNT];
 
-  private final short[] elements;
+  /** Each word has the elements of four series, so that one addition serves several. */
+  private final long[] words;
 
   /** A hint for {@link CoarseColumnSet}, which needs no synchronization. */
   private boolean recentlyRead = true;
@@ -31,8 +38,8 @@ final class CoarseColumns {
   /** Writer only. */
   CoarseColumns(Page page, int width, int accumulatorIndex, int seriesCount) {
     this.accumulatorIndex = accumulatorIndex;
-    seriesCapacity = computeCapacity(seriesCount);
-    elements = new short[Math.multiplyExact(seriesCapacity, SLOT_COUNT)];
+    columnLength = computeColumnLength(seriesCount);
+    words = new long[Math.multiplyExact(columnLength, SLOT_COUNT)];
     long[] magnitudes = new long[SLOT_COUNT];
     visitCells(page, width, (_, slot, cell) -> magnitudes[slot] |= Math.abs(cell));
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
@@ -43,7 +50,7 @@ final class CoarseColumns {
   }
 
   static long estimateSizeBytes(int seriesCount) {
-    return (long) computeCapacity(seriesCount) * SLOT_COUNT * Short.BYTES;
+    return (long) computeColumnLength(seriesCount) * SLOT_COUNT * Long.BYTES;
   }
 
   int accumulatorIndex() {
@@ -51,16 +58,19 @@ final class CoarseColumns {
   }
 
   long estimateSizeBytes() {
-    return (long) elements.length * Short.BYTES;
+    return (long) words.length * Long.BYTES;
   }
 
   /** Returns false if the series or the cell does not fit. Writer only. */
   boolean trySetCell(int seriesIndex, int slot, long cell) {
     long element = cell >> shifts[slot];
-    if (seriesIndex >= seriesCapacity || element != (short) element) {
+    if (seriesIndex / LANE_COUNT >= columnLength || element != (short) element) {
       return false;
     }
-    elements[slot * seriesCapacity + seriesIndex] = (short) element;
+    int index = slot * columnLength + seriesIndex / LANE_COUNT;
+    int laneShift = seriesIndex % LANE_COUNT * Short.SIZE;
+    words[index] =
+        (words[index] & ~(LANE_MASK << laneShift)) | ((element & LANE_MASK) << laneShift);
     return true;
   }
 
@@ -79,22 +89,50 @@ final class CoarseColumns {
     return maxShift;
   }
 
-  /** Adds each cell of the slice, in units of 2^{@code shift} and rounded down, to its series. */
-  void addCells(Slice slice, int shift, int[] totals, int seriesCount) {
+  /** Returns the length of an array for the totals of {@code seriesCount} series. */
+  static int computeTotalsLength(int seriesCount) {
+    return 2 * Math.ceilDiv(seriesCount, LANE_COUNT);
+  }
+
+  /**
+   * Adds each cell of the slice, in units of 2^{@code shift} and rounded down, to its series'
+   * total. An element of {@code totals} holds two totals of 32 bits, for {@link #selectSeries}.
+   */
+  void addCells(Slice slice, int shift, long[] totals, int totalsLength) {
     if (!recentlyRead) {
       recentlyRead = true;
     }
+    int wordCount = Math.min(totalsLength / 2, columnLength);
     for (int slot = slice.fromSlot(); slot < slice.toSlot(); slot++) {
-      int extraShift = Math.min(Short.SIZE, shift - shifts[slot]);
-      int offset = slot * seriesCapacity;
-      for (int i = 0, count = Math.min(seriesCount, seriesCapacity); i < count; i++) {
-        totals[i] += elements[offset + i] >> extraShift;
+      int extraShift = Math.min(Short.SIZE - 1, shift - shifts[slot]);
+      long mask = (LANE_MASK >>> extraShift) * EVEN_LANE_ONES;
+      long bias = (1L << (Short.SIZE - 1 - extraShift)) * EVEN_LANE_ONES;
+      int offset = slot * columnLength;
+      for (int i = 0; i < wordCount; i++) {
+        long biased = (words[offset + i] ^ SIGN_BITS) >>> extraShift;
+        totals[2 * i] += (biased & mask) - bias;
+        totals[2 * i + 1] += ((biased >>> Short.SIZE) & mask) - bias;
       }
     }
   }
 
-  private static int computeCapacity(int seriesCount) {
-    return seriesCount + seriesCount / 8 + 1;
+  /** Adds to {@code series} those whose total is in the closed interval. */
+  static void selectSeries(long[] totals, int totalsLength, long min, long max, BitSet series) {
+    for (int i = 0; i < totalsLength; i++) {
+      long low = (int) totals[i];
+      long high = (totals[i] - low) >> Integer.SIZE;
+      int seriesIndex = i / 2 * LANE_COUNT + i % 2;
+      if (low >= min && low <= max) {
+        series.set(seriesIndex);
+      }
+      if (high >= min && high <= max) {
+        series.set(seriesIndex + 2);
+      }
+    }
+  }
+
+  private static int computeColumnLength(int seriesCount) {
+    return (seriesCount + seriesCount / 8) / LANE_COUNT + 1;
   }
 
   private interface CellVisitor {

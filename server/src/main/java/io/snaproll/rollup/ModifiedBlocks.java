@@ -3,6 +3,7 @@ package io.snaproll.rollup;
 import static io.snaproll.rollup.Blocks.SLOT_COUNT;
 
 import com.google.common.math.LongMath;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,14 +15,18 @@ import java.util.List;
  */
 final class ModifiedBlocks {
   private static final class BlockCopy {
-    int position;
+    final int position;
     int slotMask;
 
     /** The accumulators of each slot in {@code slotMask}. */
-    long[] cells = {};
+    long[] cells = LongArrays.EMPTY_ARRAY;
 
     int selectedSlots;
     int undoneSlots;
+
+    BlockCopy(int position) {
+      this.position = position;
+    }
   }
 
   private final TableLayout layout;
@@ -39,18 +44,19 @@ final class ModifiedBlocks {
     buffer = new long[SLOT_COUNT * width];
   }
 
+  /** The slices of one block arrive in ascending order. */
   void addBlock(int position, PageSlices.Slice slice, int entry) {
     int seriesIndex = slice.page().getSeriesIndex(entry);
     int number = index.intern(seriesIndex, slice.page().startTime());
     if (number == blocks.size()) {
-      BlockCopy block = new BlockCopy();
-      block.position = position;
-      block.slotMask = slice.page().copyCells(entry, buffer);
-      block.cells = Arrays.copyOf(buffer, Integer.bitCount(block.slotMask) * width);
-      blocks.add(block);
+      blocks.add(new BlockCopy(position));
       series.set(seriesIndex);
     }
-    blocks.get(number).selectedSlots |= slice.getSlotMask();
+    BlockCopy block = blocks.get(number);
+    block.selectedSlots |= slice.getSlotMask();
+    int fromSlot = Integer.numberOfTrailingZeros(block.selectedSlots);
+    block.slotMask = slice.page().copyCells(entry, fromSlot, slice.toSlot(), buffer);
+    block.cells = Arrays.copyOf(buffer, Integer.bitCount(block.slotMask) * width);
     long startTime = slice.page().startTime();
     firstTime = Math.min(firstTime, layout.computeTime(startTime, slice.fromSlot()));
     lastTime =

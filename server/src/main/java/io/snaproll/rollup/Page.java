@@ -31,6 +31,7 @@ final class Page {
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final CoarseColumns[] NO_COLUMNS = {};
   private static final int ENTRY_LENGTH = 2;
+  private static final int CACHE_LINE_LENGTH = 8;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
   private static final int OBJECT_BYTES = 160;
 
@@ -129,14 +130,24 @@ final class Page {
   }
 
   /** Loads the cache lines of the two rows whose difference is the total of a range of slots. */
-  long prefetchRows(long location, int fromSlot, int toSlot) {
-    if (location == 0) {
-      return 0;
+  long prefetchTotal(long location, int fromSlot, int toSlot) {
+    int fromRow = countRowsBefore(getSlotMask(location), fromSlot);
+    int toRow = countRowsBefore(getSlotMask(location), toSlot);
+    int last = getOffset(location) + (toRow - 1) * width;
+    int previous = fromRow == 0 ? last : getOffset(location) + (fromRow - 1) * width;
+    return toRow == 0 ? 0 : slab[previous] | slab[last + width - 1];
+  }
+
+  /** Loads the cache lines of the cells in a range of slots. */
+  long prefetchCells(long location, int fromSlot, int toSlot) {
+    int start = Math.max(0, countRowsBefore(getSlotMask(location), fromSlot) - 1) * width;
+    long bits = 0;
+    for (int index = countRowsBefore(getSlotMask(location), toSlot) * width - 1;
+        index >= start;
+        index -= CACHE_LINE_LENGTH) {
+      bits |= slab[getOffset(location) + index];
     }
-    int first = Math.max(0, countRowsBefore(getSlotMask(location), fromSlot) - 1) * width;
-    int last = Math.max(1, countRowsBefore(getSlotMask(location), toSlot)) * width - 1;
-    int offset = getOffset(location);
-    return slab[offset + first] | slab[offset + (first + last) / 2] | slab[offset + last];
+    return bits;
   }
 
   /** Returns the location of a series' block, which is 0 if it has none. */
@@ -161,17 +172,22 @@ final class Page {
     return (int) (key >>> Integer.SIZE) - (int) snapshotId > 0;
   }
 
-  /** Copies the cells of a block that may be changing to {@code cells}; returns their slot mask. */
-  int copyCells(int entry, long[] cells) {
+  /**
+   * Copies to {@code cells} those from {@code fromSlot} up to {@code toSlot} of a block that may be
+   * changing, and returns their slot mask.
+   */
+  int copyCells(int entry, int fromSlot, int toSlot, long[] cells) {
     while (true) {
       int expectedCount = freedBlockCount;
       long location = getLocation(entry);
-      if (location != 0) {
-        Blocks.readCells(slab, getOffset(location), width, 0, countRows(location), cells);
+      int fromRow = countRowsBefore(getSlotMask(location), fromSlot);
+      int toRow = countRowsBefore(getSlotMask(location), toSlot);
+      if (fromRow < toRow) {
+        Blocks.readCells(slab, getOffset(location), width, fromRow, toRow, cells);
       }
       VarHandle.acquireFence();
       if (freedBlockCount == expectedCount) {
-        return getSlotMask(location);
+        return getSlotMask(location) & Blocks.createSlotMask(fromSlot, toSlot);
       }
     }
   }

@@ -11,7 +11,7 @@ final class PageSlices {
   /** The slots from {@code fromSlot} up to {@code toSlot} of every block of a page. */
   record Slice(Page page, int fromSlot, int toSlot) {
     int getSlotMask() {
-      return (int) ((1L << toSlot) - (1L << fromSlot));
+      return Blocks.createSlotMask(fromSlot, toSlot);
     }
   }
 

@@ -61,13 +61,19 @@ final class SeriesBounds {
     return (long) ELEMENTS.getAcquire(array, accumulatorIndex);
   }
 
-  /** Loads the cache lines that {@link #readLeaders} reads. */
-  long prefetchLeaders(int partition, int accumulatorIndex) {
+  /** Returns the highest bound of any series in a partition. */
+  long findMaxBound(int partition, int accumulatorIndex) {
     long[] array = getPartition(partition);
-    int start = width + accumulatorIndex * MAX_LEADER_COUNT;
-    return array.length < start + MAX_LEADER_COUNT
+    int leaderCount = array.length / width - 1;
+    long highest = 0;
+    for (int i = 0; i < leaderCount; i++) {
+      int index = width + accumulatorIndex * leaderCount + i;
+      highest = Math.max(highest, (long) ELEMENTS.getOpaque(array, index));
+    }
+    VarHandle.acquireFence();
+    return array.length == 0
         ? 0
-        : array[start] | array[start + MAX_LEADER_COUNT / 2] | array[start + MAX_LEADER_COUNT - 1];
+        : Math.max(getBound(highest), (long) ELEMENTS.getOpaque(array, accumulatorIndex));
   }
 
   /** Must be called for each cell that is stored, before {@link #raiseBounds}. Writer only. */

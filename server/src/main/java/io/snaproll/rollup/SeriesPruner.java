@@ -1,14 +1,10 @@
 package io.snaproll.rollup;
 
-import static com.google.common.math.LongMath.saturatedAdd;
 import static io.snaproll.rollup.Blocks.countRowsBefore;
-import static io.snaproll.rollup.SeriesBounds.MAX_LEADER_COUNT;
 
-import com.google.common.primitives.Ints;
+import com.google.common.math.LongMath;
 import io.snaproll.rollup.PageSlices.Slice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -22,22 +18,6 @@ import org.jspecify.annotations.Nullable;
  * thread owns it, and uses it for all shards of a query.
  */
 public final class SeriesPruner {
-  /**
-   * The result of {@link #findLeaders}.
-   *
-   * @param otherBound a total that no matching series outside {@code series} exceeds, unless it is
-   *     below the threshold
-   */
-  public record Leaders(int[] series, long otherBound) {
-    /** Returns {@code candidates} without the leaders. */
-    public int[] removeFrom(int[] candidates) {
-      IntArrayList others = new IntArrayList(candidates);
-      others.removeAll(new IntOpenHashSet(series));
-      return others.toIntArray();
-    }
-  }
-
-  private static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
   private static final int BATCH_SIZE = 128;
 
   /** The coarse totals of this many slices fit an int. */
@@ -50,17 +30,12 @@ public final class SeriesPruner {
   private final int accumulatorIndex;
   private final boolean descending;
   private final IntArrayList selected = new IntArrayList();
-  private final CellIndex candidates = new CellIndex();
   private final int[] entries = new int[BATCH_SIZE];
   private final int[] lastIndexes = new int[BATCH_SIZE];
   private final int[] previousIndexes = new int[BATCH_SIZE];
   private final long[] totals = new long[BATCH_SIZE];
   private final byte[] flags = new byte[BATCH_SIZE];
-  private int[] coarseTotals = IntArrays.EMPTY_ARRAY;
-  private long[] leaders = LongArrays.EMPTY_ARRAY;
-  private long[] marginSums = LongArrays.EMPTY_ARRAY;
-  private long[] floors = LongArrays.EMPTY_ARRAY;
-  private long[] margins = LongArrays.EMPTY_ARRAY;
+  private long[] coarseTotals = LongArrays.EMPTY_ARRAY;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedBits;
@@ -71,50 +46,15 @@ public final class SeriesPruner {
     this.descending = descending;
   }
 
-  /** Loads the cache lines of the leaders of all shards, in a loop whose cache misses overlap. */
-  public void prefetchLeaders(TableReader[] readers) {
-    int partition = readers.length == 0 ? -1 : findOnlyPartition(readers[0].table().layout());
-    long bits = 0;
-    for (int i = 0; i < readers.length && descending && partition >= 0; i++) {
-      List<Slice> slices = readers[i].slices();
-      for (int j = 0; j < slices.size(); j++) {
-        bits |= slices.get(j).page().bounds().prefetchLeaders(partition, accumulatorIndex);
-      }
-    }
-    prefetchedBits = bits;
-  }
-
-  /** Selects matching series by their {@link SeriesBounds}, without reading any block. */
-  public Leaders findLeaders(TableReader reader, long threshold) {
-    TableLayout layout = reader.table().layout();
-    if (!descending || layout.totals() || !isBounded(reader)) {
-      return UNBOUNDED;
-    }
-    SeriesCatalog catalog = reader.catalog();
-    int onlyPartition = findOnlyPartition(layout);
-    int fromPartition = Math.max(0, onlyPartition);
-    int toPartition = onlyPartition < 0 ? layout.units().countPartitions() : onlyPartition + 1;
-    selected.clear();
-    long otherBound = 0;
-    for (int partition = fromPartition; partition < toPartition; partition++) {
-      otherBound = Math.max(otherBound, selectLeaders(reader.slices(), partition, threshold));
-    }
-    if (selected.isEmpty()) {
-      return new Leaders(IntArrays.EMPTY_ARRAY, otherBound);
-    }
-    // A leader that the writer has just added may be missing from the reader's catalog.
-    int seriesCount = catalog.seriesCount();
-    selected.removeIf(seriesIndex -> seriesIndex >= seriesCount);
-    return new Leaders(
-        catalog.retainMatches(selected.toIntArray(), filter.filters(), -1), otherBound);
-  }
-
   /**
    * Returns the matching series that can reach {@code threshold}. It reads the blocks of them all
    * unless every page has {@link CoarseColumns}, which it then requests for later queries.
    */
   public int[] findCandidates(TableReader reader, long threshold) {
-    int[] series = isBounded(reader) ? selectByColumns(reader, threshold) : null;
+    int[] series =
+        reader.hasOneTermPerCell() && !filter.listsShardValues()
+            ? selectByColumns(reader, threshold)
+            : null;
     return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);
   }
 
@@ -141,18 +81,6 @@ public final class SeriesPruner {
     return selected.toIntArray();
   }
 
-  /** Returns whether the bounds of all series are worth reading, and cover whole cells. */
-  private boolean isBounded(TableReader reader) {
-    return reader.hasOneTermPerCell() && !filter.listsShardValues();
-  }
-
-  /** Returns -1 unless the filter selects one unit. */
-  private int findOnlyPartition(TableLayout layout) {
-    return filter.valueCount() == 1 && filter.indexedDimension() == layout.findUnitDimension()
-        ? layout.units().getPartition(filter.getValue(0))
-        : -1;
-  }
-
   private int @Nullable [] selectByColumns(TableReader reader, long threshold) {
     List<Slice> slices = reader.slices();
     CoarseColumns[] columns = new CoarseColumns[slices.size()];
@@ -175,28 +103,24 @@ public final class SeriesPruner {
       return null;
     }
     int seriesCount = reader.catalog().seriesCount();
-    coarseTotals = IntArrays.grow(coarseTotals, seriesCount, 0);
-    Arrays.fill(coarseTotals, 0, seriesCount, 0);
+    int length = CoarseColumns.computeTotalsLength(seriesCount);
+    coarseTotals = LongArrays.grow(coarseTotals, length, 0);
+    Arrays.fill(coarseTotals, 0, length, 0);
     for (int i = 0; i < columns.length; i++) {
-      columns[i].addCells(slices.get(i), shift, coarseTotals, seriesCount);
+      columns[i].addCells(slices.get(i), shift, coarseTotals, length);
     }
     VarHandle.acquireFence();
-    BitSet modified = reader.findModifiedSeries(seriesCount);
-    if (modified == null) {
+    BitSet series = reader.findModifiedSeries(seriesCount);
+    if (series == null) {
       return null;
     }
     // Each cell has lost less than one unit, so a total is below its coarse total plus slotCount.
-    long coarseThreshold = Ints.saturatedCast(threshold >> shift);
-    int min = descending ? Ints.saturatedCast(coarseThreshold - slotCount) : Integer.MIN_VALUE;
-    int max = descending ? Integer.MAX_VALUE : (int) coarseThreshold;
-    modified.stream().filter(i -> i < seriesCount).forEach(i -> coarseTotals[i] = min);
-    selected.clear();
-    for (int i = 0; i < seriesCount; i++) {
-      if (coarseTotals[i] >= min && coarseTotals[i] <= max) {
-        selected.add(i);
-      }
-    }
-    return reader.catalog().retainMatches(selected.toIntArray(), filter.filters(), -1);
+    long min =
+        descending ? LongMath.saturatedSubtract(threshold >> shift, slotCount) : Long.MIN_VALUE;
+    long max = descending ? Long.MAX_VALUE : threshold >> shift;
+    CoarseColumns.selectSeries(coarseTotals, length, min, max, series);
+    int[] candidates = series.get(0, seriesCount).stream().toArray();
+    return reader.catalog().retainMatches(candidates, filter.filters(), -1);
   }
 
   /** The loads from the slab have a short loop of their own, so that their cache misses overlap. */
@@ -232,65 +156,5 @@ public final class SeriesPruner {
   /** Returns 0 for an index of -1, without a branch. */
   private static long readOrZero(long[] slab, int index) {
     return slab[index & ~(index >> 31)] & ~(long) (index >> 31);
-  }
-
-  /**
-   * Adds a partition's leaders that can reach {@code threshold} to the selection, and returns the
-   * sum of the floors. A series' bound is that sum plus its margins above the floors.
-   */
-  private long selectLeaders(List<Slice> slices, int partition, long threshold) {
-    int leaderCount = slices.size() * MAX_LEADER_COUNT;
-    leaders = LongArrays.ensureCapacity(leaders, leaderCount);
-    floors = LongArrays.ensureCapacity(floors, slices.size());
-    margins = LongArrays.ensureCapacity(margins, slices.size());
-    Arrays.fill(leaders, 0, leaderCount, 0);
-    long floorSum = 0;
-    long marginSum = 0;
-    for (int i = 0; i < slices.size(); i++) {
-      int offset = i * MAX_LEADER_COUNT;
-      SeriesBounds bounds = slices.get(i).page().bounds();
-      floors[i] = bounds.readLeaders(partition, accumulatorIndex, leaders, offset);
-      long highest = 0;
-      for (int j = offset; j < offset + MAX_LEADER_COUNT; j++) {
-        highest = Math.max(highest, leaders[j]);
-      }
-      margins[i] = computeMargin(highest, floors[i]);
-      floorSum = saturatedAdd(floorSum, floors[i]);
-      marginSum = saturatedAdd(marginSum, margins[i]);
-    }
-    long maxBound = saturatedAdd(floorSum, marginSum);
-    if (maxBound == Long.MAX_VALUE) {
-      return maxBound;
-    }
-    if (maxBound >= threshold) {
-      selectByMargin(slices.size(), marginSum, Math.max(threshold, floorSum + 1) - floorSum);
-    }
-    return floorSum;
-  }
-
-  /** Selects the leaders whose margins add up to {@code requiredMargin}, which is positive. */
-  private void selectByMargin(int sliceCount, long marginSum, long requiredMargin) {
-    candidates.clear();
-    marginSums = LongArrays.ensureCapacity(marginSums, sliceCount * MAX_LEADER_COUNT);
-    Arrays.fill(marginSums, 0);
-    for (int i = 0; i < sliceCount; i++) {
-      long minMargin = Math.max(1, requiredMargin - (marginSum - margins[i]));
-      for (int j = i * MAX_LEADER_COUNT; j < (i + 1) * MAX_LEADER_COUNT; j++) {
-        long margin = computeMargin(leaders[j], floors[i]);
-        if (margin >= minMargin) {
-          int number = candidates.intern(SeriesBounds.getSeriesIndex(leaders[j]), 0);
-          marginSums[number] = saturatedAdd(marginSums[number], margin);
-        }
-      }
-    }
-    for (int number = 0; number < candidates.size(); number++) {
-      if (marginSums[number] >= requiredMargin) {
-        selected.add(candidates.getSeriesIndex(number));
-      }
-    }
-  }
-
-  private static long computeMargin(long leader, long floor) {
-    return Math.max(0, SeriesBounds.getBound(leader) - floor);
   }
 }

@@ -103,7 +103,7 @@ public final class TableReader {
    * Estimates the number of cells of {@code series}. For few blocks, it loads the cache lines of a
    * subsequent scan, in loops whose cache misses overlap.
    */
-  public int prepareScan(int[] series) {
+  public int prepareScan(int[] series, boolean byTime) {
     if ((long) series.length * slices.size() > MAX_PREFETCHED_BLOCK_COUNT) {
       return series.length;
     }
@@ -120,7 +120,10 @@ public final class TableReader {
       for (int seriesIndex : series) {
         long location = slice.page().findLocation(seriesIndex);
         cellCount += Integer.bitCount(Blocks.getSlotMask(location) & slice.getSlotMask());
-        bits |= slice.page().prefetchRows(location, slice.fromSlot(), slice.toSlot());
+        bits |=
+            byTime
+                ? slice.page().prefetchCells(location, slice.fromSlot(), slice.toSlot())
+                : slice.page().prefetchTotal(location, slice.fromSlot(), slice.toSlot());
       }
     }
     prefetchedBits = bits;

@@ -85,9 +85,6 @@ final class TableWriter {
    * @throws IllegalStateException if a row count would become negative
    */
   void checkRowCounts() {
-    if (deltas.size() > 0) {
-      table.cells().prefetchCells(deltas);
-    }
     for (int number = 0; number < deltas.size(); number++) {
       long addend = deltas.addends()[number * cell.length];
       if (addend < 0) {
@@ -150,6 +147,7 @@ final class TableWriter {
   /** Logs each old cell and turns its delta into the new cell; then stores the new cells. */
   private void applyDeltas(Deltas source, boolean isExcess, long snapshotId) {
     Cells cells = isExcess ? table.excess() : table.cells();
+    cells.prefetchCells(source);
     long[] values = source.addends();
     int firstRecord = cells.undoLog().end();
     UndoLog undoLog = cells.undoLog().extend(source.size());

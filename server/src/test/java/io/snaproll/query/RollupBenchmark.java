@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /**
  * Measures the rollup engine in one thread: memory, apply, and the execution and ordering of
@@ -249,9 +251,21 @@ final class RollupBenchmark {
     return THREADS.getCurrentThreadCpuTime() - start;
   }
 
+  /** Returns the size of the reachable objects, without the collector's fragmentation. */
   private static long measureHeapBytes() {
-    System.gc();
-    System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    try {
+      String histogram =
+          (String)
+              ManagementFactory.getPlatformMBeanServer()
+                  .invoke(
+                      new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                      "gcClassHistogram",
+                      new Object[] {null},
+                      new String[] {String[].class.getName()});
+      String total = histogram.strip();
+      return Long.parseLong(total.substring(total.lastIndexOf(' ') + 1));
+    } catch (JMException e) {
+      throw new IllegalStateException("cannot read the class histogram", e);
+    }
   }
 }

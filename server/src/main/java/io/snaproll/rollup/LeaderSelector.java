@@ -1,0 +1,153 @@
+package io.snaproll.rollup;
+
+import static com.google.common.math.LongMath.saturatedAdd;
+import static io.snaproll.rollup.SeriesBounds.MAX_LEADER_COUNT;
+
+import io.snaproll.rollup.PageSlices.Slice;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Finds the series whose total of one accumulator can reach a threshold from below, by their {@link
+ * SeriesBounds} and without reading any block. One thread owns it, for all shards of a query.
+ */
+public final class LeaderSelector {
+  /**
+   * The result of {@link #findLeaders}.
+   *
+   * @param otherBound a total that no matching series outside {@code series} exceeds, unless it is
+   *     below the threshold
+   */
+  public record Leaders(int[] series, long otherBound) {
+    /** Returns {@code candidates} without the leaders. */
+    public int[] removeFrom(int[] candidates) {
+      IntArrayList others = new IntArrayList(candidates);
+      others.removeAll(new IntOpenHashSet(series));
+      return others.toIntArray();
+    }
+  }
+
+  private static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
+
+  private final SeriesFilter filter;
+  private final int accumulatorIndex;
+  private final int fromPartition;
+  private final int toPartition;
+  private final IntArrayList selected = new IntArrayList();
+  private final CellIndex candidates = new CellIndex();
+  private long[] leaders = LongArrays.EMPTY_ARRAY;
+  private long[] floors = LongArrays.EMPTY_ARRAY;
+  private long[] margins = LongArrays.EMPTY_ARRAY;
+  private long[] marginSums = LongArrays.EMPTY_ARRAY;
+
+  /** {@code reader} is one of the query's readers, all of which are open. */
+  public LeaderSelector(TableReader reader, SeriesFilter filter, int accumulatorIndex) {
+    this.filter = filter;
+    this.accumulatorIndex = accumulatorIndex;
+    TableLayout layout = reader.table().layout();
+    boolean oneUnit =
+        filter.valueCount() == 1 && filter.indexedDimension() == layout.findUnitDimension();
+    fromPartition = oneUnit ? layout.units().getPartition(filter.getValue(0)) : 0;
+    toPartition = oneUnit ? fromPartition + 1 : layout.units().countPartitions();
+  }
+
+  /** Returns a total that no matching series exceeds. */
+  public long findMaxBound(TableReader reader) {
+    long maxBound = hasBounds(reader) ? 0 : Long.MAX_VALUE;
+    for (int partition = fromPartition; partition < toPartition; partition++) {
+      long bound = 0;
+      for (Slice slice : reader.slices()) {
+        bound =
+            saturatedAdd(bound, slice.page().bounds().findMaxBound(partition, accumulatorIndex));
+      }
+      maxBound = Math.max(maxBound, bound);
+    }
+    return maxBound;
+  }
+
+  public Leaders findLeaders(TableReader reader, long threshold) {
+    if (!hasBounds(reader)) {
+      return UNBOUNDED;
+    }
+    selected.clear();
+    long otherBound = 0;
+    for (int partition = fromPartition; partition < toPartition; partition++) {
+      otherBound = Math.max(otherBound, selectLeaders(reader.slices(), partition, threshold));
+    }
+    // A leader that the writer has just added may be missing from the reader's catalog.
+    int seriesCount = reader.catalog().seriesCount();
+    selected.removeIf(seriesIndex -> seriesIndex >= seriesCount);
+    return new Leaders(
+        reader.catalog().retainMatches(selected.toIntArray(), filter.filters(), -1), otherBound);
+  }
+
+  private boolean hasBounds(TableReader reader) {
+    return reader.hasOneTermPerCell()
+        && !reader.table().layout().totals()
+        && !filter.listsShardValues();
+  }
+
+  /**
+   * Adds a partition's leaders that can reach {@code threshold} to the selection, and returns the
+   * sum of the floors. A series' bound is that sum plus its margins above the floors.
+   */
+  private long selectLeaders(List<Slice> slices, int partition, long threshold) {
+    int leaderCount = slices.size() * MAX_LEADER_COUNT;
+    leaders = LongArrays.ensureCapacity(leaders, leaderCount);
+    floors = LongArrays.ensureCapacity(floors, slices.size());
+    margins = LongArrays.ensureCapacity(margins, slices.size());
+    Arrays.fill(leaders, 0, leaderCount, 0);
+    long floorSum = 0;
+    long marginSum = 0;
+    for (int i = 0; i < slices.size(); i++) {
+      int offset = i * MAX_LEADER_COUNT;
+      SeriesBounds bounds = slices.get(i).page().bounds();
+      floors[i] = bounds.readLeaders(partition, accumulatorIndex, leaders, offset);
+      long highest = 0;
+      for (int j = offset; j < offset + MAX_LEADER_COUNT; j++) {
+        highest = Math.max(highest, leaders[j]);
+      }
+      margins[i] = computeMargin(highest, floors[i]);
+      floorSum = saturatedAdd(floorSum, floors[i]);
+      marginSum = saturatedAdd(marginSum, margins[i]);
+    }
+    long maxBound = saturatedAdd(floorSum, marginSum);
+    if (maxBound == Long.MAX_VALUE) {
+      return maxBound;
+    }
+    if (maxBound >= threshold) {
+      selectByMargin(slices.size(), marginSum, Math.max(threshold, floorSum + 1) - floorSum);
+    }
+    return floorSum;
+  }
+
+  /** Selects the leaders whose margins add up to {@code requiredMargin}, which is positive. */
+  private void selectByMargin(int sliceCount, long marginSum, long requiredMargin) {
+    candidates.clear();
+    marginSums = LongArrays.ensureCapacity(marginSums, sliceCount * MAX_LEADER_COUNT);
+    Arrays.fill(marginSums, 0);
+    for (int i = 0; i < sliceCount; i++) {
+      long minMargin = Math.max(1, requiredMargin - (marginSum - margins[i]));
+      for (int j = i * MAX_LEADER_COUNT; j < (i + 1) * MAX_LEADER_COUNT; j++) {
+        long margin = computeMargin(leaders[j], floors[i]);
+        if (margin >= minMargin) {
+          int number = candidates.intern(SeriesBounds.getSeriesIndex(leaders[j]), 0);
+          marginSums[number] = saturatedAdd(marginSums[number], margin);
+        }
+      }
+    }
+    for (int number = 0; number < candidates.size(); number++) {
+      if (marginSums[number] >= requiredMargin) {
+        selected.add(candidates.getSeriesIndex(number));
+      }
+    }
+  }
+
+  private static long computeMargin(long leader, long floor) {
+    return Math.max(0, SeriesBounds.getBound(leader) - floor);
+  }
+}

@@ -1,0 +1,148 @@
+package io.snaproll.rollup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.query.RollupFixture;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares rankings with a sum over the live rows, on enough sellers that leaders are evicted and
+ * coarse columns are created, rescaled and outgrown.
+ */
+final class RankingModelTest {
+  private static final int DAY_COUNT = 70;
+
+  private enum Amounts {
+    SKEWED,
+    EQUAL,
+    TIED,
+    SIGNED,
+    NEGATIVE,
+    GROWING
+  }
+
+  private record Sale(long seller, int day, String currency, long cents) {}
+
+  private record Total(long seller, long count, long cents) {}
+
+  private final RollupFixture fixture = new RollupFixture(RollupFixture.SALES_DDL, 2);
+  private final List<Sale> sales = new ArrayList<>();
+  private final NavigableMap<Long, List<Sale>> salesBySnapshot = new TreeMap<>();
+  private Random random;
+  private Amounts amounts;
+  private int currencyCount;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("snaproll.test.seeds", 12));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void rankingsEqualTheModel(int seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    amounts = Amounts.values()[seed % Amounts.values().length];
+    currencyCount = seed % 5 == 4 ? 300 : 2;
+    long pinnedId = 5;
+    boolean hadColumns = false;
+    for (long id = 1; id <= 50; id++) {
+      applyRandomChanges(id);
+      fixture.release(id - 3, pinnedId);
+      salesBySnapshot.headMap(id - 3).keySet().removeIf(oldId -> oldId != pinnedId);
+      if (id == 40 && random.nextBoolean()) {
+        Arrays.setAll(
+            fixture.shards,
+            i -> Shard.restore(fixture.schema, i, 40, fixture.shards[i].writeCheckpoint(40)));
+        salesBySnapshot.headMap(id).clear();
+      }
+      List<Long> readableIds = List.copyOf(salesBySnapshot.keySet());
+      for (int i = 0; i < 10; i++) {
+        checkRanking(i < 5 ? id : readableIds.get(random.nextInt(readableIds.size())));
+      }
+      hadColumns |= hasColumns();
+    }
+    assertThat(hadColumns).isTrue();
+  }
+
+  /** Snapshot 25 retracts most rows, so that the tables are compacted. */
+  private void applyRandomChanges(long snapshotId) {
+    for (int i = snapshotId == 25 ? sales.size() * 19 / 20 : sales.size() / 100; i > 0; i--) {
+      Sale sale = sales.remove(random.nextInt(sales.size()));
+      fixture.retractRow(sale.seller, sale.day, sale.currency, sale.cents);
+    }
+    for (int i = random.nextInt(3) == 0 ? 1_000 : 20; i > 0; i--) {
+      int seller = 1 + random.nextInt(100 + 4 * (int) snapshotId);
+      String currency = "C" + (random.nextInt(4) > 0 ? 0 : random.nextInt(currencyCount));
+      Sale sale =
+          new Sale(seller, random.nextInt(DAY_COUNT), currency, drawCents(seller, snapshotId));
+      sales.add(sale);
+      fixture.addRow(sale.seller, sale.day, sale.currency, sale.cents);
+    }
+    salesBySnapshot.put(fixture.commitSnapshot(), List.copyOf(sales));
+  }
+
+  private long drawCents(int seller, long snapshotId) {
+    return switch (amounts) {
+      case SKEWED -> random.nextLong(1L << 40) / seller / seller;
+      case EQUAL -> (1L << 30) + random.nextInt(3);
+      case TIED -> random.nextInt(2);
+      case SIGNED -> random.nextLong(-1L << 30, 1L << 30) / seller;
+      case NEGATIVE -> -random.nextLong(1L << 30);
+      case GROWING -> random.nextLong(1L << snapshotId);
+    };
+  }
+
+  private void checkRanking(long snapshotId) {
+    int firstDay = random.nextInt(DAY_COUNT);
+    int lastDay = firstDay + random.nextInt(1 << random.nextInt(7));
+    String currency = "C" + (random.nextBoolean() ? 0 : random.nextInt(currencyCount + 1));
+    int limit = 1 + random.nextInt(1 << random.nextInt(7));
+    boolean descending = random.nextInt(4) > 0;
+    boolean byCount = random.nextInt(5) == 0;
+    Map<Long, Total> totals = new TreeMap<>();
+    for (Sale sale : salesBySnapshot.get(snapshotId)) {
+      if (sale.day >= firstDay && sale.day <= lastDay && sale.currency.equals(currency)) {
+        totals.merge(
+            sale.seller,
+            new Total(sale.seller, 1, sale.cents),
+            (left, right) -> new Total(left.seller, left.count + 1, left.cents + right.cents));
+      }
+    }
+    Comparator<Total> order = Comparator.comparingLong(byCount ? Total::count : Total::cents);
+    String expected =
+        totals.values().stream()
+            .sorted(descending ? order.reversed() : order)
+            .limit(limit)
+            .map(total -> "[%d,%d,%d]".formatted(total.seller, total.count, total.cents))
+            .collect(Collectors.joining(",", "[", "]"));
+    String text =
+        "daily?currency=%s&day.gte=%s&day.lte=%s&group_by=seller_id&order_by=%s%s&limit=%d"
+            .formatted(
+                currency,
+                LocalDate.ofEpochDay(firstDay),
+                LocalDate.ofEpochDay(lastDay),
+                descending ? "-" : "",
+                byCount ? "sale_count" : "net_cents",
+                limit);
+    assertThat(fixture.readRows(text, snapshotId))
+        .as("%s at snapshot %d", text, snapshotId)
+        .isEqualTo(expected);
+  }
+
+  private boolean hasColumns() {
+    Table table = fixture.shards[0].getTable(fixture.schema.views().getFirst(), false);
+    return table.cells().pages().listPages().stream()
+        .anyMatch(page -> page.listColumns().length > 0);
+  }
+}
