@@ -18,9 +18,6 @@ final class RowOrder {
   /** One column of {@code order_by}. */
   record Key(ResultColumn column, boolean descending) {}
 
-  /** A counting sort by time may have this many counters beyond twice the number of rows. */
-  private static final int EXTRA_TIME_COUNT = 1_024;
-
   private final Key[] keys;
   private final Key[] keysWithoutTime;
   private final boolean hasMeasure;
@@ -48,17 +45,11 @@ final class RowOrder {
 
   /** Returns the indexes of the first {@code limit} rows, in order. */
   int[] sort(Rows rows, long limit) {
-    int[] indexes = new int[rows.size()];
-    for (int row = 0; row < indexes.length; row++) {
-      indexes[row] = row;
-    }
-    if (indexes.length > 1) {
-      int[] sorted = hasMeasure ? null : sortByCounting(rows, indexes);
-      if (sorted != null) {
-        indexes = sorted;
-      } else {
-        IntArrays.mergeSort(indexes, (left, right) -> compare(rows, left, right));
-      }
+    int[] indexes = hasMeasure || rows.size() < 2 ? null : sortByRanks(rows);
+    if (indexes == null) {
+      indexes = new int[rows.size()];
+      Arrays.setAll(indexes, i -> i);
+      IntArrays.mergeSort(indexes, (left, right) -> compare(rows, left, right));
     }
     return limit < indexes.length ? Arrays.copyOf(indexes, (int) limit) : indexes;
   }
@@ -78,67 +69,43 @@ final class RowOrder {
   }
 
   /**
-   * Compares only the keys, which many rows share, and then sorts the rows with a stable pass for
-   * the key columns after the time, the time, and the key columns before it. Returns null if the
-   * times are too far apart.
+   * Compares only the keys, which many rows share. Returns null if the times are too far apart for
+   * a {@link RadixSorter}.
    */
-  private int @Nullable [] sortByCounting(Rows rows, int[] indexes) {
+  private int @Nullable [] sortByRanks(Rows rows) {
     long minTime = Long.MAX_VALUE;
     long maxTime = Long.MIN_VALUE;
-    for (int row = 0; row < indexes.length; row++) {
+    for (int row = 0; row < rows.size(); row++) {
       minTime = Math.min(minTime, rows.getTime(row));
       maxTime = Math.max(maxTime, rows.getTime(row));
     }
     long timeSpan = LongMath.saturatedSubtract(maxTime, minTime);
-    if (timeSpan > Math.min(1 << 30, 2L * indexes.length + EXTRA_TIME_COUNT)) {
+    if (timeSpan >= RadixSorter.computeMaxRadix(rows.size())) {
       return null;
     }
-    int[] digits = new int[indexes.length];
-    if (timePosition < keysWithoutTime.length) {
-      int rankCount = rankKeys(rows, timePosition, keysWithoutTime.length, digits);
-      indexes = sortByDigits(indexes, digits, rankCount);
-    }
+    RadixSorter sorter = new RadixSorter(rows.size());
+    addKeyRanks(rows, timePosition, keysWithoutTime.length, sorter);
     if (timeSpan > 0) {
       boolean descending = keys[timePosition].descending;
-      for (int row = 0; row < digits.length; row++) {
-        digits[row] =
-            (int) (descending ? maxTime - rows.getTime(row) : rows.getTime(row) - minTime);
+      sorter.startDigit((int) timeSpan + 1);
+      for (int row = 0; row < rows.size(); row++) {
+        sorter.setDigit(
+            row, (int) (descending ? maxTime - rows.getTime(row) : rows.getTime(row) - minTime));
       }
-      indexes = sortByDigits(indexes, digits, (int) timeSpan + 1);
     }
-    if (timePosition > 0) {
-      indexes = sortByDigits(indexes, digits, rankKeys(rows, 0, timePosition, digits));
-    }
-    return indexes;
+    addKeyRanks(rows, 0, timePosition, sorter);
+    return sorter.sortRows();
   }
 
-  private static int[] sortByDigits(int[] indexes, int[] digits, int digitCount) {
-    if (digitCount == 1) {
-      return indexes;
+  /** Adds the ranks by {@code keysWithoutTime} from index {@code from} up to {@code to}. */
+  private void addKeyRanks(Rows rows, int from, int to, RadixSorter sorter) {
+    if (from == to) {
+      return;
     }
-    int[] starts = new int[digitCount + 1];
-    for (int digit : digits) {
-      starts[digit + 1]++;
-    }
-    for (int digit = 1; digit < digitCount; digit++) {
-      starts[digit] += starts[digit - 1];
-    }
-    int[] sorted = new int[indexes.length];
-    for (int row : indexes) {
-      sorted[starts[digits[row]]++] = row;
-    }
-    return sorted;
-  }
-
-  /**
-   * Sets each row's digit to the rank of its key by {@code keysWithoutTime} from index {@code from}
-   * up to {@code to}, and returns the number of ranks.
-   */
-  private int rankKeys(Rows rows, int from, int to, int[] digits) {
     int[] ranks = new int[rows.keyCount()];
-    int[] keyIndexes = new int[Math.min(ranks.length, digits.length)];
+    int[] keyIndexes = new int[Math.min(ranks.length, rows.size())];
     int count = 0;
-    for (int row = 0; row < digits.length; row++) {
+    for (int row = 0; row < rows.size(); row++) {
       if (ranks[rows.getKeyIndex(row)] == 0) {
         ranks[rows.getKeyIndex(row)] = -1;
         keyIndexes[count++] = rows.getKeyIndex(row);
@@ -151,10 +118,10 @@ final class RowOrder {
       rank += i > 0 && comparator.compare(keyIndexes[i - 1], keyIndexes[i]) != 0 ? 1 : 0;
       ranks[keyIndexes[i]] = rank;
     }
-    for (int row = 0; row < digits.length; row++) {
-      digits[row] = ranks[rows.getKeyIndex(row)];
+    sorter.startDigit(rank + 1);
+    for (int row = 0; row < rows.size(); row++) {
+      sorter.setDigit(row, ranks[rows.getKeyIndex(row)]);
     }
-    return rank + 1;
   }
 
   private int compareKeys(Rows rows, int from, int to, int leftKeyIndex, int rightKeyIndex) {

@@ -31,7 +31,6 @@ final class Page {
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final CoarseColumns[] NO_COLUMNS = {};
   private static final int ENTRY_LENGTH = 2;
-  private static final int CACHE_LINE_LENGTH = 8;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
   private static final int OBJECT_BYTES = 160;
 
@@ -127,27 +126,6 @@ final class Page {
   /** Loads the cache line of a series' entry, without a branch that depends on it. */
   long prefetchEntry(int seriesIndex) {
     return directory[computeHomeEntry(seriesIndex) * ENTRY_LENGTH];
-  }
-
-  /** Loads the cache lines of the two rows whose difference is the total of a range of slots. */
-  long prefetchTotal(long location, int fromSlot, int toSlot) {
-    int fromRow = countRowsBefore(getSlotMask(location), fromSlot);
-    int toRow = countRowsBefore(getSlotMask(location), toSlot);
-    int last = getOffset(location) + (toRow - 1) * width;
-    int previous = fromRow == 0 ? last : getOffset(location) + (fromRow - 1) * width;
-    return toRow == 0 ? 0 : slab[previous] | slab[last + width - 1];
-  }
-
-  /** Loads the cache lines of the cells in a range of slots. */
-  long prefetchCells(long location, int fromSlot, int toSlot) {
-    int start = Math.max(0, countRowsBefore(getSlotMask(location), fromSlot) - 1) * width;
-    long bits = 0;
-    for (int index = countRowsBefore(getSlotMask(location), toSlot) * width - 1;
-        index >= start;
-        index -= CACHE_LINE_LENGTH) {
-      bits |= slab[getOffset(location) + index];
-    }
-    return bits;
   }
 
   /** Returns the location of a series' block, which is 0 if it has none. */

@@ -12,15 +12,17 @@ import java.util.function.IntUnaryOperator;
  * have a bound of their own, and the <em>floor</em> bounds all other series. A series' bound never
  * decreases, so it holds for every snapshot and needs no versions.
  *
- * <p>A partition is one array: each accumulator's floor, then each accumulator's leaders. A leader
- * is one long, its rounded bound and its series index, or 0 if it is unused. The writer raises the
- * floor before it replaces a leader, and a reader reads the floor last.
+ * <p>A partition is one array: each accumulator's floor, then each one's highest bound, then each
+ * one's leaders. A leader is one long, its rounded bound and its series index, or 0 if it is
+ * unused. The writer raises the floor before it replaces a leader, and a reader reads the floor
+ * last.
  */
 final class SeriesBounds {
   static final int MAX_LEADER_COUNT = 16;
 
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long[][] NO_PARTITIONS = {};
+  private static final int HEADER_ROW_COUNT = 2;
   private static final int FRACTION_BITS = 24;
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
@@ -53,8 +55,8 @@ final class SeriesBounds {
     if (array.length == 0) {
       return 0;
     }
-    int leaderCount = array.length / width - 1;
-    int start = width + accumulatorIndex * leaderCount;
+    int leaderCount = array.length / width - HEADER_ROW_COUNT;
+    int start = HEADER_ROW_COUNT * width + accumulatorIndex * leaderCount;
     for (int i = 0; i < leaderCount; i++) {
       leaders[offset + i] = (long) ELEMENTS.getAcquire(array, start + i);
     }
@@ -64,16 +66,7 @@ final class SeriesBounds {
   /** Returns the highest bound of any series in a partition. */
   long findMaxBound(int partition, int accumulatorIndex) {
     long[] array = getPartition(partition);
-    int leaderCount = array.length / width - 1;
-    long highest = 0;
-    for (int i = 0; i < leaderCount; i++) {
-      int index = width + accumulatorIndex * leaderCount + i;
-      highest = Math.max(highest, (long) ELEMENTS.getOpaque(array, index));
-    }
-    VarHandle.acquireFence();
-    return array.length == 0
-        ? 0
-        : Math.max(getBound(highest), (long) ELEMENTS.getOpaque(array, accumulatorIndex));
+    return array.length == 0 ? 0 : (long) ELEMENTS.getOpaque(array, width + accumulatorIndex);
   }
 
   /** Must be called for each cell that is stored, before {@link #raiseBounds}. Writer only. */
@@ -110,7 +103,7 @@ final class SeriesBounds {
   SeriesBounds renumberSeries(IntUnaryOperator mapping) {
     long[][] copies = Arrays.stream(partitions).map(long[]::clone).toArray(long[][]::new);
     for (long[] array : copies) {
-      for (int i = width; i < array.length; i++) {
+      for (int i = HEADER_ROW_COUNT * width; i < array.length; i++) {
         int newIndex = array[i] == 0 ? Page.ABSENT : mapping.applyAsInt(getSeriesIndex(array[i]));
         array[i] = newIndex == Page.ABSENT ? 0 : createLeader(newIndex, getBound(array[i]));
       }
@@ -142,11 +135,13 @@ final class SeriesBounds {
 
   /** Returns false if the array has to grow first. Leaders compare as their bounds do. */
   private boolean tryRaiseBound(long[] array, int accumulatorIndex, long leader) {
-    int leaderCount = array.length / width - 1;
+    int leaderCount = array.length / width - HEADER_ROW_COUNT;
     if (leaderCount <= 0) {
       return false;
     }
-    int start = width + accumulatorIndex * leaderCount;
+    int start = HEADER_ROW_COUNT * width + accumulatorIndex * leaderCount;
+    int highestIndex = width + accumulatorIndex;
+    ELEMENTS.setOpaque(array, highestIndex, Math.max(array[highestIndex], getBound(leader)));
     int lowest = start;
     for (int i = start; i < start + leaderCount; i++) {
       if (getSeriesIndex(array[i]) == getSeriesIndex(leader) && array[i] != 0) {
@@ -166,12 +161,18 @@ final class SeriesBounds {
 
   private long[] growPartition(int partition) {
     long[] old = getPartition(partition);
-    int oldCount = Math.max(0, old.length / width - 1);
+    int oldCount = Math.max(0, old.length / width - HEADER_ROW_COUNT);
     int newCount = Math.max(1, 2 * oldCount);
-    long[] array = new long[width * (1 + newCount)];
+    long[] array = new long[width * (HEADER_ROW_COUNT + newCount)];
     for (int i = 0; i < width && oldCount > 0; i++) {
       array[i] = old[i];
-      System.arraycopy(old, width + i * oldCount, array, width + i * newCount, oldCount);
+      array[width + i] = old[width + i];
+      System.arraycopy(
+          old,
+          HEADER_ROW_COUNT * width + i * oldCount,
+          array,
+          HEADER_ROW_COUNT * width + i * newCount,
+          oldCount);
     }
     long[][] grown = Arrays.copyOf(partitions, Math.max(partitions.length, partition + 1));
     Arrays.fill(grown, partitions.length, grown.length, LongArrays.EMPTY_ARRAY);

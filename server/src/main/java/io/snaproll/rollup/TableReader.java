@@ -115,18 +115,21 @@ public final class TableReader {
       }
     }
     int cellCount = 0;
+    BlockPrefetcher prefetcher =
+        new BlockPrefetcher(width, series.length * slices.size() * (byTime ? 6 : 2));
     for (int i = 0; i < slices.size(); i++) {
       Slice slice = slices.get(i);
       for (int seriesIndex : series) {
         long location = slice.page().findLocation(seriesIndex);
         cellCount += Integer.bitCount(Blocks.getSlotMask(location) & slice.getSlotMask());
-        bits |=
-            byTime
-                ? slice.page().prefetchCells(location, slice.fromSlot(), slice.toSlot())
-                : slice.page().prefetchTotal(location, slice.fromSlot(), slice.toSlot());
+        if (byTime) {
+          prefetcher.addCells(slice.page(), location, slice.fromSlot(), slice.toSlot());
+        } else {
+          prefetcher.addTotal(slice.page(), location, slice.fromSlot(), slice.toSlot());
+        }
       }
     }
-    prefetchedBits = bits;
+    prefetchedBits = bits | prefetcher.loadElements();
     return cellCount;
   }
 
