@@ -36,6 +36,8 @@ final class EventFileWriter {
   private static final int PARQUET_VERSION = 2;
   private static final int MAX_ROW_GROUP_ROW_COUNT = 64 << 10;
   private static final long MAX_ROW_GROUP_BYTES = 16 << 20;
+  private static final int TYPICAL_FOOTER_BYTES = 2 << 10;
+  private static final int TYPICAL_ROW_BYTES = 40;
 
   /** The size of the open row group is checked after this many rows at most. */
   private static final int MAX_SLICE_ROW_COUNT = 1 << 10;
@@ -43,7 +45,7 @@ final class EventFileWriter {
   private final Table table;
   private final FileLayout layout;
   private final FileSchema schema;
-  private final ByteWriter file = new ByteWriter(4 << 10);
+  private final ByteWriter file;
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final RowBatch openRows;
   private final LongArrayList openOrigins;
@@ -56,6 +58,7 @@ final class EventFileWriter {
     this.layout = layout;
     schema = layout.createSchema(table);
     int capacity = (int) Math.min(expectedRowCount, MAX_ROW_GROUP_ROW_COUNT);
+    file = new ByteWriter(TYPICAL_FOOTER_BYTES + capacity * TYPICAL_ROW_BYTES);
     openRows = new RowBatch(table, capacity);
     openOrigins = new LongArrayList(capacity);
     write(MAGIC);

@@ -31,7 +31,7 @@ public final class IngestService {
   private static final long MAX_LINGER_ROW_COUNT = 2_000;
   private static final int MAX_IN_FLIGHT_GROUP_COUNT = 8;
   private static final long MAX_GROUP_ROW_COUNT = 20_000;
-  private static final long MAX_WAITING_WINDOW_COUNT = 3;
+  private static final long MAX_WAITING_WINDOW_COUNT = 2;
   private static final long MAX_GROUP_BYTES = 16 << 20;
   private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
   private static final int HEAP_DIVISOR = 8;

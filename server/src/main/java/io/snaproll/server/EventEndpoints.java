@@ -124,6 +124,8 @@ final class EventEndpoints {
             : EventFormat.JSON_LINES;
     try (EventBody body = new EventBody(decompress(request))) {
       List<RowBatch> batches = parser.parse(body, format, table);
+      // The request outlives its commit, which may wait for seconds.
+      request.bodyChunks().clear();
       return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));
     } catch (IOException e) {
       throw RequestException.invalid("the body is not valid gzip: " + e.getMessage());

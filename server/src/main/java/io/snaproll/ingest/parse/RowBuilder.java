@@ -23,6 +23,8 @@ import java.util.List;
  */
 final class RowBuilder {
   private static final int MAX_ASCII_VALUE_LENGTH = 48;
+  private static final int MAX_SHARED_STRING_BYTES = 24;
+  private static final int RECENT_STRING_COUNT = 64;
 
   private final RowBatch batch;
   private final RowValidator validator;
@@ -31,6 +33,7 @@ final class RowBuilder {
   private final boolean[] claimed;
   private final byte[][] fieldNames;
   private final char[] asciiText = new char[MAX_ASCII_VALUE_LENGTH];
+  private final byte[][] recentStrings = new byte[RECENT_STRING_COUNT][];
 
   /** At {@code i + 1}, the field that last followed field {@code i}; at 0, the last first field. */
   private final int[] successors;
@@ -116,13 +119,27 @@ final class RowBuilder {
   void setField(int fieldIndex, byte[] utf8, int start, int end) {
     int length = end - start;
     if (getType(fieldIndex).isVarchar()) {
-      batch.setBytes(fieldIndex, rowIndex, Arrays.copyOfRange(utf8, start, end));
+      batch.setBytes(fieldIndex, rowIndex, copyOrShare(utf8, start, end));
     } else if (tryCopyAscii(utf8, start, length)) {
       setField(fieldIndex, asciiText, 0, length);
     } else {
       char[] text = new String(utf8, start, length, UTF_8).toCharArray();
       setField(fieldIndex, text, 0, text.length);
     }
+  }
+
+  /** Rows share repeated short strings, which leaves the collector fewer objects to trace. */
+  private byte[] copyOrShare(byte[] utf8, int start, int end) {
+    if (start == end || end - start > MAX_SHARED_STRING_BYTES) {
+      return Arrays.copyOfRange(utf8, start, end);
+    }
+    int slot = (utf8[start] * 31 + utf8[end - 1] * 7 + end - start) & (recentStrings.length - 1);
+    byte[] recent = recentStrings[slot];
+    if (recent == null || !Arrays.equals(utf8, start, end, recent, 0, recent.length)) {
+      recent = Arrays.copyOfRange(utf8, start, end);
+      recentStrings[slot] = recent;
+    }
+    return recent;
   }
 
   private boolean tryCopyAscii(byte[] utf8, int start, int length) {

@@ -19,7 +19,7 @@ import tools.jackson.core.JsonToken;
  * syntax and its errors. The parsing thread owns it.
  */
 final class ScanningJsonReader {
-  private static final int MIN_BUFFER_BYTES = 2 << 10;
+  private static final int MIN_BUFFER_BYTES = 4 << 10;
 
   /** No string in the buffer can exceed {@link EventParser#MAX_STRING_BYTES}. */
   private static final int MAX_BUFFER_BYTES = EventParser.MAX_STRING_BYTES;
@@ -64,13 +64,13 @@ final class ScanningJsonReader {
     }
   }
 
-  /** Keeps the unread bytes, appends more, and returns whether the body has ended. */
+  /** Keeps the incomplete line, appends more bytes, and returns whether the body has ended. */
   private boolean fillBuffer() throws IOException {
     byte[] previous = buffer;
-    if (buffer.length < MAX_BUFFER_BYTES) {
+    size -= offset;
+    if (buffer.length < MAX_BUFFER_BYTES && size >= buffer.length / 2) {
       buffer = new byte[Math.clamp(4L * buffer.length, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES)];
     }
-    size -= offset;
     System.arraycopy(previous, offset, buffer, 0, size);
     offset = 0;
     int capacity = buffer.length - SPARE_BYTES;

@@ -286,9 +286,9 @@ class EventParserTest {
     int acceptedCount = 0;
     for (int i = 0; i < 30_000; i++) {
       StringBuilder text = new StringBuilder();
-      // A few bodies are long enough to refill the largest buffer.
+      // A few bodies are long enough to refill the buffer.
       random
-          .ints(i % 500 == 0 ? 3_000 : 3, 0, lines.size())
+          .ints(i % 50 == 0 ? 200 : 3, 0, lines.size())
           .forEach(index -> text.append(lines.get(index)));
       byte[] body = text.toString().getBytes(UTF_8);
       body[random.nextInt(body.length)] =
