@@ -20,7 +20,11 @@ record ChangeRange(int bucketId, long firstSnapshotId, long lastSnapshotId, List
   }
 
   long estimateSizeBytes() {
-    return frames.stream().mapToLong(Frame::estimateSizeBytes).sum();
+    long sizeBytes = 0;
+    for (Frame frame : frames) {
+      sizeBytes += frame.estimateSizeBytes();
+    }
+    return sizeBytes;
   }
 
   ChangeRange retainShards(BitSet shardIds, int shardCount) {

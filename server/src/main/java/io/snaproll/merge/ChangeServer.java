@@ -13,11 +13,12 @@ import java.util.concurrent.Executor;
 
 /**
  * Holds each subscription's latest fetch until the tails have news for it. The coordinator thread
- * owns it; filtering and serialization run on a thread of their own.
+ * owns it; a reply that is large or needs filtering is sent from another thread.
  */
 final class ChangeServer {
   private static final long FETCH_EXPIRY_MILLIS = 4 * ChangeSubscription.FETCH_TIMEOUT_MILLIS;
   private static final long TARGET_REPLY_BYTES = 4L << 20;
+  private static final long MAX_INLINE_REPLY_BYTES = 256L << 10;
 
   /** A larger frame is trimmed from its tail once it is durable, and is read from the lake. */
   private static final long MAX_FRAME_BYTES = BucketReplica.MAX_BUFFER_BYTES;
@@ -26,12 +27,14 @@ final class ChangeServer {
 
   private final Cluster cluster;
   private final List<Bucket> buckets;
+  private final int shardCount;
   private final Executor sendExecutor;
   private final Map<Long, PendingFetch> fetchesBySubscriptionId = new LinkedHashMap<>();
 
   ChangeServer(Cluster cluster, List<Bucket> buckets) {
     this.cluster = cluster;
     this.buckets = buckets;
+    shardCount = cluster.lake().config().shardCount();
     sendExecutor = cluster.environment().createExecutor("change-send", 1);
   }
 
@@ -81,21 +84,23 @@ final class ChangeServer {
     if (ranges.isEmpty() && !mustRedirect) {
       return false;
     }
-    sendExecutor.execute(() -> send(fetch, ranges, trimmedSnapshotIds));
+    BitSet shardIds = BitSet.valueOf(request.shardIds());
+    if (replyBytes <= MAX_INLINE_REPLY_BYTES && shardIds.nextClearBit(0) >= shardCount) {
+      send(fetch, ranges, trimmedSnapshotIds);
+    } else {
+      sendExecutor.execute(
+          () -> send(fetch, ranges.stream().map(range -> range.retainShards(shardIds, shardCount)).toList(), trimmedSnapshotIds));
+    }
     return true;
   }
 
   private void send(PendingFetch fetch, List<ChangeRange> ranges, long[] trimmedSnapshotIds) {
     FetchChanges request = fetch.request();
-    BitSet shardIds = BitSet.valueOf(request.shardIds());
-    int shardCount = cluster.lake().config().shardCount();
-    List<ChangeRange> retained =
-        ranges.stream().map(range -> range.retainShards(shardIds, shardCount)).toList();
     cluster
         .transport()
         .send(
             fetch.sender(),
             new ChangesFetched(
-                request.subscriptionId(), request.requestId(), retained, trimmedSnapshotIds));
+                request.subscriptionId(), request.requestId(), ranges, trimmedSnapshotIds));
   }
 }

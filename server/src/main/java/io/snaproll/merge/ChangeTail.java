@@ -1,10 +1,10 @@
 package io.snaproll.merge;
 
 import io.snaproll.merge.ChangeRange.Frame;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,7 @@ final class ChangeTail {
   private record TimedFrame(Frame frame, long appendMillis) {}
 
   private final int bucketId;
-  private final NavigableMap<Long, TimedFrame> frames = new TreeMap<>();
+  private final Deque<TimedFrame> frames = new ArrayDeque<>();
   private long firstSnapshotId;
   private long lastSnapshotId;
   private long sizeBytes;
@@ -38,21 +38,19 @@ final class ChangeTail {
   }
 
   void append(ChangeRange range, long nowMillis) {
-    range
-        .frames()
-        .forEach(frame -> frames.put(frame.snapshotId(), new TimedFrame(frame, nowMillis)));
+    range.frames().forEach(frame -> frames.addLast(new TimedFrame(frame, nowMillis)));
     sizeBytes += range.estimateSizeBytes();
     lastSnapshotId = range.lastSnapshotId();
   }
 
   /** Drops frames up to {@code durableSnapshotId} that are old or exceed {@code maxSizeBytes}. */
   void trim(long durableSnapshotId, long maxSizeBytes, long nowMillis) {
-    while (!frames.isEmpty() && frames.firstKey() <= durableSnapshotId) {
-      TimedFrame oldest = frames.firstEntry().getValue();
+    while (!frames.isEmpty() && frames.getFirst().frame().snapshotId() <= durableSnapshotId) {
+      TimedFrame oldest = frames.getFirst();
       if (sizeBytes <= maxSizeBytes && nowMillis - oldest.appendMillis() < RETENTION_MILLIS) {
         return;
       }
-      frames.pollFirstEntry();
+      frames.removeFirst();
       sizeBytes -= oldest.frame().estimateSizeBytes();
       firstSnapshotId = oldest.frame().snapshotId() + 1;
     }
@@ -66,11 +64,18 @@ final class ChangeTail {
     if (fromSnapshotId < firstSnapshotId) {
       return null;
     }
+    // Nearly every read is for the last frame.
+    Deque<Frame> requested = new ArrayDeque<>();
+    for (TimedFrame timed : frames.reversed()) {
+      if (timed.frame().snapshotId() < fromSnapshotId) {
+        break;
+      }
+      requested.addFirst(timed.frame());
+    }
     List<Frame> selected = new ArrayList<>();
     long selectedBytes = 0;
     long toSnapshotId = lastSnapshotId;
-    for (TimedFrame timed : frames.tailMap(fromSnapshotId, true).values()) {
-      Frame frame = timed.frame();
+    for (Frame frame : requested) {
       if (selectedBytes >= targetBytes || frame.changes().length > maxFrameBytes) {
         toSnapshotId = frame.snapshotId() - 1;
         break;

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads consecutive snapshots ahead of a pipeline, within a memory bound. Small files are read in
@@ -147,50 +149,49 @@ final class EventPrefetcher {
     return new EventReader(cluster.lake(), cluster::state);
   }
 
-  /** Reads each small file of a snapshot in a task of its own. */
+  /** Reads each small file of a snapshot in a task of its own; the last one wakes the coordinator. */
   private final class SnapshotRead {
     private final Executor executor;
     private final Snapshot snapshot;
     private final long reservedBytes;
     private final SnapshotEvents[] parts;
-    private int readFileCount;
-    private boolean failed;
+    private final AtomicInteger unreadFileCount;
+    private volatile @Nullable IOException failure;
 
     SnapshotRead(Executor executor, Snapshot snapshot, long reservedBytes) {
       this.executor = executor;
       this.snapshot = snapshot;
       this.reservedBytes = reservedBytes;
       parts = new SnapshotEvents[snapshot.files().size()];
+      unreadFileCount = new AtomicInteger(parts.length);
     }
 
     void start() {
-      for (int fileIndex = 0; fileIndex < parts.length; fileIndex++) {
-        readFile(fileIndex);
+      for (int i = 0; i < parts.length; i++) {
+        int fileIndex = i;
+        executor.execute(() -> readFile(fileIndex));
       }
     }
 
     private void readFile(int fileIndex) {
-      IoTask.submit(
-          executor,
-          context.coordinator(),
-          () -> {
-            RowBatch rows =
-                SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex)).decode();
-            SnapshotEvents part =
-                SnapshotEvents.partition(snapshot.id(), List.of(rows), bucketCount);
-            return () -> {
-              parts[fileIndex] = part;
-              if (++readFileCount == parts.length) {
-                finish(SnapshotEvents.concatenate(List.of(parts)));
-              }
-            };
-          },
-          failure -> {
-            if (!failed) {
-              failed = true;
-              retry(snapshot.id(), failure, this::readAgain);
-            }
-          });
+      try {
+        RowBatch rows = SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex)).decode();
+        parts[fileIndex] = SnapshotEvents.partition(snapshot.id(), List.of(rows), bucketCount);
+      } catch (IOException e) {
+        failure = e;
+      }
+      if (unreadFileCount.decrementAndGet() == 0) {
+        context.coordinator().execute(this::finishFiles);
+      }
+    }
+
+    private void finishFiles() {
+      IOException lastFailure = failure;
+      if (lastFailure == null) {
+        finish(SnapshotEvents.concatenate(List.of(parts)));
+      } else {
+        retry(snapshot.id(), lastFailure, this::readAgain);
+      }
     }
 
     /** Starts from the current state, because a pack may have replaced the files. */
@@ -202,7 +203,7 @@ final class EventPrefetcher {
             SnapshotEvents events = read(createReader(), snapshot.id());
             return () -> finish(events);
           },
-          failure -> retry(snapshot.id(), failure, this::readAgain));
+          cause -> retry(snapshot.id(), cause, this::readAgain));
     }
 
     private void finish(SnapshotEvents events) {

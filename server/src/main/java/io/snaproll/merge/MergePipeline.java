@@ -18,7 +18,9 @@ final class MergePipeline {
   private static final Logger LOG = LoggerFactory.getLogger(MergePipeline.class);
   private static final long MIN_JOIN_DISTANCE = 1_024;
   private static final long MAX_START_DELAY_MILLIS = 500;
-  private static final int MIN_ROWS_PER_TASK = 512;
+
+  /** A smaller step costs less than waking other threads and moving its rows to their caches. */
+  private static final int MIN_ROWS_PER_TASK = 2_048;
 
   private final MergeContext context;
   private final List<BucketReplica> replicas = new ArrayList<>();
@@ -110,15 +112,19 @@ final class MergePipeline {
     }
   }
 
-  private void startMerge(List<SnapshotEvents> snapshots, Executor executor) {
+  private void startMerge(List<SnapshotEvents> snapshots, Executor workerExecutor) {
     List<Supplier<Runnable>> merges = new ArrayList<>();
     for (BucketReplica replica : replicas) {
       if (replica.getSnapshotId() < snapshots.getLast().snapshotId()) {
         merges.add(replica.beginMerge(snapshots));
       }
     }
-    long rowCount = snapshots.stream().mapToLong(SnapshotEvents::rowCount).sum();
+    long rowCount = 0;
+    for (SnapshotEvents snapshot : snapshots) {
+      rowCount += snapshot.rowCount();
+    }
     int taskCount = Math.clamp(rowCount / MIN_ROWS_PER_TASK, 1, merges.size());
+    Executor executor = live && taskCount == 1 ? Runnable::run : workerExecutor;
     for (var task : Lists.partition(merges, Math.ceilDiv(merges.size(), taskCount))) {
       runningTaskCount++;
       executor.execute(
