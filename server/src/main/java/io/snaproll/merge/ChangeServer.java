@@ -89,7 +89,11 @@ final class ChangeServer {
       send(fetch, ranges, trimmedSnapshotIds);
     } else {
       sendExecutor.execute(
-          () -> send(fetch, ranges.stream().map(range -> range.retainShards(shardIds, shardCount)).toList(), trimmedSnapshotIds));
+          () ->
+              send(
+                  fetch,
+                  ranges.stream().map(range -> range.retainShards(shardIds, shardCount)).toList(),
+                  trimmedSnapshotIds));
     }
     return true;
   }

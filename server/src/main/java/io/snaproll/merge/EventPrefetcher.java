@@ -149,7 +149,9 @@ final class EventPrefetcher {
     return new EventReader(cluster.lake(), cluster::state);
   }
 
-  /** Reads each small file of a snapshot in a task of its own; the last one wakes the coordinator. */
+  /**
+   * Reads each small file of a snapshot in a task of its own; the last one wakes the coordinator.
+   */
   private final class SnapshotRead {
     private final Executor executor;
     private final Snapshot snapshot;

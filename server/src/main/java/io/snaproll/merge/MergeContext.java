@@ -15,7 +15,8 @@ import java.util.function.BiFunction;
  * What the parts of a {@link MergeService} share. Each kind of blocking work has its own threads,
  * so that a replay, a download or an upload never queues ahead of the live path.
  *
- * @param coordinator the single thread that owns all control state; it re-evaluates that state after each task, and blocks only on the local index, in a small step of the live pipeline
+ * @param coordinator the single thread that owns all control state; it re-evaluates that state
+ *     after each task, and blocks only on the local index, in a small step of the live pipeline
  */
 record MergeContext(
     Cluster cluster,

@@ -129,6 +129,9 @@ final class MergePipeline {
       runningTaskCount++;
       executor.execute(
           () -> {
+            if (taskCount == 1) {
+              snapshots.forEach(SnapshotEvents::prefetchRows);
+            }
             List<Runnable> results = task.stream().map(Supplier::get).toList();
             context.coordinator().execute(() -> finishTask(results));
           });

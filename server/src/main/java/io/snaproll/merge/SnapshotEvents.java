@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import io.snaproll.common.ByteWriter;
 import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.merge.index.Prefetch;
 import io.snaproll.schema.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -18,12 +19,12 @@ record SnapshotEvents(
   record BucketEvents(RowBatch rows, IntArrayList rowIndexes, KeyBatch keys) {}
 
   /** A bucket without a row in the batch has null. */
-  record PartitionedBatch(int tableId, @Nullable BucketEvents[] eventsByBucketId) {}
+  record PartitionedBatch(RowBatch rows, @Nullable BucketEvents[] eventsByBucketId) {}
 
   SnapshotEvents {
     batches = new ArrayList<>(batches);
     // Packing changes how tables interleave, and the changes must not depend on it.
-    batches.sort(Comparator.comparingInt(PartitionedBatch::tableId));
+    batches.sort(Comparator.comparingInt(batch -> batch.rows().table().id()));
   }
 
   static SnapshotEvents partition(long snapshotId, List<RowBatch> batches, int bucketCount) {
@@ -32,7 +33,7 @@ record SnapshotEvents(
     long sizeBytes = OVERHEAD_BYTES;
     for (RowBatch rows : batches) {
       @Nullable BucketEvents[] eventsByBucketId = partition(rows, bucketCount);
-      partitioned.add(new PartitionedBatch(rows.table().id(), eventsByBucketId));
+      partitioned.add(new PartitionedBatch(rows, eventsByBucketId));
       rowCount += rows.rowCount();
       sizeBytes += rows.estimateSizeBytes() + (long) rows.rowCount() * Integer.BYTES;
       for (BucketEvents events : eventsByBucketId) {
@@ -54,6 +55,28 @@ record SnapshotEvents(
       sizeBytes += part.sizeBytes();
     }
     return new SnapshotEvents(parts.getFirst().snapshotId(), batches, rowCount, sizeBytes);
+  }
+
+  /**
+   * Moves the rows to this thread's cache in one sequential pass. A bucket reads every few rows of
+   * each column, which would miss the cache one line at a time.
+   */
+  void prefetchRows() {
+    long bits = 0;
+    for (PartitionedBatch batch : batches) {
+      RowBatch rows = batch.rows();
+      boolean[] varchars = RowCodec.flagVarchars(rows.table());
+      for (int columnIndex = 0; columnIndex < varchars.length; columnIndex++) {
+        for (int i = 0; i < rows.rowCount(); i += Long.BYTES) {
+          bits +=
+              varchars[columnIndex]
+                  ? rows.getBytes(columnIndex, i).length
+                  : rows.getLong(columnIndex, i);
+          bits += rows.isNull(columnIndex, i) ? 1 : 0;
+        }
+      }
+    }
+    Prefetch.consume(bits);
   }
 
   static int computeBucketId(long keyHash, int bucketCount) {
