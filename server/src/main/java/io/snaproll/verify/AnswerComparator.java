@@ -9,6 +9,7 @@ import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * Compares the table {@code _groups} of a {@link Recompute} with CSV answers, as multisets of exact
- * values. Both sides stay in DuckDB, so their size is not limited by the heap.
+ * values. Both sides stay in DuckDB, so their size is not limited by the heap. It first prints the
+ * expected rows as the cluster does; equal bytes prove equality at a third of the cost.
  */
 final class AnswerComparator {
   private static final int MAX_CSV_LINE_BYTES = 4 << 20;
@@ -39,6 +41,10 @@ final class AnswerComparator {
     List<String> dimensionNames = dimensions.stream().map(c -> quoteName(c.name())).toList();
     List<String> measureNames = view.measures().stream().map(m -> quoteName(m.name())).toList();
     String expected = formatExpectedQuery(view, dimensions);
+    long groupCount = database.countRows(expected);
+    if (!dimensions.isEmpty() && matchesAsText(expected, dimensions, csvFile)) {
+      return new Comparison(groupCount, 0, List.of());
+    }
     String actual = formatActualQuery(view, dimensions, csvFile);
     if (dimensions.isEmpty()) {
       // The total of a view without groups is a row of zeros and NULLs.
@@ -57,9 +63,25 @@ final class AnswerComparator {
             .formatted(expected, actual));
     String group = dimensions.isEmpty() ? "'total'" : formatStruct(dimensionNames);
     return new Comparison(
-        database.countRows(expected),
+        groupCount,
         database.countRows("SELECT DISTINCT " + group + " FROM _differences"),
         describeDifferences(view, group, formatStruct(measureNames), maxListedCount));
+  }
+
+  /** False proves nothing: the two programs quote some text and print some times differently. */
+  private boolean matchesAsText(String expected, List<Column> dimensions, Path csvFile)
+      throws IOException {
+    Path expectedFile = csvFile.resolveSibling("expected.csv");
+    database.execute(
+        "COPY (SELECT * REPLACE (%s) FROM (%s) AS _expected ORDER BY %s) TO %s (FORMAT csv, HEADER true)"
+            .formatted(
+                joinList(dimensions, AnswerComparator::formatText),
+                expected,
+                joinList(dimensions, dimension -> "_expected." + quoteName(dimension.name())),
+                quoteText(expectedFile.toString())));
+    boolean matches = Files.mismatch(expectedFile, csvFile) == -1;
+    Files.delete(expectedFile);
+    return matches;
   }
 
   private List<String> describeDifferences(View view, String group, String measures, int maxCount)
@@ -131,6 +153,17 @@ final class AnswerComparator {
     // ISO 8601 gives year 10000 a plus sign, which DuckDB refuses.
     return "CAST(%s AS %s) AS %s"
         .formatted(type.isTemporal() ? "ltrim(" + name + ", '+')" : name, type, name);
+  }
+
+  /** Prints a time in ISO 8601, with every digit that DuckDB prints. */
+  private static String formatText(Column dimension) {
+    String text =
+        switch (dimension.type().kind()) {
+          case TIMESTAMP, TIMESTAMPTZ ->
+              "replace(replace(CAST(%1$s AS VARCHAR), ' ', 'T'), '+00', 'Z')";
+          default -> "%1$s";
+        };
+    return (text + " AS %1$s").formatted(quoteName(dimension.name()));
   }
 
   private static String formatStruct(List<String> quotedNames) {

@@ -1,10 +1,13 @@
 package io.snaproll.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.schema.View;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -12,31 +15,59 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import org.duckdb.DuckDBConnection;
 
 /** A private in-memory DuckDB in UTC that loads no extension. One thread uses it. */
 final class DuckDb implements AutoCloseable {
   private static final int MAX_ERROR_LENGTH = 600;
   private static final int MIB_PER_THREAD = 256;
 
-  private final Connection connection;
+  private final DuckDBConnection connection;
+  private int threadCount = 1;
 
   DuckDb() throws IOException {
-    Properties properties = new Properties();
-    properties.put("autoinstall_known_extensions", "false");
-    properties.put("autoload_known_extensions", "false");
-    properties.put("preserve_insertion_order", "false");
-    try {
-      connection = DriverManager.getConnection("jdbc:duckdb:", properties);
-    } catch (SQLException e) {
-      throw convertError(e);
-    }
+    this(openConnection());
+  }
+
+  private DuckDb(DuckDBConnection connection) throws IOException {
+    this.connection = connection;
     // The default calendar follows the locale.
     execute(View.DUCKDB_SETTINGS_SQL + "; SET Calendar = 'gregorian'");
   }
 
+  private static DuckDBConnection openConnection() throws IOException {
+    Properties properties = new Properties();
+    properties.put("autoinstall_known_extensions", "false");
+    properties.put("autoload_known_extensions", "false");
+    properties.put("preserve_insertion_order", "false");
+    // The page cache has the files already, and a second copy would take memory from the queries.
+    properties.put("enable_external_file_cache", "false");
+    try {
+      return DriverManager.getConnection("jdbc:duckdb:", properties).unwrap(DuckDBConnection.class);
+    } catch (SQLException e) {
+      throw convertError(e);
+    }
+  }
+
+  /** Starts to extract and load the native library, which the first instance would wait for. */
+  static void startLoading() {
+    var _ =
+        ForkJoinPool.commonPool()
+            .submit(
+                () -> {
+                  new DuckDb().close();
+                  return null;
+                });
+  }
+
   void limitMemory(int memoryLimitMib, Path spillDirectory) throws IOException {
     // Each thread needs buffers that cannot be spilled.
-    int threadCount =
+    threadCount =
         Math.clamp(memoryLimitMib / MIB_PER_THREAD, 1, Runtime.getRuntime().availableProcessors());
     execute(
         "SET memory_limit = '%dMiB'; SET threads = %d; SET temp_directory = %s"
@@ -49,6 +80,42 @@ final class DuckDb implements AutoCloseable {
     } catch (SQLException e) {
       throw convertError(e);
     }
+  }
+
+  int getThreadCount() {
+    return threadCount;
+  }
+
+  /**
+   * Runs each script on one thread, in a session of its own. A single-threaded aggregate keeps one
+   * row for each group, where a parallel one with many groups stores nearly every input row.
+   */
+  void executeConcurrently(List<String> scripts) throws IOException {
+    execute("SET threads = 1");
+    ExecutorService executor = Executors.newFixedThreadPool(threadCount);
+    try {
+      List<Future<?>> results = new ArrayList<>();
+      for (String script : scripts) {
+        results.add(
+            executor.submit(
+                () -> {
+                  try (DuckDb session = new DuckDb(connection.duplicate())) {
+                    session.execute(script);
+                  }
+                  return null;
+                }));
+      }
+      for (Future<?> result : results) {
+        Uninterruptibles.getUninterruptibly(result);
+      }
+    } catch (ExecutionException e) {
+      Throwables.throwIfInstanceOf(requireNonNull(e.getCause()), IOException.class);
+      throw new IllegalStateException(e);
+    } finally {
+      executor.shutdownNow();
+      executor.close();
+    }
+    execute("SET threads = " + threadCount);
   }
 
   /** Returns the first column of a query's rows. */

@@ -13,8 +13,8 @@ import java.util.List;
  * Evaluates the views of one table in DuckDB, from their own SQL.
  *
  * <p>DuckDB can spill one large operator, but runs out of memory when a query has two. So each
- * stage is a statement of its own, and a view runs over batches of files whose superseded events
- * fit in memory; counts and sums of batches add up. Working names start with an underscore, as no
+ * stage is a statement of its own, and a view runs over batches of files that fit in memory, one
+ * for each thread; counts and sums of batches add up. Working names start with an underscore, as no
  * name in a schema can. One thread uses it, and one instance at a time uses a database.
  */
 public final class Recompute {
@@ -56,14 +56,18 @@ public final class Recompute {
 
   /** Replaces the table {@code _groups} with the view's rows. */
   void evaluateView(View view) throws IOException {
-    String target = "CREATE OR REPLACE TABLE _groups AS ";
-    for (TableSql batch : batches) {
-      database.execute(batch.formatCreateBatchView());
-      database.execute(target + view.selectSql());
-      database.execute("DROP VIEW " + quoteName(view.table().name()));
-      target = "INSERT INTO _groups ";
-    }
-    if (batches.size() > 1) {
+    boolean isSplit = batches.size() > 1;
+    TableSql initial = isSplit ? new TableSql(view.table(), List.of()) : batches.getFirst();
+    database.execute(initial.formatCreateBatchView());
+    database.execute("CREATE OR REPLACE TABLE _groups AS " + view.selectSql());
+    database.execute("DROP VIEW " + quoteName(view.table().name()));
+    if (isSplit) {
+      database.executeConcurrently(
+          batches.stream()
+              .map(
+                  batch ->
+                      batch.formatCreateBatchView() + " INSERT INTO _groups " + view.selectSql())
+              .toList());
       database.execute(
           "CREATE OR REPLACE TABLE _groups AS SELECT %s, %s FROM _groups GROUP BY ALL"
               .formatted(

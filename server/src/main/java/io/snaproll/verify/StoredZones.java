@@ -4,9 +4,12 @@ import io.snaproll.schema.ZoneDefinition;
 import io.snaproll.schema.ZoneOffsets;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Makes {@code AT TIME ZONE} in DuckDB follow the rules that the lake stores. They define the
@@ -14,6 +17,9 @@ import java.util.TreeMap;
  * between the two releases.
  */
 final class StoredZones {
+  /** Planning time grows with the binary search, so later instants scan a list instead. */
+  private static final long SEARCHED_CYCLE_MICROS = ZoneOffsets.CYCLE_MICROS / 8;
+
   private StoredZones() {}
 
   /** Shadows DuckDB's {@code timezone} function, which implements {@code AT TIME ZONE}. */
@@ -54,19 +60,32 @@ final class StoredZones {
   private static String formatOffset(ZoneDefinition zone) {
     ZoneOffsets offsets = new ZoneOffsets(zone);
     String micros = "epoch_us(instant)";
-    String direct = formatSearch(offsets, micros, 0, offsets.getPeriodCount());
     long cycleStart = offsets.getCycleStartMicros();
     if (cycleStart == Long.MAX_VALUE) {
-      return direct;
+      return formatSearch(offsets, micros, 0, offsets.getPeriodCount());
     }
+    long searchEnd = cycleStart + SEARCHED_CYCLE_MICROS;
+    int searchedCount =
+        (int)
+            IntStream.range(0, offsets.getPeriodCount())
+                .filter(index -> offsets.getStartMicros(index) < searchEnd)
+                .count();
     String folded =
         "(%1$d + (%2$s - %1$d) %% %3$d)".formatted(cycleStart, micros, ZoneOffsets.CYCLE_MICROS);
-    return "CASE WHEN %s < %d THEN %s ELSE %s END"
+    return "CASE WHEN %s < %d THEN %s ELSE %s[len(list_filter(%s, lambda _start: _start <= %s))] END"
         .formatted(
             micros,
-            cycleStart + ZoneOffsets.CYCLE_MICROS,
-            direct,
-            formatSearch(offsets, folded, 0, offsets.getPeriodCount()));
+            searchEnd,
+            formatSearch(offsets, micros, 0, searchedCount),
+            formatList(offsets, offsets::getOffsetMicros),
+            formatList(offsets, offsets::getStartMicros),
+            folded);
+  }
+
+  /** Returns one value for each period as a single constant, which is cheap to plan. */
+  private static String formatList(ZoneOffsets offsets, IntToLongFunction valueByIndex) {
+    long[] values = IntStream.range(0, offsets.getPeriodCount()).mapToLong(valueByIndex).toArray();
+    return "CAST('" + Arrays.toString(values) + "' AS BIGINT[])";
   }
 
   /** Returns a binary search over the periods from {@code fromIndex} up to {@code toIndex}. */

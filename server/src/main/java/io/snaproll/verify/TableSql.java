@@ -40,7 +40,7 @@ record TableSql(Table table, List<Source> sources) {
 
   /** Returns a statement that needs nothing but the files. */
   String formatCreateView() {
-    return formatView(listStages());
+    return formatView("CREATE VIEW", listStages());
   }
 
   /** Returns a statement that reads the last stage from a table, as computed for all sources. */
@@ -50,7 +50,9 @@ record TableSql(Table table, List<Source> sources) {
             ? "false"
             : "_commit BETWEEN %d AND %d"
                 .formatted(sources.getFirst().firstCommit, sources.getLast().lastCommit);
-    return formatView(List.of(new Stage("_superseded", "FROM main._superseded WHERE " + filter)));
+    return formatView(
+        "CREATE TEMPORARY VIEW",
+        List.of(new Stage("_superseded", "FROM main._superseded WHERE " + filter)));
   }
 
   /** Returns the queries that lead to {@code _superseded}, the positions of the losing events. */
@@ -97,10 +99,13 @@ record TableSql(Table table, List<Source> sources) {
     return batches;
   }
 
-  /** Returns the query behind {@code _events}: every accepted event, with its position. */
+  /**
+   * Returns the query behind {@code _events}: every accepted event, with its position. A count
+   * decodes the first column, so that is the cheapest one.
+   */
   String formatEventQuery() {
     if (sources.isEmpty()) {
-      return "  SELECT %s, false AS _deleted, 0 AS _commit, 0 AS _row WHERE false"
+      return "  SELECT false AS _deleted, %s, 0 AS _commit, 0 AS _row WHERE false"
           .formatted(joinList(listColumnIndexes(), index -> "NULL AS " + formatAlias(index)));
     }
     List<String> scans = new ArrayList<>();
@@ -121,9 +126,9 @@ record TableSql(Table table, List<Source> sources) {
     return String.join("\n  UNION ALL\n", scans);
   }
 
-  private String formatView(List<Stage> stages) {
+  private String formatView(String command, List<Stage> stages) {
     return """
-    CREATE VIEW %s AS
+    %s %s AS
     WITH _events AS NOT MATERIALIZED (
     %s
     )%s
@@ -133,6 +138,7 @@ record TableSql(Table table, List<Source> sources) {
     WHERE NOT _deleted;\
     """
         .formatted(
+            command,
             quoteName(table.name()),
             formatEventQuery(),
             stages.stream()
@@ -157,7 +163,7 @@ record TableSql(Table table, List<Source> sources) {
             .map(path -> "    " + Sql.quotePath(path))
             .toList();
     return """
-      SELECT %1$s, _deleted, %2$s
+      SELECT _deleted, %1$s, %2$s
       FROM read_parquet([
     %3$s
       ], hive_partitioning = false) AS _files(%1$s)\

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Verifier {
   private static final int MAX_LISTED_DIFFERENCE_COUNT = 100;
 
-  /** Allows 128 bytes a row, so the join stays small even if every row is superseded. */
+  /**
+   * Allows 128 bytes a row, so a batch stays small even if every row is superseded or a new group.
+   */
   private static final long BATCH_ROWS_PER_MIB = 8192;
 
   /** {@code differences} describes the first of the {@code differenceCount} differing groups. */
@@ -52,6 +54,7 @@ public final class Verifier {
   /** Verifies snapshot {@code requestedId}, or the newest one if it is null. */
   public Report verifySnapshot(@Nullable Long requestedId)
       throws IOException, InterruptedException {
+    DuckDb.startLoading();
     String servedLakeId = client.fetchStatus().lakeId();
     if (!lake.config().lakeId().equals(servedLakeId)) {
       throw new IOException(
@@ -89,7 +92,9 @@ public final class Verifier {
       long tableEventCount = database.countRows(tableSql.formatEventQuery());
       eventCount += tableEventCount;
       log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);
-      Recompute recompute = new Recompute(database, tableSql, memoryLimitMib * BATCH_ROWS_PER_MIB);
+      Recompute recompute =
+          new Recompute(
+              database, tableSql, memoryLimitMib * BATCH_ROWS_PER_MIB / database.getThreadCount());
       for (View view : lake.schema().viewsOf(table)) {
         log.printf("%s: recomputing%n", view);
         recompute.evaluateView(view);

@@ -112,6 +112,22 @@ final class AnswerComparatorTest {
   }
 
   @Test
+  void sortedAnswerIsEqualOnlyIfEveryValueIs() throws IOException {
+    String answer = "day,moment,kwh\n2027-01-05,2027-01-05T10:00:00Z,0.500\n,,\n";
+    long snapshotId =
+        builder.commitEvents(
+            """
+            {"id":3,"version":2,"moment":"2027-01-05T10:00:00Z","kwh":0.5}
+            {"id":4,"version":2}
+            """);
+    assertThat(compareAnswer(1, 2, snapshotId, answer)).isEqualTo(new Comparison(2, 0, List.of()));
+    for (String changed :
+        List.of(answer.replace("0.500", "0.501"), answer.replace(",,\n", ""), answer + ",,\n")) {
+      assertThat(compareAnswer(1, 2, snapshotId, changed).differenceCount()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void doesNotRoundAnAnswer() {
     assertThatThrownBy(() -> compareAnswer(0, 1, 1, ANSWER.replace("0.500", "0.5001")))
         .hasMessageContaining("malformed number 0.5001");

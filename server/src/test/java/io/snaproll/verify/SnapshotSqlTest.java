@@ -88,12 +88,13 @@ final class SnapshotSqlTest {
     }
   }
 
-  private static void checkBatchedRecompute(Lake lake, long snapshotId, long maxBatchRowCount)
+  private void checkBatchedRecompute(Lake lake, long snapshotId, long maxBatchRowCount)
       throws IOException {
     View view = lake.schema().views().getFirst();
     TableSql table = SnapshotSql.load(lake, snapshotId).selectTable(view.table());
     String select = "SELECT concat_ws(' ', *COLUMNS(*)) FROM ";
     try (DuckDb database = new DuckDb()) {
+      database.limitMemory(1024, directory.resolve("spill"));
       new Recompute(database, table, maxBatchRowCount).evaluateView(view);
       database.execute(table.formatCreateView());
       assertThat(database.queryStrings(select + "_groups"))
