@@ -4,34 +4,63 @@ import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Command.KeyedRequest;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
 
-/** The recently committed idempotency keys of a {@link LakeState}, whose lock guards them. */
+/**
+ * The recently committed idempotency keys of a {@link LakeState}, whose lock guards them. They are
+ * also kept in encoded chunks, so that taking a manifest does not hold the lock for long.
+ */
 final class IdempotencyKeys {
   /** One minute more than the documented 15, for a retry that is slow to reach the log. */
   private static final long LIFETIME_MILLIS = Duration.ofMinutes(16).toMillis();
+
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  /** The oldest chunk may begin with expired keys, which the next entry expires again. */
+  private record Chunk(byte[] encoded, long lastLogTimeMillis) {}
 
   private record Key(long high, long low) {}
 
   private record Commit(long bodyDigest, long snapshotId, long logTimeMillis) {}
 
-  private final Map<Key, Commit> commits = new LinkedHashMap<>();
+  private final SequencedMap<Key, Commit> commits = new LinkedHashMap<>();
+  private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private final ByteWriter openChunk = new ByteWriter();
+  private final int maxCount;
 
-  IdempotencyKeys(byte[] encoded) {
-    ByteReader reader = new ByteReader(encoded);
-    while (reader.hasRemaining()) {
-      commits.put(
-          new Key(reader.readUnsigned(), reader.readUnsigned()),
-          new Commit(reader.readUnsigned(), reader.readUnsigned(), reader.readUnsigned()));
+  IdempotencyKeys(List<byte[]> encodedChunks, int maxCount) {
+    this.maxCount = maxCount;
+    for (byte[] encoded : encodedChunks) {
+      ByteReader reader = new ByteReader(encoded);
+      while (reader.hasRemaining()) {
+        putCommit(
+            new Key(reader.readUnsigned(), reader.readUnsigned()),
+            new Commit(reader.readUnsigned(), reader.readUnsigned(), reader.readUnsigned()));
+      }
     }
+  }
+
+  /** Returns whether the new keys among {@code requests} stay within the limit. */
+  boolean hasCapacityFor(List<KeyedRequest> requests) {
+    long newCount =
+        requests.stream().filter(request -> !commits.containsKey(toKey(request))).count();
+    return commits.size() + newCount <= maxCount;
   }
 
   /** Records {@code request} as part of {@code entry}; returns false if its key is known. */
   boolean add(KeyedRequest request, LogEntry entry) {
-    Commit commit = new Commit(request.bodyDigest(), entry.snapshotId(), entry.logTimeMillis());
-    return commits.putIfAbsent(toKey(request), commit) == null;
+    Key key = toKey(request);
+    if (commits.containsKey(key)) {
+      return false;
+    }
+    putCommit(key, new Commit(request.bodyDigest(), entry.snapshotId(), entry.logTimeMillis()));
+    return true;
   }
 
   /** Returns the snapshot of the commit with the same key and content, or a conflict. */
@@ -48,19 +77,29 @@ final class IdempotencyKeys {
         && oldestFirst.next().logTimeMillis() + LIFETIME_MILLIS < logTimeMillis) {
       oldestFirst.remove();
     }
+    while (!chunks.isEmpty()
+        && chunks.getFirst().lastLogTimeMillis() + LIFETIME_MILLIS < logTimeMillis) {
+      chunks.removeFirst();
+    }
   }
 
-  byte[] encode() {
-    ByteWriter writer = new ByteWriter();
-    commits.forEach(
-        (key, commit) -> {
-          writer.writeUnsigned(key.high());
-          writer.writeUnsigned(key.low());
-          writer.writeUnsigned(commit.bodyDigest());
-          writer.writeUnsigned(commit.snapshotId());
-          writer.writeUnsigned(commit.logTimeMillis());
-        });
-    return writer.toByteArray();
+  List<byte[]> encode() {
+    return Stream.concat(chunks.stream().map(Chunk::encoded), Stream.of(openChunk.toByteArray()))
+        .toList();
+  }
+
+  /** A key that expired and was used again occurs twice in the chunks. */
+  private void putCommit(Key key, Commit commit) {
+    commits.putLast(key, commit);
+    openChunk.writeUnsigned(key.high());
+    openChunk.writeUnsigned(key.low());
+    openChunk.writeUnsigned(commit.bodyDigest());
+    openChunk.writeUnsigned(commit.snapshotId());
+    openChunk.writeUnsigned(commit.logTimeMillis());
+    if (openChunk.size() >= CHUNK_BYTES) {
+      chunks.add(new Chunk(openChunk.toByteArray(), commit.logTimeMillis()));
+      openChunk.clear();
+    }
   }
 
   private static Key toKey(KeyedRequest request) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class LakeState {
   private static final long MAX_WRITE_ALLOWANCE_MILLIS = 1_000;
 
+  /** Takes about 700 MB of heap, and allows 4,100 requests with a key a second. */
+  private static final int MAX_IDEMPOTENCY_KEY_COUNT = 4_000_000;
+
   private final LakeConfig config;
   private final NavigableMap<Long, Snapshot> snapshots = new TreeMap<>();
   private final Packs packs;
@@ -41,7 +44,7 @@ public final class LakeState {
     manifest.snapshots().forEach(snapshot -> snapshots.put(snapshot.id(), snapshot));
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
-    idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
+    idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys(), MAX_IDEMPOTENCY_KEY_COUNT);
     pins = new Holds("pin", manifest.pins());
     tags = new Holds("tag", manifest.tags());
     orphanBoundary = manifest.orphanBoundary();
@@ -243,6 +246,12 @@ public final class LakeState {
 
   private Outcome commitEvents(
       Command.CommitEvents events, LogEntry entry, List<CommittedFile> files) {
+    if (!idempotencyKeys.hasCapacityFor(events.keyedRequests())) {
+      return new Outcome.Refused(
+          ErrorCode.OVERLOADED,
+          "the lake has its limit of %d recent idempotency keys; send fewer, larger requests"
+              .formatted(MAX_IDEMPOTENCY_KEY_COUNT));
+    }
     long[] snapshotIds = new long[events.requestCount()];
     Arrays.fill(snapshotIds, entry.snapshotId());
     List<Integer> rejectedIndexes = new ArrayList<>();

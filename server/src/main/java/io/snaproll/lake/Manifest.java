@@ -22,7 +22,7 @@ public record Manifest(
     List<Hold> pins,
     List<Hold> tags,
     Map<Long, Long> appliedProposals,
-    byte[] idempotencyKeys) {
+    List<byte[]> idempotencyKeys) {
 
   static Manifest createInitial(LakeConfig config) {
     Snapshot empty = new Snapshot(0, config.createTimeMillis(), 0, 0, List.of());
@@ -37,7 +37,7 @@ public record Manifest(
         List.of(),
         List.of(),
         Map.of(),
-        new byte[0]);
+        List.of());
   }
 
   public long snapshotId() {
