@@ -153,6 +153,28 @@ final class FileKeyIndexTest {
   }
 
   @Test
+  void continuesTheCheckpointOfAnotherReplica() throws IOException {
+    KeyIndex otherReplica = factory.open(0);
+    write(otherReplica, 10);
+    write(otherReplica, 12);
+    otherReplica.checkpoint();
+    factory.destroy(0);
+    KeyIndex index = factory.open(0);
+    for (int snapshotId : new int[] {11, 13, 14}) {
+      write(index, snapshotId);
+    }
+    index.checkpoint();
+    assertThat(listRunKeys()).hasSize(4);
+    assertContent(restore(99), 14);
+
+    store.delete(listRunKeys().getFirst());
+    index = factory.open(0);
+    write(index, 15);
+    index.checkpoint();
+    assertContent(restore(99), 15);
+  }
+
+  @Test
   void fallsBackFromDamagedCheckpoints() throws IOException {
     createCheckpoints(3);
     store.put(store.list("index/0/manifests/").getLast(), new byte[30]);
@@ -189,8 +211,8 @@ final class FileKeyIndexTest {
           if (operation.equals("put") && key.contains("/manifests/")) {
             interceptor = (_, _) -> {};
             IndexCheckpoints otherReplica = new IndexCheckpoints(lake, 0);
-            otherReplica.upload(2, List.of(), _ -> {});
-            otherReplica.upload(3, List.of(), _ -> {});
+            otherReplica.upload(2, _ -> List.of(), _ -> {});
+            otherReplica.upload(3, _ -> List.of(), _ -> {});
             IndexCheckpoints.listExpiredKeys(lake).forEach(store::delete);
           }
         };

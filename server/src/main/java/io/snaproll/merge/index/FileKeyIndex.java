@@ -125,7 +125,7 @@ final class FileKeyIndex implements KeyIndex {
       Map<FileDigest, Run> runs = Maps.uniqueIndex(lease.runs, Run::getDigest);
       checkpoints.upload(
           lease.runs.getLast().range().lastSnapshotId(),
-          List.copyOf(runs.keySet()),
+          storedRuns -> CheckpointPlan.selectRuns(storedRuns, List.copyOf(runs.keySet())),
           file -> {
             Run run = Objects.requireNonNull(runs.get(file.digest()));
             // Otherwise one damaged block would be in both retained checkpoints.

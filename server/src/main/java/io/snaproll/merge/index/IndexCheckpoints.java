@@ -8,11 +8,12 @@ import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,13 +77,17 @@ public final class IndexCheckpoints {
     return key == null ? 0 : SnapshotKeys.parse(key);
   }
 
-  /** Stores a checkpoint, passing the files that the newest one lacks to {@code uploader}. */
-  public void upload(long snapshotId, List<FileDigest> digests, Uploader uploader)
+  /**
+   * Stores a checkpoint, passing the files that the newest one lacks to {@code uploader}.
+   *
+   * @param selector returns the files of the checkpoint, given those of the newest one that exist
+   */
+  public void upload(long snapshotId, UnaryOperator<List<FileDigest>> selector, Uploader uploader)
       throws IOException {
     Map<FileDigest, StoredFile> reusable = findReusableFiles();
     String name = SnapshotKeys.format(snapshotId);
     List<StoredFile> files = new ArrayList<>();
-    for (FileDigest digest : digests) {
+    for (FileDigest digest : selector.apply(List.copyOf(reusable.keySet()))) {
       String key = "%s%s-%08x-%s".formatted(filePrefix, name, digest.checksum(), digest.name());
       files.add(reusable.getOrDefault(digest, new StoredFile(key, digest)));
     }
@@ -128,7 +133,7 @@ public final class IndexCheckpoints {
   }
 
   private Map<FileDigest, StoredFile> findReusableFiles() throws IOException {
-    Map<FileDigest, StoredFile> reusable = new HashMap<>();
+    Map<FileDigest, StoredFile> reusable = new LinkedHashMap<>();
     String key = findManifestKey(Long.MAX_VALUE);
     Manifest newest = key == null ? null : readManifest(key);
     if (newest != null) {

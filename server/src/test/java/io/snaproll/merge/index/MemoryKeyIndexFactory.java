@@ -177,7 +177,7 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
       new IndexCheckpoints(lake, bucketId)
           .upload(
               state.snapshotId(),
-              List.of(computeDigest(content)),
+              _ -> List.of(computeDigest(content)),
               file -> lake.store().put(file.key(), content));
     }
 
