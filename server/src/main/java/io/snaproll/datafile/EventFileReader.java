@@ -139,7 +139,16 @@ final class EventFileReader {
     RowBatch batch = rows.batch();
     int size = page.size();
     int[] levels = page.allPresent() ? null : page.definitionLevels();
-    if (page instanceof Page.BinaryPage texts) {
+    if (page instanceof Page.DictionaryByteArrayPage encoded) {
+      // The page's own getter would copy an entry for each row.
+      byte[][] entries = new byte[encoded.dictionary().size()][];
+      Arrays.setAll(entries, encoded.dictionary()::entry);
+      for (int i = 0; i < size; i++) {
+        if (levels == null || levels[i] > 0) {
+          batch.setBytes(columnIndex, start + i, entries[encoded.dictIndices()[i]]);
+        }
+      }
+    } else if (page instanceof Page.BinaryPage texts) {
       for (int i = 0; i < size; i++) {
         if (levels == null || levels[i] > 0) {
           batch.setBytes(columnIndex, start + i, texts.get(i));

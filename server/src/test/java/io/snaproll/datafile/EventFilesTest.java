@@ -4,9 +4,11 @@ import static io.snaproll.datafile.EventFixtures.CREATE_TIME_MILLIS;
 import static io.snaproll.datafile.EventFixtures.createRows;
 import static io.snaproll.datafile.EventFixtures.formatRow;
 import static io.snaproll.datafile.EventFixtures.formatRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hardwood.metadata.RowGroup;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.datafile.SmallFiles.RequestBatch;
 import io.snaproll.datafile.SnapshotTimeline.Commit;
@@ -86,6 +88,27 @@ class EventFilesTest {
     assertThat(formatRows(reader.read(1))).isEqualTo(expected);
     assertThat(queryDuckDb("SELECT " + SAMPLE_LINE_SQL + " FROM %s ORDER BY _ordinal", packed))
         .isEqualTo(formatRows(List.of(rows)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40,1,0", "5000,3,5", "5000,700,30", "3000,2,20000"})
+  void repeatedStringsUseADictionary(int rowCount, int distinctCount, int length) throws Exception {
+    RowBatch rows = createRows(samples, rowCount, 0.2, random);
+    int noteIndex = samples.findColumnIndex("note");
+    for (int i = 0; i < rowCount; i++) {
+      if (!rows.isNull(noteIndex, i)) {
+        int valueIndex = random.nextInt(Math.min(distinctCount, 1 + i / 6));
+        rows.setBytes(noteIndex, i, ("x".repeat(length) + valueIndex).getBytes(UTF_8));
+      }
+    }
+    EventFile file = writeFile(rows);
+    append(commitFiles(file));
+    List<String> expected = formatRows(List.of(rows));
+
+    RowGroup firstGroup = new EventFileReader(lake, file).getRowGroups().getFirst();
+    assertThat(firstGroup.columns().get(noteIndex).metaData().dictionaryPageOffset()).isNotNull();
+    assertThat(formatRows(reader.read(1))).isEqualTo(expected);
+    assertThat(queryDuckDb("SELECT " + SAMPLE_LINE_SQL + " FROM %s", file)).isEqualTo(expected);
   }
 
   @Test
