@@ -20,6 +20,10 @@ import java.util.function.IntUnaryOperator;
 final class SeriesBounds {
   static final int MAX_LEADER_COUNT = 16;
 
+  /** Units are numbered as they appear, so the later ones are rare and get fewer leaders. */
+  private static final int LARGE_PARTITION_COUNT = 8;
+
+  private static final int MAX_SMALL_LEADER_COUNT = 4;
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long[][] NO_PARTITIONS = {};
   private static final int HEADER_ROW_COUNT = 2;
@@ -90,10 +94,12 @@ final class SeriesBounds {
     int first = Blocks.getOffset(location);
     int last = first + (Blocks.countRows(location) - 1) * width;
     long[] array = getPartition(partition);
+    int maxLeaderCount =
+        partition < LARGE_PARTITION_COUNT ? MAX_LEADER_COUNT : MAX_SMALL_LEADER_COUNT;
     for (int i = 0; i < width; i++) {
       long bound = hasNegativeCell ? sumPositiveCells(slab, first + i, last + i) : slab[last + i];
       while (bound > (array.length == 0 ? 0 : array[i])
-          && !tryRaiseBound(array, i, createLeader(seriesIndex, bound))) {
+          && !tryRaiseBound(array, i, createLeader(seriesIndex, bound), maxLeaderCount)) {
         array = growPartition(partition);
       }
     }
@@ -134,7 +140,8 @@ final class SeriesBounds {
   }
 
   /** Returns false if the array has to grow first. Leaders compare as their bounds do. */
-  private boolean tryRaiseBound(long[] array, int accumulatorIndex, long leader) {
+  private boolean tryRaiseBound(
+      long[] array, int accumulatorIndex, long leader, int maxLeaderCount) {
     int leaderCount = array.length / width - HEADER_ROW_COUNT;
     if (leaderCount <= 0) {
       return false;
@@ -150,7 +157,7 @@ final class SeriesBounds {
       }
       lowest = array[i] < array[lowest] ? i : lowest;
     }
-    if (array[lowest] != 0 && leaderCount < MAX_LEADER_COUNT) {
+    if (array[lowest] != 0 && leaderCount < maxLeaderCount) {
       return false;
     }
     long floor = Math.max(array[accumulatorIndex], getBound(Math.min(array[lowest], leader)));

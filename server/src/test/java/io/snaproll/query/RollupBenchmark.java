@@ -25,8 +25,8 @@ import javax.management.ObjectName;
  * queries, without parsing, formatting or any cache of answers. {@code bin/bench-rollup} runs it;
  * the arguments are names of {@link #SHAPES}.
  *
- * <p>A <em>warm</em> time is the CPU time of a query in a loop over different queries of one type.
- * A <em>cold</em> time is the median after a pass over a buffer of twice the L3 cache.
+ * <p>A <em>warm</em> time is the mean CPU time of different queries of one type, in the median
+ * round. A <em>cold</em> time is the median after a pass over a buffer of twice the L3 cache.
  */
 final class RollupBenchmark {
   private static final Map<String, Shape> SHAPES = new LinkedHashMap<>();
@@ -42,8 +42,9 @@ final class RollupBenchmark {
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final long[] EVICTION_BUFFER = new long[(64 << 20) / Long.BYTES];
-  private static final long MEASUREMENT_NANOS = 250_000_000;
-  private static final int COLD_SAMPLE_COUNT = 31;
+  private static final long MEASUREMENT_NANOS = 60_000_000;
+  private static final int WARM_ROUND_COUNT = 7;
+  private static final int COLD_SAMPLE_COUNT = 21;
   private static final String TOP = "currency=C0&group_by=seller_id&order_by=-net_cents&limit=";
 
   private final BenchmarkData data;
@@ -173,8 +174,11 @@ final class RollupBenchmark {
     }
     long nanos = measureWarmNanos(parameters, 1);
     int batchSize = Math.clamp(2_000_000 / nanos, 1, 1_000);
-    measureWarmNanos(parameters, batchSize);
-    long warmNanos = measureWarmNanos(parameters, batchSize);
+    long warmNanos =
+        LongStream.generate(() -> measureWarmNanos(parameters, batchSize))
+            .limit(WARM_ROUND_COUNT)
+            .sorted()
+            .toArray()[WARM_ROUND_COUNT / 2];
     long[] coldNanos = new long[warmNanos > 10_000_000 ? 3 : COLD_SAMPLE_COUNT];
     long byteCount = 0;
     for (int i = 0; i < coldNanos.length; i++) {
