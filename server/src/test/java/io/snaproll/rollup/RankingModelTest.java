@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -75,6 +76,24 @@ final class RankingModelTest {
     assertThat(hadColumns).isTrue();
   }
 
+  @Test
+  void columnsExistOnlyWhileRankingsReadThem() {
+    for (int seller = 0; seller < 200; seller++) {
+      fixture.addRow(seller, 0, "USD", 1_000 + seller);
+    }
+    long id = fixture.commitSnapshot();
+    String text = "daily?currency=USD&group_by=seller_id&order_by=net_cents&limit=1";
+    for (int i = 0; i < 1_000; i++) {
+      assertThat(hasColumns()).isEqualTo(i > 0);
+      assertThat(fixture.readRows(text, id)).isEqualTo("[[0,1,1000]]");
+      fixture.release(id);
+    }
+    for (int i = 0; i < 1_000; i++) {
+      fixture.release(id);
+    }
+    assertThat(hasColumns()).isFalse();
+  }
+
   /** Snapshot 25 retracts most rows, so that the tables are compacted. */
   private void applyRandomChanges(long snapshotId) {
     for (int i = snapshotId == 25 ? sales.size() * 19 / 20 : sales.size() / 100; i > 0; i--) {
@@ -95,7 +114,7 @@ final class RankingModelTest {
   private long drawCents(int seller, long snapshotId) {
     return switch (amounts) {
       case SKEWED -> random.nextLong(1L << 40) / seller / seller;
-      case EQUAL -> (1L << 30) + random.nextInt(3);
+      case EQUAL -> (1L << 30) + random.nextInt(1 << 20);
       case TIED -> random.nextInt(2);
       case SIGNED -> random.nextLong(-1L << 30, 1L << 30) / seller;
       case NEGATIVE -> -random.nextLong(1L << 30);
