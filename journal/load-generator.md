@@ -33,7 +33,7 @@ the check. Samples are chosen before the request is sent, so fast answers are no
 
 ## Generator ceiling
 
-`GeneratorCeiling` in the test sources: 12 epoll event loops on 16 cores, 6,000 connections, the standard tile
+Measured with a test class that `bench --server netty` has since replaced (see references.md): 12 epoll event loops on 16 cores, 6,000 connections, the standard tile
 mix, against a fixed 2.5 KB body served from 12 other cores. 32-core AMD EPYC guest, G1, consecutive 5 s steps.
 Builds were running on the same cores (load average 7 before the run).
 

@@ -87,7 +87,9 @@ final class ApiClient implements AutoCloseable {
   JsonNode callJson(long nodeIndex, String method, String target, String body)
       throws InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder().method(method, HttpRequest.BodyPublishers.ofString(body));
+        HttpRequest.newBuilder()
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
     return JSON.readTree(send(nodeIndex, target, request).body());
   }
 

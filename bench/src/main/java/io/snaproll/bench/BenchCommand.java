@@ -122,7 +122,7 @@ final class BenchCommand implements Callable<Integer> {
       names = "--connections",
       description =
           "Keep-alive connections for tiles, over all nodes. Default: 6000, or what suits"
-              + " PostgreSQL.",
+              + " a database.",
       converter = Main.PositiveInt.class)
   private @Nullable Integer connectionCount;
 
@@ -204,6 +204,8 @@ final class BenchCommand implements Callable<Integer> {
               marketplace,
               tileMix,
               ingestRequestSizes.isEmpty());
+      case PINOT ->
+          new PinotServer(clusterOptions, launcher.getPath(), processes, eventRate > 0, out);
       case NETTY -> new NettyServer(clusterOptions, processes, tileMix);
       case SNAPROLL -> {
         BenchCluster cluster =
@@ -295,11 +297,12 @@ final class BenchCommand implements Callable<Integer> {
       SplittableRandom random,
       PrintWriter out)
       throws IOException, InterruptedException {
-    int connections = requireNonNullElse(connectionCount, server.getDefaultConnectionCount());
-    // A quarter of the cores stays free for the event stream, the checker and the collector.
+    int connections =
+        requireNonNullElse(connectionCount, server.getDefaultConnectionCount(eventRate));
+    // One core stays free for the event stream, the checker and the collector.
     int eventLoopCount =
         Math.clamp(
-            Runtime.getRuntime().availableProcessors() * 3L / 4,
+            Runtime.getRuntime().availableProcessors() - 1,
             1,
             Math.clamp(connections / MIN_CONNECTIONS_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS));
     var settings =

@@ -8,11 +8,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.bench.Orders.Order;
 import io.snaproll.bench.Orders.Refund;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +19,8 @@ import org.jspecify.annotations.Nullable;
  * has arrived. Not thread-safe.
  */
 final class Model {
-  static final List<String> REVENUE_MEASURES =
+  private static final List<String> REVENUE_MEASURES =
       List.of("order_count", "gross_cents", "refund_cents", "net_cents");
-
-  private static final ZoneId REFUND_ZONE = ZoneId.of("America/New_York");
 
   private final Orders orders;
   private final BytePerOrder appliedVersions = new BytePerOrder();
@@ -38,6 +34,13 @@ final class Model {
 
   Model(Orders orders) {
     this.orders = orders;
+  }
+
+  /** Encodes a reference's rows of the revenue view as the HTTP API would. */
+  static byte[] encodeAnswer(long snapshotId, List<Dimension> groupBy, List<?> rows) {
+    List<String> columns = ViewModel.listColumnNames(groupBy, REVENUE_MEASURES);
+    return ApiClient.JSON.writeValueAsBytes(
+        Map.of("snapshot_id", snapshotId, "columns", columns, "rows", rows));
   }
 
   List<ViewModel> getViews() {
@@ -63,17 +66,15 @@ final class Model {
     }
     Refund refund = order.refund();
     if (refund != null) {
-      LocalDate day = LocalDate.ofInstant(Instant.ofEpochSecond(refund.epochSecond()), REFUND_ZONE);
-      long key = Dimension.packKey(order.sellerId(), (int) day.toEpochDay(), order.currency());
+      long key = Dimension.packKey(order.sellerId(), refund.getDay(), order.currency());
       refunds.addToGroup(key | REASON.pack(refund.reason()), 1, refund.amountCents());
     }
   }
 
   private void addRevenue(Order order, long sign) {
     if (order.state() == Orders.State.PLACED) {
-      int day = (int) (order.epochSecond() / Orders.SECONDS_PER_DAY);
       revenue.addToGroup(
-          Dimension.packKey(order.sellerId(), day, order.currency()),
+          Dimension.packKey(order.sellerId(), order.getDay(), order.currency()),
           sign,
           sign * order.amountCents(),
           sign * order.refundCents(),

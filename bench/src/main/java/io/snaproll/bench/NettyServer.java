@@ -3,7 +3,6 @@ package io.snaproll.bench;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,8 +47,8 @@ final class NettyServer implements Server {
     int bodyLength = estimateMeanAnswerLength(workload, workload.checker.catchUp());
     CpuPinning pinning = new CpuPinning(1, options.coresPerNode);
     List<String> command = new ArrayList<>(pinning.getCommandPrefix(0));
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("--enable-native-access=ALL-UNNAMED"));
+    command.add(ProcessGroup.JAVA_COMMAND);
+    command.add("--enable-native-access=ALL-UNNAMED");
     command.addAll(List.of("--sun-misc-unsafe-memory-access=allow", "-XX:+UseParallelGC"));
     // A small young generation is touched once, during the warm-up, and then stays in the cache.
     command.addAll(List.of("-Xmn32m", "-Dio.netty.leakDetection.level=disabled"));
@@ -96,7 +95,7 @@ final class NettyServer implements Server {
   }
 
   @Override
-  public boolean hasRealAnswers() {
+  public boolean hasCheckableAnswers() {
     return false;
   }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -18,11 +20,11 @@ final class Orders {
   /** One bit for each version fits a byte. */
   static final int MAX_VERSION = Byte.SIZE;
 
-  static final int SECONDS_PER_DAY = 86_400;
-
   /** In byte order. The index after the last one stands for NULL, which sorts last. */
   static final List<String> REFUND_REASONS = List.of("damaged", "late", "returned");
 
+  private static final int SECONDS_PER_DAY = 86_400;
+  private static final ZoneId REFUND_ZONE = ZoneId.of("America/New_York");
   private static final long REFUND_ID_BIT = 1L << 62;
 
   /** One version of an order, with the refund payment that it adds, if any. */
@@ -33,10 +35,21 @@ final class Orders {
       State state,
       long amountCents,
       long refundCents,
-      @Nullable Refund refund) {}
+      @Nullable Refund refund) {
+    /** The day of the revenue view, in days since 1970-01-01. */
+    int getDay() {
+      return (int) (epochSecond / SECONDS_PER_DAY);
+    }
+  }
 
   /** The columns of a refund that are not copied from its order. */
-  record Refund(long epochSecond, int reason, long amountCents) {}
+  record Refund(long epochSecond, int reason, long amountCents) {
+    /** The day of the refunds view, in days since 1970-01-01. */
+    int getDay() {
+      return (int)
+          LocalDate.ofInstant(Instant.ofEpochSecond(epochSecond), REFUND_ZONE).toEpochDay();
+    }
+  }
 
   enum State {
     PLACED,
@@ -117,9 +130,7 @@ final class Orders {
 
   private Refund drawRefund(Order order, SplittableRandom random) {
     long day =
-        random.nextInt(10) == 0
-            ? drawDaySince(random, order.epochSecond() / SECONDS_PER_DAY)
-            : marketplace.getLastDay();
+        random.nextInt(10) == 0 ? drawDaySince(random, order.getDay()) : marketplace.getLastDay();
     long remainingCents = order.amountCents() - order.refundCents();
     return new Refund(
         drawTime(random, day),

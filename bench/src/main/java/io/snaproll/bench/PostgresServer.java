@@ -16,8 +16,11 @@ import java.util.Map;
 final class PostgresServer implements Server {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
   private static final int HISTORY_REQUEST_COUNT = 4;
-  private static final int CONNECTION_COUNT = 8;
+  private static final int READ_ONLY_CONNECTION_COUNT = 36;
   private static final int WRITER_COUNT = 4;
+
+  /** More readers leave the writers too small a share of the cores. */
+  private static final int CONNECTION_COUNT = 12;
 
   /**
    * A writer that waits for a row lock keeps dead rows from being pruned, which slows the tiles.
@@ -87,8 +90,8 @@ final class PostgresServer implements Server {
   }
 
   @Override
-  public int getDefaultConnectionCount() {
-    return CONNECTION_COUNT;
+  public int getDefaultConnectionCount(int eventRate) {
+    return eventRate == 0 ? READ_ONLY_CONNECTION_COUNT : CONNECTION_COUNT;
   }
 
   @Override

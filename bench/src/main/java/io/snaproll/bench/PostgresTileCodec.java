@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,10 +182,9 @@ final class PostgresTileCodec implements TileCodec {
   @Override
   public byte[] copyBody() {
     List<Dimension> groupBy = requireNonNull(tile).type().getGroupBy();
-    return ApiClient.JSON.writeValueAsBytes(
-        Map.of(
-            "snapshot_id", snapshotId,
-            "columns", ViewModel.listColumnNames(groupBy, Model.REVENUE_MEASURES),
-            "rows", sampledRows.stream().map(row -> Dimension.decodeRow(groupBy, row)).toList()));
+    return Model.encodeAnswer(
+        snapshotId,
+        groupBy,
+        sampledRows.stream().map(row -> Dimension.decodeRow(groupBy, row)).toList());
   }
 }

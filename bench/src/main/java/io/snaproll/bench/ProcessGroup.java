@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  * JVM, stops the children and their descendants and deletes the directory. Thread-safe.
  */
 final class ProcessGroup implements AutoCloseable {
+  static final String JAVA_COMMAND =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
   private static final int PORTS_PER_NODE = 3;
   private static final int NODE_PORT_STRIDE = 10;
   private static final int LOG_TAIL_LINES = 40;

@@ -15,6 +15,7 @@ interface Server extends AutoCloseable {
   enum Kind {
     SNAPROLL,
     POSTGRES,
+    PINOT,
     NETTY;
 
     @Override
@@ -38,13 +39,13 @@ interface Server extends AutoCloseable {
     return tile;
   }
 
-  /** Whether the answers depend on the events, and so can be compared with the model. */
-  default boolean hasRealAnswers() {
+  /** Whether each answer holds the state at a known snapshot, to compare with the model. */
+  default boolean hasCheckableAnswers() {
     return true;
   }
 
   /** The connection count for tiles unless {@code --connections} is given. */
-  default int getDefaultConnectionCount() {
+  default int getDefaultConnectionCount(int eventRate) {
     return 6000;
   }
 

@@ -201,7 +201,8 @@ final class SessionGroup {
     @Override
     public void writeRequest(TileCodec codec, ByteBuf output) {
       // Chosen before sending, so that fast answers are not likelier to be checked.
-      isSampled = settings.server().hasRealAnswers() && claimSample(tile.type(), page.dueNanos);
+      isSampled =
+          settings.server().hasCheckableAnswers() && claimSample(tile.type(), page.dueNanos);
       minSnapshotId = sessionTokens[page.sessionIndex];
       codec.writeRequest(tile, minSnapshotId, isSampled, output);
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
@@ -46,6 +47,17 @@ class ReferenceServerTest {
         runBench("--server netty --tiles seller-series --query-rate 300 --connections 8");
     assertThat(output)
         .containsPattern("(?s)fixed body: ([1-9][0-9,]{2,}) bytes.*mean body \\1 bytes");
+  }
+
+  @Test
+  @EnabledIfSystemProperty(
+      named = "snaproll.pinot",
+      matches = "true",
+      disabledReason = "downloads 300 MB")
+  void pinotEndsInTheModelsState() throws IOException {
+    assertThat(
+            runBench("--server pinot --launcher ../bin/snaproll --event-rate 1000 --query-rate 20"))
+        .containsPattern(EQUAL_FINAL_STATE);
   }
 
   private static String formatCheckedRowPattern(TileType type) {
