@@ -41,11 +41,20 @@ public final class TestNode implements AutoCloseable {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final SystemEnvironment environment = new SystemEnvironment(failures::add);
   private final Node node;
-  private volatile InterceptedStore.Interceptor interceptor = (_, _) -> {};
+  private volatile InterceptedStore.Interceptor interceptor;
   private long nextRowId;
 
   /** Creates a lake in {@code directory}, and returns once the node is ready. */
   public TestNode(Path directory, long snapshotRetentionMillis) throws Exception {
+    this(directory, snapshotRetentionMillis, (_, _) -> {});
+    waitUntil(node::isReady, TIMEOUT);
+  }
+
+  /** Creates a lake in {@code directory}, and returns once the node has started. */
+  TestNode(
+      Path directory, long snapshotRetentionMillis, InterceptedStore.Interceptor initialInterceptor)
+      throws IOException {
+    interceptor = initialInterceptor;
     Lake lake =
         Lake.create(
             new InterceptedStore(
@@ -59,7 +68,6 @@ public final class TestNode implements AutoCloseable {
             new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake),
             new MaintenanceSchedule(600_000, 600_000));
     node.start();
-    waitUntil(node::isReady, TIMEOUT);
   }
 
   public Node getNode() {

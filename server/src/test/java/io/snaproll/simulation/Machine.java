@@ -26,6 +26,7 @@ import java.util.function.BiFunction;
 final class Machine {
   private static final int PORTS_PER_MACHINE = 1_000;
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
+  private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
 
   private final Simulation simulation;
   private final Scheduler scheduler;
@@ -40,6 +41,7 @@ final class Machine {
   private SimulatedProcess process;
   private Executor eventLoop;
   private Node node;
+  private boolean ready;
   private LakeState observedState;
 
   Machine(Simulation simulation, int index, List<Member.Role> roles) {
@@ -63,22 +65,25 @@ final class Machine {
   }
 
   boolean isReady() {
-    return node != null && node.isReady();
+    checkReadiness();
+    return ready;
   }
 
   long getStartMicros() {
     return startMicros;
   }
 
-  /** Checks that a node reports itself ready only while its shards are at most 10 s stale. */
+  /** Checks that a node becomes ready at most 1 s stale, and stays ready at most 10 s stale. */
   void checkReadiness() {
-    if (isReady()) {
+    long maxStalenessMillis = ready ? MAX_READY_STALENESS_MILLIS : MAX_CAUGHT_UP_STALENESS_MILLIS;
+    ready = node != null && node.isReady();
+    if (ready) {
       Cluster cluster = node.getCluster();
       long servedId = cluster.peers().getServeProgress(cluster.self()).snapshotId();
       long snapshotId = servedId >= 0 ? servedId : cluster.state().getLatest().id();
       long stalenessMillis = simulation.history.getStalenessMillis(snapshotId);
       scheduler.check(
-          stalenessMillis <= MAX_READY_STALENESS_MILLIS,
+          stalenessMillis <= maxStalenessMillis,
           "%s is ready at snapshot %d, which is %d ms stale",
           nodeId,
           snapshotId,
