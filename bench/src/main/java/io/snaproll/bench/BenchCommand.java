@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class BenchCommand implements Callable<Integer> {
   private static final int SESSION_COUNT = 43_000;
-  private static final int MAX_EVENT_LOOPS = 16;
+  private static final int MAX_EVENT_LOOPS = 24;
 
   /** A loop cannot borrow the idle connections of another. */
   private static final int MIN_CONNECTIONS_PER_EVENT_LOOP = 6;

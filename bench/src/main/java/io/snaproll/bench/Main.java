@@ -1,5 +1,6 @@
 package io.snaproll.bench;
 
+import io.netty.util.ResourceLeakDetector;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
@@ -36,6 +37,8 @@ public final class Main {
 
   public static void main(String[] args) {
     Locale.setDefault(Locale.ROOT);
+    // Its stack traces take 2% of the event loops' time.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> isShuttingDown = true));
     System.exit(createCommandLine().execute(args));
   }

@@ -2,7 +2,7 @@ package io.snaproll.bench;
 
 /**
  * Finds the highest passing rate. It moves away from the start rate by a growing factor until the
- * verdict changes, then bisects, so a start rate within 16% of the result needs four steps.
+ * verdict changes, then bisects, so a start rate within 13% of the result needs four steps.
  */
 final class RateSearch {
   private static final int MAX_STEP_COUNT = 14;
