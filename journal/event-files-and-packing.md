@@ -71,6 +71,5 @@ on an idle node. The alternatives were not measured.
 ## Cleanup
 
 A queue of replaced files would have to survive leader changes, and orphans would still need a listing. One rule covers
-both: a file below a state's orphan boundary that the state does not reference is garbage. An observation stores only
-the boundary and the keys of the unpacked files. Followers observe too, because observations on the leader alone would
-never become an hour old if the leader changed more often than that.
+both: a file below a state's orphan boundary that the state does not reference is garbage. [Merging packs](pack-merging.md)
+explains how the grace period is kept.

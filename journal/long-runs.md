@@ -32,7 +32,7 @@ What the run shows to be weak:
 - **Empty-disk restarts stalled commits**, once for 11.5 s. The likely cause is that the lake and all three data directories
   were on one disk, where a restore's copy delays the log's fsync. This was not confirmed.
 - **No small file was deleted.** The grace period of 10 minutes is measured in each process's memory, and every node was
-  restarted more often than that; the count reached 97,000. Observations stored in the lake would fix it.
+  restarted more often than that; the count reached 97,000. The log now [keeps that time](pack-merging.md).
 
 The run predates the young-collection interval, the refusal of a burst before parsing, and `HistoryAnchor`.
 A 5-minute repeat with them, at f1c63dd on the otherwise idle machine, had each of the ten kinds of fault: 25M events, 636,000
@@ -51,8 +51,8 @@ Commit af2315c, 8 vCPUs, 124,854 snapshots, a grace period of 3 minutes. Residen
 | 22 | 1,576, 1,353, 1,411 | 1,744 | 96 | 172 | 256 | 53,566 | 178 |
 | 28 | 1,574, 1,352, 1,408 | 2,351 | 96 | 178 | 256 | 55,417 | 234 |
 
-Only the packs keep growing. They are never merged, so the manifest's list grows by thousands of entries a day; that needs
-a second level of packing before a lake is many months old. 0.05% of the queries were refused and one visibility gap was
+Only the packs keep growing. They were not [merged](pack-merging.md) yet, so the manifest's list grew by thousands of entries
+a day. 0.05% of the queries were refused and one visibility gap was
 4.3 s; when they happened was not recorded.
 
 ## Two other configurations

@@ -58,6 +58,39 @@ The goal is missed: 1.3M to 1.7M events/s for the whole command with 6 events pe
 alone at 200M. On this data the view's own SQL, with no merge, reaches only 3M to 6M events/s; 2.0 s of its time at 30M is
 `AT TIME ZONE`. Rewriting that expression would be faster, but the recompute would no longer run the SQL that the user wrote.
 
+## Second round
+
+`docs/commands.md` has the commands. The node shared the 4 cores with `verify`, and so did other jobs at times: CPU time is the better comparison.
+
+| data | version | wall s | CPU s |
+| --- | --- | --- | --- |
+| 60M events, Zipf sellers, 2.4M groups | before | 26.9, 26.7, 27.4 | 87, 86, 89 |
+| | after (not run alternately) | 23.5, 22.8, 22.7 | 79, 77, 75 |
+| 30M events, uniform sellers, 6.3M groups | before | 25.7, 24.7, 28.1 | 78, 75, 79 |
+| | after (run alternately) | 22.7, 22.2, 33.0 (busy cores) | 71, 67, 66 |
+
+The goal is still missed: 2.6M and 1.3M events/s. Of the 76 CPU seconds at 60M, 40 find the superseded events (15 for the
+repeated hashes, 14 for the candidates, 11 for the ranking), in hash tables far larger than the caches.
+
+Each attempt by itself, one run:
+
+| attempt | result |
+| --- | --- |
+| Print the expected rows as CSV and compare the bytes; compare as multisets only if they differ (kept) | 3.4 s to 1.9 s of wall time for 6.3M groups. A sum of row hashes was estimated at 3 CPU seconds against 5, but is not exact. |
+| One thread for each batch, four batches at once (kept) | 4.9 to 3.2 CPU seconds for 15M skewed events, and 4.4 to 2.7 for 7.7M uniform ones. Adding up the batches takes part of that back. |
+| `_deleted` as the first column, because a count over `UNION ALL` decodes that one (kept) | 3.7 to 0.5 CPU seconds at 60M. |
+| A list scan instead of a binary search for time zone offsets more than 50 years ahead (kept) | Planning a view falls from 0.53 s to between 0.04 and 0.13 s. |
+| No file cache in DuckDB; its library loaded on another thread (kept) | Within the noise. |
+| One batch whenever its superseded events fit | The parallel aggregate spills: 21 to 25 s against 11 s for that stage at 60M, on busy cores. |
+| A Bloom filter in Java, as a vectorized DuckDB function, to find repeated keys | Slower: 14.5 against 12.8 CPU seconds for the two stages at 30M. |
+| Sorting the hashes instead of grouping them | 19.5 against 4.9 CPU seconds. |
+| 32-bit hashes | 12.6 against 15.4 CPU seconds at 60M, but a fifth of a billion keys would collide. |
+| `arg_max` instead of the window | 4.3 against 5.2 CPU seconds, before the join that turns winners into losers. |
+| Column statistics through `union_by_name`; narrower integers; allocator settings | 18 to 19 CPU seconds for the aggregate, against 19 to 21. |
+
+I expected the aggregate to cost in proportion to the groups. With more than two threads and millions of groups it costs about
+500 ns for every input row, and events in time order did not lower that.
+
 ## Details that a simple query gets wrong
 
 - A user column named `file_row_number` or `file_index` hides DuckDB's virtual column. Renaming the columns by position in the

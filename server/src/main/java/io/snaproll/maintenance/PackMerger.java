@@ -17,8 +17,12 @@ final class PackMerger implements Job {
   /** Two levels turn packs of 10 to 30 MB into files of 1.4 to 4.3 GB. */
   private static final int SOURCE_COUNT = 12;
 
+  /** On a nearly full disk each attempt takes the space that commits need, so retries are rare. */
+  private static final int RETRY_DELAY_FACTOR = 30;
+
   private final Cluster cluster;
   private final int sourceCount;
+  private long nextAttemptMillis = Long.MIN_VALUE;
   private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
 
   PackMerger(Cluster cluster, double scale) {
@@ -34,7 +38,7 @@ final class PackMerger implements Job {
   @Override
   public CompletableFuture<?> run() {
     List<Pack> sources = selectSources(cluster.state().listPacks());
-    return sources.isEmpty()
+    return sources.isEmpty() || cluster.environment().monotonicMillis() < nextAttemptMillis
         ? Job.done()
         : mergePacks(sources).whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
   }
@@ -52,12 +56,15 @@ final class PackMerger implements Job {
   private CompletableFuture<?> mergePacks(List<Pack> sources) {
     long baseSnapshotId = cluster.state().getLatest().id();
     activeBaseSnapshotId = baseSnapshotId;
+    long startMillis = cluster.environment().monotonicMillis();
     try {
       Pack merged =
           MergedPackWriter.write(
               cluster.lake(), sources, baseSnapshotId, cluster.environment().nextRandomLong());
       return Job.propose(cluster, baseSnapshotId, new Command.MergePacks(merged));
     } catch (IOException e) {
+      long nowMillis = cluster.environment().monotonicMillis();
+      nextAttemptMillis = nowMillis + RETRY_DELAY_FACTOR * (nowMillis - startMillis);
       return CompletableFuture.failedFuture(e);
     }
   }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Compares the table {@code _groups} of a {@link Recompute} with CSV answers, as multisets of exact
  * values. Both sides stay in DuckDB, so their size is not limited by the heap. It first prints the
- * expected rows as the cluster does; equal bytes prove equality at a third of the cost.
+ * expected rows as the cluster does; equal bytes prove equality at a lower cost.
  */
 final class AnswerComparator {
   private static final int MAX_CSV_LINE_BYTES = 4 << 20;
