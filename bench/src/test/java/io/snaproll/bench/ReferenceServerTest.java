@@ -3,9 +3,6 @@ package io.snaproll.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -22,7 +19,7 @@ class ReferenceServerTest {
       "final state: all [0-9,]+ groups .* equal the model";
 
   @Test
-  void postgresAnswersEveryTileTypeLikeTheModel() throws IOException {
+  void postgresAnswersEveryTileTypeLikeTheModel() {
     String output = runPostgres("--event-rate 2000 --query-rate 1500");
     for (TileType type : TileType.ALL) {
       assertThat(output).containsPattern(formatCheckedRowPattern(type));
@@ -30,19 +27,19 @@ class ReferenceServerTest {
   }
 
   @Test
-  void postgresComputesTopSellersOfAnyWeek() throws IOException {
+  void postgresComputesTopSellersOfAnyWeek() {
     assertThat(runPostgres("--tiles weekly-top-sellers --event-rate 0 --query-rate 100"))
         .containsPattern(formatCheckedRowPattern(TileType.TOP_SELLERS));
   }
 
   @Test
-  void postgresKeepsItsRollupsExactUnderConcurrentWriters() throws IOException {
+  void postgresKeepsItsRollupsExactUnderConcurrentWriters() {
     assertThat(runPostgres("--ingest 20,500"))
         .containsPattern("rate: [1-9][0-9]* events/s in requests of 20, [1-9][0-9]* events/s");
   }
 
   @Test
-  void nettyReturnsABodyOfTheModelsMeanLength() throws IOException {
+  void nettyReturnsABodyOfTheModelsMeanLength() {
     String output =
         runBench("--server netty --tiles seller-series --query-rate 300 --connections 8");
     assertThat(output)
@@ -54,7 +51,7 @@ class ReferenceServerTest {
       named = "snaproll.pinot",
       matches = "true",
       disabledReason = "downloads 300 MB")
-  void pinotEndsInTheModelsState() throws IOException {
+  void pinotEndsInTheModelsState() {
     assertThat(
             runBench("--server pinot --launcher ../bin/snaproll --event-rate 1000 --query-rate 20"))
         .containsPattern(EQUAL_FINAL_STATE);
@@ -64,23 +61,28 @@ class ReferenceServerTest {
     return type.getLabel() + " .* [1-9][0-9]*\\R";
   }
 
-  private static String runPostgres(String options) throws IOException {
+  private static String runPostgres(String options) {
     assumeTrue(PostgresProcess.isInstalled(), "initdb is not on the PATH");
     String output = runBench("--server postgres " + options);
     assertThat(output).containsPattern(EQUAL_FINAL_STATE);
     return output;
   }
 
-  private static String runBench(String options) throws IOException {
+  private static String runBench(String options) {
     String arguments = "bench " + SMALL_RUN + options + " --port " + findFreePort();
     CommandOutcome outcome = CommandOutcome.runMain(arguments.split(" "));
     assertThat(outcome.exitCode()).as(outcome.output()).isZero();
     return outcome.output();
   }
 
-  private static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+  /** Below the ephemeral ports, which any client connection may take. */
+  private static int findFreePort() {
+    for (int port = 20_000 + (int) (ProcessHandle.current().pid() % 200) * 30; ; port += 30) {
+      try {
+        return ProcessGroup.listFreeNodeUrls(port, 3).getFirst().getPort();
+      } catch (RunFailedException e) {
+        assertThat(port).as(e.getMessage()).isLessThan(30_000);
+      }
     }
   }
 }
