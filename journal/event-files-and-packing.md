@@ -11,6 +11,8 @@ averaged over 1,000 to 3,000 files. Variants ran side by side in separate proces
 
 ## Encoding of small files
 
+This section and the next describe Hardwood's public writer, which [the write path](write-path.md) later replaced.
+
 One run each, before the buffer change below.
 
 | variant | write CPU, 1 / 350 / 2,000 rows (µs) | size at 350 / 2,000 rows (bytes) |

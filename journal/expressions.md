@@ -58,7 +58,7 @@ reason to store the rules. In those zones `verify` at first reported the disagre
 
 ## Event parsing
 
-Marketplace orders, including CHECK and view evaluation; the range of six timed runs in two JVMs:
+These figures precede the scanner of [the write path](write-path.md). Marketplace orders, including CHECK and view evaluation; the range of six timed runs in two JVMs:
 
 | body | rows a request | million rows/s | bytes allocated a row |
 | --- | --- | --- | --- |

@@ -28,7 +28,7 @@ import java.util.Map;
  * thread or handle, so it can be abandoned. One thread at a time may use it.
  *
  * <p>The file is assembled from Hardwood's internal encoders, because its public writer costs
- * several times as much; see journal/event-files-and-packing.md.
+ * several times as much; see journal/write-path.md.
  */
 final class EventFileWriter {
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Group commit with backpressure. A request that finds the node idle starts at once; those that
  * arrive during a commit form the next group. Groups overlap only if the one in flight is large or
  * slow, or if a full one is waiting, which keeps the number of small files low on a fast store.
- * State belongs to the ingest executor, which never blocks and also completes the results.
+ * Groups are held while the window of {@link VisibilityLag} is full. State belongs to the ingest
+ * executor, which never blocks and also completes the results.
  */
 public final class IngestService {
   private static final long TIMEOUT_MILLIS = 15_000;
@@ -61,7 +62,10 @@ public final class IngestService {
   private final Deque<Group> waitingGroups = new ArrayDeque<>();
   private final List<Group> inFlightGroups = new ArrayList<>();
   private final VisibilityLag lag;
+
+  /** A group could start, but the visibility window is full. */
   private boolean holding;
+
   private int expectedRequestCount;
   private long lingerEndMillis;
   private boolean tickScheduled;
