@@ -12,7 +12,7 @@ knowledge, not from a source opened for this entry.
 | DBSP | A change is a set of rows with signed weights. Filters, projections, `COUNT` and `SUM` are linear, so a view's change is the view of the change. | An amendment is `-old +new`, and shards only add. The order of changes inside a snapshot cannot matter. `MIN`, `MAX` and `DISTINCT` are not linear and are refused at `init`. |
 | DBSP | Turning upserts into signed rows is the one stateful step. | The key index lives in the merge stage alone; it is the expensive part of ingest. |
 | Feldera | A running sum is not yet a SQL `SUM`. | Each group keeps a row count, to tell "nets to zero" from "has no row", and a non-null count per nullable sum. |
-| HyPer | Keep the newest version contiguous and reach older ones through deltas, so that scans do not pay for versioning. | Newest cells plus an undo log. Since everything is a sum, an undo record is a negated change. See `rollup-layout.md`. |
+| HyPer | Keep the newest version contiguous and reach older ones through deltas, so that scans do not pay for versioning. | Newest cells plus an undo log. An undo record was first a negated change, and is now a before-image. See `rollup-in-place.md`. |
 | SlateDB | Deleting old numbered objects breaks put-if-absent for a stalled writer, unless a boundary is raised first. | `CommitLog` checks a boundary after every write and read. See `commit-log.md`. |
 | Materialize | A read time must lie between the compaction frontier and the write frontier of every input; a reader holds back the first. | The coordinator picks a snapshot from the shards' progress. Pins are log entries, so they are ordered against expiry. |
 | FoundationDB | Protocol code that takes its clock, network and disk as parameters can be simulated from a seed. | `Environment`, `Transport` and `ObjectStore` are injected everywhere. See `simulation.md`. |

@@ -1,5 +1,8 @@
 # Layout and versioning of the rollups
 
+The first two rounds. `rollup-in-place.md` and `top-n.md` replaced the persistent trees, the negated
+deltas and the pruning below, and measured the options that this entry only calculates.
+
 ## Problem
 
 60,000 sellers x 400 days are 24M groups with 32 bytes of values each; the budget is 64 bytes a

@@ -5,10 +5,10 @@ import io.snaproll.rollup.TimeRanges;
 import io.snaproll.schema.View;
 
 /**
- * Estimates the time of a query from its text; journal/rollup-layout.md has the measurements. A
- * query is a scan if it reads every shard, or leaves the number of its series or time buckets open.
- * Only the number of units is assumed to be small. In the combined totals of all shards, the number
- * of series is known.
+ * Estimates the time of a query from its text; docs/rollup-engine.md has the measurements. A query
+ * is a scan if it reads every shard, or leaves the number of its series or time buckets open. Only
+ * the number of units is assumed to be small. In the combined totals of all shards, the number of
+ * series is known.
  */
 final class QueryCost {
   private static final double MAX_INLINE_NANOS = 100_000;
