@@ -37,7 +37,9 @@ A node with only the `ingest` role, which includes the log and packing; closed l
 | 10,000, 8 | 628,000 to 668,000 | 1,042,000 to 1,105,000 | 5.3 to 5.7 | 2.9 to 3.0 |
 | 200,000, 1 | 665 to 685 ms a request | 304 to 328 ms | 4.9 to 6.8 | 2.1 to 2.5 |
 
-The runs were short, so the first row includes JIT compilation.
+The runs were short, so the first row includes JIT compilation. Through to the rollups, with the faster key index and rollup
+engine, `bin/snaproll bench --nodes 1 --history-events 500000 --ingest 350,10000 --duration 10s --warm-up 15s` gave 364,000 and
+540,000 events/s (one run).
 
 ## Parquet
 
@@ -111,8 +113,8 @@ One node that was offered 1.3M events/s took 460,000 to 660,000 and answered eve
 | Parser threads at nice 10 | Tile p99 27 to 40 ms against 35 to 42, for 15% less ingest. Not kept: refusal precedes parsing, so parsing is a fifth of the work. |
 | Parser, writer, merge and apply threads at nice 5 | Tile p99 15 to 19 ms against 27 to 32, for 8% less ingest. Not kept: its effect on visibility when queries saturate a node is unknown. |
 | A scheduler slice of 100 µs for the event loops | 32 to 44 ms against 27 to 32. Not kept. |
-| Discarding a refused request's body instead of copying it | At 2.6M events/s offered, tile p99 72 to 73 ms against 77 to 127. |
-| With it, sharing dictionary entries between decoded rows | Allocation stalls in a 4 GiB heap: 0 and 15, against 25 and 44 without both. |
+| Discarding a refused request's body instead of copying it | At 2.6M events/s offered, tile p99 72 to 73 ms against 77 to 127. Kept. |
+| With it, sharing dictionary entries between decoded rows | Allocation stalls in a 4 GiB heap: 0 and 15, against 25 and 44 without both. Kept. |
 
 The slowest tile of a burst took 450 to 780 ms on a growing heap and 140 to 610 ms on a pre-touched one. The whole node allocated
 1.9 KB an event before the last change, so allocation stalls remain possible in a burst.

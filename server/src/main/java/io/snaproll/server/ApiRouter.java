@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Maps each method and path of the HTTP API to its endpoint. Thread-safe. */
 final class ApiRouter {
@@ -33,12 +34,13 @@ final class ApiRouter {
   }
 
   private final QueryEndpoints queries;
+  private final EventEndpoints events;
   private final List<Route> routes;
 
   ApiRouter(Node node) {
     NodeMetrics metrics = new NodeMetrics(node);
     queries = new QueryEndpoints(node);
-    EventEndpoints events = new EventEndpoints(node);
+    events = new EventEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
     routes =
@@ -63,13 +65,23 @@ final class ApiRouter {
   /** Throws TOO_LARGE if {@code request} may not have a body of {@code byteCount}. */
   static void checkBodySize(HttpRequest request, long byteCount) {
     if (byteCount > MAX_JSON_BODY_BYTES) {
-      boolean hasEvents = new QueryStringDecoder(request.uri()).rawPath().endsWith("/events");
-      long maxBytes = hasEvents ? EventEndpoints.MAX_BODY_BYTES : MAX_JSON_BODY_BYTES;
+      long maxBytes = hasEvents(request) ? EventEndpoints.MAX_BODY_BYTES : MAX_JSON_BODY_BYTES;
       if (byteCount > maxBytes) {
         throw new RequestException(
             ErrorCode.TOO_LARGE, "the body is above the limit of " + maxBytes + " bytes");
       }
     }
+  }
+
+  /** Returns the refusal of a request whose body is not worth keeping, or null. */
+  @Nullable RequestException findEarlyRefusal(HttpRequest request) {
+    return request.method().equals(HttpMethod.POST) && hasEvents(request)
+        ? events.findRefusal()
+        : null;
+  }
+
+  private static boolean hasEvents(HttpRequest request) {
+    return new QueryStringDecoder(request.uri()).rawPath().endsWith("/events");
   }
 
   static boolean isQuery(HttpRequest request) {

@@ -56,6 +56,16 @@ final class EventEndpoints {
             "parse-large", Math.clamp(environment.processorCount() / 2, 1, 4));
   }
 
+  /** Returns the refusal that any event request would get now, or null. */
+  @Nullable RequestException findRefusal() {
+    try {
+      node.getIngest().checkBacklog();
+      return null;
+    } catch (RequestException e) {
+      return e;
+    }
+  }
+
   CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
     Table table =
         schema
@@ -84,7 +94,6 @@ final class EventEndpoints {
           "Idempotency-Key has %d characters; expected 1 to %d"
               .formatted(idempotencyKey.length(), MAX_IDEMPOTENCY_KEY_LENGTH));
     }
-    ingest.checkBacklog();
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
             () -> parse(request, table, ingest, deadlineMillis), selectExecutor(request))

@@ -48,6 +48,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private final Executor eventLoop;
   private @Nullable HttpRequest head;
+
+  /** The answer to a request whose body is being discarded. */
+  private @Nullable RequestException earlyRefusal;
+
   private List<byte[]> bodyChunks = new ArrayList<>();
   private long bodyBytes;
   private long reservedBytes;
@@ -131,6 +135,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpRequest request) {
       head = request;
       ApiRouter.checkBodySize(request, HttpUtil.getContentLength(request, 0L));
+      earlyRefusal = router.findEarlyRefusal(request);
       if (HttpUtil.is100ContinueExpected(request)) {
         ResponseSender.sendContinue(context);
       }
@@ -140,8 +145,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (chunk.content().isReadable()) {
         bodyBytes += chunk.content().readableBytes();
         ApiRouter.checkBodySize(request, bodyBytes);
-        reserve(chunk.content().readableBytes() + CHUNK_OVERHEAD_BYTES);
-        bodyChunks.add(ByteBufUtil.getBytes(chunk.content()));
+        if (earlyRefusal == null) {
+          reserve(chunk.content().readableBytes() + CHUNK_OVERHEAD_BYTES);
+          bodyChunks.add(ByteBufUtil.getBytes(chunk.content()));
+        }
       }
       if (message instanceof LastHttpContent) {
         dispatch(context, request);
@@ -170,6 +177,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void dispatch(ChannelHandlerContext context, HttpRequest request) {
+    if (earlyRefusal != null) {
+      respond(context, request, ApiResponse.ofRefusal(earlyRefusal));
+      return;
+    }
     if (shedder.shouldRefuseQuery() && ApiRouter.isQuery(request)) {
       RequestException refusal =
           new RequestException(

@@ -71,6 +71,21 @@ class HttpServerTest {
   }
 
   @Test
+  void bodyOfARefusedEventRequestIsDiscardedAndItsConnectionStaysOpen() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    node.getNode().beginShutdown();
+    // With the budget exhausted, a body that was kept would get 429 and end the connection.
+    budget.reserve(BUDGET_BYTES);
+
+    RawHttpClient client = send(formatPost(EVENTS, node.formatRows(100, 1)));
+
+    assertThat(client.readResponse().body()).contains("shutting down");
+    budget.release(BUDGET_BYTES);
+    client.send(formatGet("/health/live"));
+    assertThat(client.readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
   void stopsReadingFromAClientThatPipelinesWithoutReading() throws Exception {
     startServer(SHORT_STALL_TIMEOUT);
     RawHttpClient client = send("");
