@@ -2,7 +2,8 @@
 
 The failure targets are stated under the standard workload, and the fault tests run at low rates and have no speed
 thresholds. So `snaproll bench --drills` injects the faults into the benchmark's cluster, where the model checks answers
-anyway. `docs/failures.md` defines the drills and the figures.
+anyway. `docs/failures.md` defines the drills and the figures. [A later entry](recovery.md) explains the misses
+recorded here.
 
 ## Choices
 
