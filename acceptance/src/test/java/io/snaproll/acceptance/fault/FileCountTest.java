@@ -14,7 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Order;
@@ -30,6 +32,11 @@ import org.junit.jupiter.api.Test;
 class FileCountTest {
   private static final Duration LOAD_DURATION = Duration.ofSeconds(90);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(60);
+
+  /**
+   * These are written on a timer, so their counts would show checkpoints that grow with history.
+   */
+  private static final List<String> CHECKPOINT_DIRECTORIES = List.of("index", "checkpoints");
 
   private static final Pattern PACK_KEY = Pattern.compile("data/(_index|[^/]+/packed)/.*");
 
@@ -60,9 +67,22 @@ class FileCountTest {
     long heldSnapshotBound = workload.getClient().getHighestAcknowledgedSnapshotId();
     Set<Path> earlyFiles = Set.copyOf(Directories.listFiles(lakeDirectory.resolve("data")));
     workload.waitUntilCommitted(1_000);
+    Map<String, Integer> earlyPeakCounts = new HashMap<>();
+    do {
+      workload.waitUntilCommitted(20);
+      CHECKPOINT_DIRECTORIES.forEach(
+          name -> earlyPeakCounts.merge(name, countFiles(lakeDirectory, name), Math::max));
+    } while (Waiting.getMonotonicMillis() < endMillis - LOAD_DURATION.toMillis() / 2);
     while (Waiting.getMonotonicMillis() < endMillis) {
       workload.waitUntilCommitted(20);
     }
+    earlyPeakCounts.forEach(
+        (name, peakCount) ->
+            Waiting.waitUntil(
+                "%s/ holds at most 1.5 times its early peak of %d files, plus 50"
+                    .formatted(name, peakCount),
+                () -> countFiles(lakeDirectory, name) <= peakCount * 3 / 2 + 50,
+                CLEANUP_TIMEOUT));
     AgeCheck check = new AgeCheck(lakeDirectory, earlyFiles, heldSnapshotBound);
     List.of("log", "manifests", "boundary", "tmp").forEach(name -> check.assertMaxAge(name, 15));
     List.of("changelog", "index", "checkpoints").forEach(name -> check.assertMaxAge(name, 30));
@@ -81,6 +101,10 @@ class FileCountTest {
                 .distinct())
         .as("checkpointed snapshots of the permanent pin and tag")
         .hasSizeBetween(1, 2);
+  }
+
+  private static int countFiles(Path lakeDirectory, String directoryName) {
+    return Directories.listFiles(lakeDirectory.resolve(directoryName)).size();
   }
 
   private record AgeCheck(Path lakeDirectory, Set<Path> earlyFiles, long heldSnapshotBound) {
