@@ -22,6 +22,9 @@ final class MergePipeline {
   /** A smaller step costs less than waking other threads and moving its rows to their caches. */
   private static final int MIN_ROWS_PER_TASK = 2_048;
 
+  /** More rows would leave the cache before they are merged. */
+  private static final int MAX_PREFETCH_ROW_COUNT = 65_536;
+
   private final MergeContext context;
   private final List<BucketReplica> replicas = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
@@ -125,11 +128,12 @@ final class MergePipeline {
     }
     int taskCount = Math.clamp(rowCount / MIN_ROWS_PER_TASK, 1, merges.size());
     Executor executor = live && taskCount == 1 ? Runnable::run : workerExecutor;
+    boolean prefetchesRows = rowCount <= MAX_PREFETCH_ROW_COUNT;
     for (var task : Lists.partition(merges, Math.ceilDiv(merges.size(), taskCount))) {
       runningTaskCount++;
       executor.execute(
           () -> {
-            if (taskCount == 1) {
+            if (prefetchesRows) {
               snapshots.forEach(SnapshotEvents::prefetchRows);
             }
             List<Runnable> results = task.stream().map(Supplier::get).toList();
