@@ -15,6 +15,9 @@ record SnapshotEvents(
     long snapshotId, List<PartitionedBatch> batches, long rowCount, long sizeBytes) {
   private static final int OVERHEAD_BYTES = 256;
 
+  /** A bucket's first key predicts the length of the others only up to this limit. */
+  private static final int MAX_EXPECTED_KEY_BYTES = 64;
+
   /** The rows of a batch that belong to one bucket, in event order, and their keys. */
   record BucketEvents(RowBatch rows, IntArrayList rowIndexes, KeyBatch keys) {}
 
@@ -94,8 +97,10 @@ record SnapshotEvents(
       int bucketId = computeBucketId(hash, bucketCount);
       BucketEvents events = eventsByBucketId[bucketId];
       if (events == null) {
+        int expectedKeyBytes = Math.min(key.size(), MAX_EXPECTED_KEY_BYTES);
         events =
-            new BucketEvents(rows, new IntArrayList(capacity), new KeyBatch(capacity, key.size()));
+            new BucketEvents(
+                rows, new IntArrayList(capacity), new KeyBatch(capacity, expectedKeyBytes));
         eventsByBucketId[bucketId] = events;
       }
       events.rowIndexes().add(rowIndex);

@@ -45,6 +45,17 @@ final class IndexEncodingTest {
   }
 
   @Test
+  void longFirstKeyDoesNotSizeTheBufferOfAllKeys() {
+    RowBatch rows = createKeyRow("x".repeat(65_535), "");
+    RowBatch shortRow = createKeyRow("a", "b");
+    for (int i = 0; i < 40_000; i++) {
+      rows.appendRow(shortRow, 0);
+    }
+    assertThat(SnapshotEvents.partition(1, List.of(rows), 1).sizeBytes())
+        .isLessThan(4 * rows.estimateSizeBytes());
+  }
+
+  @Test
   void decodesEveryColumnType() throws IOException {
     for (Table table : EventFixtures.createLake(new HeapStore(), 1).schema().tables()) {
       RowBatch rows = EventFixtures.createRows(table, 500, 0.3, new Random(1));
