@@ -115,7 +115,7 @@ give the order of the syncs but not their order relative to the link.
 | No timeout for a queued scan | `ScanPoolTest.refusesAScanThatWaitedForASecond` |
 | No bound on waiting reads | `SnapshotWaitersTest.refusesAWaiterBeyondTheLimit` |
 | No bound on the ingest queue | `IngestServiceTest.fullQueueRefusesButAnyRequestFitsAnIdleOne` |
-| Ingest ignores the visibility lag | `IngestServiceTest.visibilityLagHoldsRequestsUntilEveryShardHasACurrentReplica` |
+| Ingest ignores the visibility lag | `IngestServiceTest.visibilityLagHoldsRequestsUntilTheSlowestReplicaCatchesUp` |
 | No bound on queued proposals | `SequencerTest.queueDropsProposalsBeyondItsLimitDuringASlowWrite` |
 | No bound on a send buffer | `TcpTransportTest.dropsMessagesForAPeerThatDoesNotRead` |
 | A channel without a file descriptor keeps its route | `TcpTransportTest.reconnectsAfterTheProcessRanOutOfFileDescriptors` |

@@ -27,6 +27,8 @@ final class VisibilityLag {
   private long windowRowCount = MIN_WINDOW_ROW_COUNT;
   private long sampleMillis;
   private long sampleVisibleRowCount = Long.MAX_VALUE;
+  private long laggingSnapshotId = -1;
+  private long laggingSinceMillis;
 
   VisibilityLag(Cluster cluster) {
     this.cluster = cluster;
@@ -91,7 +93,17 @@ final class VisibilityLag {
         visibleId = snapshotId;
       }
     }
-    return visibleId;
+    return visibleId < completeId && isStalled(visibleId) ? completeId : visibleId;
+  }
+
+  /** Log time stops while ingest is held, so {@link #isNear} cannot detect a stalled replica. */
+  private boolean isStalled(long snapshotId) {
+    long nowMillis = cluster.environment().monotonicMillis();
+    if (snapshotId != laggingSnapshotId) {
+      laggingSnapshotId = snapshotId;
+      laggingSinceMillis = nowMillis;
+    }
+    return nowMillis - laggingSinceMillis > MAX_REPLICA_DELAY_MILLIS;
   }
 
   private static boolean isNear(LakeState state, long earlierId, long laterId) {

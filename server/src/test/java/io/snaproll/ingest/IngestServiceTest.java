@@ -213,6 +213,19 @@ class IngestServiceTest {
     waitUntil(() -> lag.computeFreeRowCount() > 0, TIMEOUT);
   }
 
+  @Test
+  void replicaThatStopsAdvancingHoldsRequestsOnlyBriefly() throws Exception {
+    Cluster other = nodes.startNode(lake);
+    long startId = node.state().getLatest().id();
+    other.peers().setServeProgress(new ServeProgress(new long[] {0b11}, startId));
+    waitUntil(() -> node.peers().getServeProgress(other.self()).hasShard(0), TIMEOUT);
+    commitUnreadFile(100_000);
+    long latestId = commitUnreadFile(100_000);
+    node.peers().setServeProgress(new ServeProgress(new long[] {0b11}, latestId));
+
+    assertThat(ingest.submit(List.of(createRows(0, 1)), null, 0).join()).isGreaterThan(latestId);
+  }
+
   /** Commits a reference to a file that does not exist, and returns its snapshot id. */
   private long commitUnreadFile(long rowCount) {
     EventFile file = new EventFile(0, "data/samples/small/" + random.nextLong(), rowCount, 1, 0);
