@@ -1,5 +1,7 @@
 # Merge and change log
 
+The index was RocksDB when this was written. [Key index](key-index.md) records its replacement.
+
 ## The problem
 
 Each event needs its key's current row, to retract it. The index that holds those rows is too large for memory, may be lost or

@@ -227,6 +227,18 @@ final class MergeServiceTest {
   }
 
   @Test
+  void stopsFlushingAtBoundWhileCompactionLags() throws IOException {
+    MergeFixture fixture = new MergeFixture(3, "a");
+    fixture.cluster.compactionDelayMillis = 150_000;
+    for (int version = 1; version <= 40; version++) {
+      fixture.commit(List.of(createRow(version, false)));
+      fixture.cluster.runFor(3_100);
+    }
+    assertThat(fixture.store.list("changelog/")).hasSize(32);
+    fixture.cluster.waitUntil(() -> fixture.store.list("changelog/").size() == 33);
+  }
+
+  @Test
   void writesNothingForEmptySnapshots() throws IOException {
     MergeFixture fixture = createHistory("a", "b");
     List<String> segmentKeys = fixture.store.list("changelog/");

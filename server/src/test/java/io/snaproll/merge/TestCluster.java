@@ -35,6 +35,7 @@ final class TestCluster {
   final Map<String, Node> nodes = new TreeMap<>();
   double messageLossProbability;
   long backgroundDelayMillis;
+  long compactionDelayMillis;
   InterceptedStore.Interceptor mergeStoreInterceptor = (_, _) -> {};
 
   private final Lake lake;
@@ -154,7 +155,10 @@ final class TestCluster {
     @Override
     public Executor createBackgroundExecutor(String name, int threadCount) {
       return task ->
-          enqueue(backgroundDelayMillis + (threadCount == 1 ? 0 : drawDelayMillis()), task);
+          enqueue(
+              (name.equals("index-compaction") ? compactionDelayMillis : backgroundDelayMillis)
+                  + (threadCount == 1 ? 0 : drawDelayMillis()),
+              task);
     }
 
     @Override
