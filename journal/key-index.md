@@ -56,8 +56,8 @@ a key include superseded rows.
 | Random UUID | 55M | 8.9 | 1.8 | | |
 | Random UUID | 100M | stopped at 55M | 1.8 | | 57 |
 
-The cost is disk space: blocks are not compressed, and hash order shares no key prefixes. On an idle disk, an earlier pair of
-runs gave 3.2 against 2.1 µs.
+The cost is disk space: blocks are not compressed, and hash order shares no key prefixes. An earlier pair of runs on
+disk, before the prefetching below, gave 3.2 against 2.1 µs.
 
 | variant, 30M events, one run each | µs | MiB | files |
 | --- | --- | --- | --- |
@@ -84,7 +84,7 @@ One node with 12 buckets, 87,000 events/s in 50 commits/s; CPU of all merge thre
 | zstd level -1 for the change log | 84 to 69 samples of 2,100; not kept. |
 
 The 3.0 µs are 1.6 for lookup and merge, 0.7 for reading Parquet and partitioning, 0.4 for the change log and the flush, and
-0.3 for compaction and upload. At saturation the larger steps bring it to about 2.3 µs. The target of 2 µs is missed. What is left
+0.3 for compaction and upload. At saturation the first two fall from 2.3 to about 1.7 µs. The target of 2 µs is missed. What is left
 above the roofline is mostly cold caches: a commit arrives every 20 ms, and its rows are decoded on another core. Encoding
 rows and changes on the reading thread should save about 0.3 µs, and passing a node's own batches on without Parquet up to 0.6.
 
