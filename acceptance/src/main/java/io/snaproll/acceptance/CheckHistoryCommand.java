@@ -40,8 +40,11 @@ public final class CheckHistoryCommand implements Callable<Integer> {
   @Option(names = "--event-rate", description = "Events per second.")
   private int eventRate = 17_400;
 
-  @Option(names = "--query-rate", description = "Queries per second.")
+  @Option(names = "--query-rate", description = "Session reads per second.")
   private int queryRate = 2_000;
+
+  @Option(names = "--dashboard-rate", description = "Dashboard reads per second.")
+  private int dashboardRate = 1_000;
 
   @Option(names = "--sellers", description = "Number of sellers.")
   private int sellerCount = 2_000;
@@ -76,7 +79,8 @@ public final class CheckHistoryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    Workload.Options options = new Workload.Options(seed, eventRate, queryRate, sellerCount);
+    Workload.Options options =
+        new Workload.Options(seed, eventRate, queryRate, dashboardRate, sellerCount);
     Cluster.Builder builder =
         Cluster.builder("history")
             .setReplicas(replicas)

@@ -59,6 +59,8 @@ public final class HistoryStatistics {
   private long requestCount;
   private long sessionAnswerCount;
   private long heldAnswerCount;
+  private long retainedAnswerCount;
+  private long tileCount;
 
   public void addOperation(long timeMillis, Operation operation) {
     switch (operation) {
@@ -91,8 +93,13 @@ public final class HistoryStatistics {
   }
 
   private void addAnswer(long timeMillis, ReadAnswered answer) {
+    tileCount += answer.read().tiles().size();
     if (answer.read().selector() instanceof Read.Exactly exactly) {
-      heldAnswerCount += exactly.retainedUntilMillis() == Long.MAX_VALUE ? 1 : 0;
+      if (exactly.retainedUntilMillis() == Long.MAX_VALUE) {
+        heldAnswerCount++;
+      } else {
+        retainedAnswerCount++;
+      }
       return;
     }
     sessionAnswerCount++;
@@ -143,8 +150,14 @@ public final class HistoryStatistics {
               period.recoveryMillis < 0 ? "-" : period.recoveryMillis));
     }
     return summary
-        + "%d events in %d requests up to snapshot %d; %d session answers and %d pinned or tagged answers"
+        + "%d events in %d requests up to snapshot %d; %d tiles in %d session, %d retained and %d pinned or tagged answers"
             .formatted(
-                eventCount, requestCount, commits.snapshotId, sessionAnswerCount, heldAnswerCount);
+                eventCount,
+                requestCount,
+                commits.snapshotId,
+                tileCount,
+                sessionAnswerCount,
+                retainedAnswerCount,
+                heldAnswerCount);
   }
 }

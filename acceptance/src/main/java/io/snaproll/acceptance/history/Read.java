@@ -25,6 +25,12 @@ public record Read(String nodeId, long sentMillis, List<Tile> tiles, Selector se
       return new Exactly(snapshotId, "tag=" + tagName, Long.MAX_VALUE);
     }
 
+    /** The snapshot of {@code answer}, which retention keeps from when it was last the newest. */
+    public static Exactly ofAnswer(Operation.ReadAnswered answer, long retentionMillis) {
+      long newestAtMillis = answer.read().sentMillis() - answer.stalenessMillis();
+      return ofRetention(answer.snapshotId(), newestAtMillis + retentionMillis);
+    }
+
     public static Exactly ofRetention(long snapshotId, long retainedUntilMillis) {
       return new Exactly(snapshotId, "snapshot=" + snapshotId, retainedUntilMillis);
     }

@@ -38,7 +38,11 @@ public final class RollupModel {
     }
   }
 
-  private record ResultRow(int sellerId, int day, int currency, int reason, long[] sums) {}
+  private record ResultRow(int sellerId, int day, int currency, int reason, long[] sums) {
+    long getRankedCents() {
+      return sums[1] - sums[2];
+    }
+  }
 
   private final int sellerCount;
   private final RetainedSnapshots retainedSnapshots;
@@ -47,8 +51,12 @@ public final class RollupModel {
   /** Dense by seller, day, currency and reason. Seller {@code sellerCount} sums all the others. */
   private final Map<Table, @Nullable VersionedGroup[]> groupsByTable = new EnumMap<>(Table.class);
 
+  /** By seller, the amounts of all rows ever added: no ranked sum of the seller exceeds it. */
+  private final long[] addedCentsBySeller;
+
   public RollupModel(int sellerCount, RetainedSnapshots retainedSnapshots) {
     this.sellerCount = sellerCount;
+    addedCentsBySeller = new long[sellerCount];
     this.retainedSnapshots = retainedSnapshots;
   }
 
@@ -72,6 +80,39 @@ public final class RollupModel {
 
   /** Returns the expected {@code rows} of {@code tile}, as JSON without whitespace. */
   public String evaluateTile(Tile tile, long snapshotId) {
+    return formatRows(
+        tile, tile.isRanking() ? rankSellers(tile, snapshotId) : listRows(tile, snapshotId));
+  }
+
+  private List<ResultRow> rankSellers(Tile tile, long snapshotId) {
+    Range days = new Range(tile.firstDayIndex(), tile.lastDayIndex());
+    Range reasons = new Range(0, tile.table().getReasonCount() - 1);
+    boolean isDescending = tile.grouping() == Tile.Grouping.TOP_SELLERS;
+    Comparator<ResultRow> order = Comparator.comparingLong(ResultRow::getRankedCents);
+    List<ResultRow> rows = new ArrayList<>();
+    long minCents = Long.MIN_VALUE;
+    for (int sellerId = 0; sellerId < sellerCount; sellerId++) {
+      if (addedCentsBySeller[sellerId] < minCents) {
+        continue;
+      }
+      long[] sums =
+          sumGroups(
+              tile.table(), snapshotId, List.of(sellerId), days, tile.currencyIndex(), reasons);
+      if (sums[0] == 0) {
+        continue;
+      }
+      rows.add(new ResultRow(sellerId, days.first, tile.currencyIndex(), reasons.first, sums));
+      // The sort is stable, so ties stay in seller order.
+      rows.sort(isDescending ? order.reversed() : order);
+      if (rows.size() > Tile.RANKED_SELLER_COUNT) {
+        rows.removeLast();
+        minCents = isDescending ? rows.getLast().getRankedCents() : minCents;
+      }
+    }
+    return rows;
+  }
+
+  private List<ResultRow> listRows(Tile tile, long snapshotId) {
     List<Range> dayRanges =
         new Range(tile.firstDayIndex(), tile.lastDayIndex()).splitRange(tile.grouping().keepsDay);
     List<Range> reasonRanges =
@@ -93,11 +134,7 @@ public final class RollupModel {
         }
       }
     }
-    if (tile.grouping() == Tile.Grouping.TOP_SELLERS) {
-      rows.sort(Comparator.comparingLong(row -> row.sums[2] - row.sums[1]));
-      return formatRows(tile, rows.subList(0, Math.min(rows.size(), Tile.TOP_SELLER_COUNT)));
-    }
-    return formatRows(tile, rows);
+    return rows;
   }
 
   private List<List<Integer>> partitionSellers(Tile tile) {
@@ -159,6 +196,9 @@ public final class RollupModel {
     Event.Row row = event.row();
     if (row == null || row.isCancelled()) {
       return;
+    }
+    if (sign > 0) {
+      addedCentsBySeller[row.sellerId()] += row.amountCents();
     }
     Table table = event.table();
     LocalDate date = LocalDate.ofInstant(Instant.ofEpochSecond(row.epochSecond()), table.zone);

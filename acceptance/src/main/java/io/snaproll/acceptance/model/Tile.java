@@ -8,8 +8,8 @@ import java.util.List;
 /**
  * A query on the view over {@code table}.
  *
- * @param sellerIds ascending and distinct; empty for all sellers
- * @param currencyIndex an index, or {@link #ALL_CURRENCIES}
+ * @param sellerIds ascending and distinct; empty for all sellers, as in every ranking
+ * @param currencyIndex an index, or {@link #ALL_CURRENCIES} unless the tile is a ranking
  */
 public record Tile(
     Table table,
@@ -19,7 +19,7 @@ public record Tile(
     int currencyIndex,
     Grouping grouping) {
   public static final int ALL_CURRENCIES = -1;
-  static final int TOP_SELLER_COUNT = 10;
+  static final int RANKED_SELLER_COUNT = 10;
 
   /** The dimensions kept besides the currency, which every tile keeps. */
   public enum Grouping {
@@ -27,6 +27,7 @@ public record Tile(
     DAY(false, true),
     SELLER(true, false),
     TOP_SELLERS(true, false),
+    BOTTOM_SELLERS(true, false),
     ALL_DIMENSIONS(true, true);
 
     final boolean keepsSeller;
@@ -41,6 +42,10 @@ public record Tile(
   /** Returns a tile with no filter on the day or the currency. */
   public static Tile ofAllDays(Table table, List<Integer> sellerIds, Grouping grouping) {
     return new Tile(table, sellerIds, 0, Marketplace.DAY_COUNT - 1, ALL_CURRENCIES, grouping);
+  }
+
+  boolean isRanking() {
+    return grouping == Grouping.TOP_SELLERS || grouping == Grouping.BOTTOM_SELLERS;
   }
 
   boolean keepsReason() {
@@ -65,9 +70,9 @@ public record Tile(
     if (currencyIndex != ALL_CURRENCIES) {
       query.append("&currency=").append(Marketplace.CURRENCIES.get(currencyIndex));
     }
-    if (grouping == Grouping.TOP_SELLERS) {
-      query.append("&order_by=-").append(table.rankedMeasure);
-      query.append("&limit=").append(TOP_SELLER_COUNT);
+    if (isRanking()) {
+      query.append(grouping == Grouping.TOP_SELLERS ? "&order_by=-" : "&order_by=");
+      query.append(table.rankedMeasure).append("&limit=").append(RANKED_SELLER_COUNT);
     }
     return query.toString();
   }

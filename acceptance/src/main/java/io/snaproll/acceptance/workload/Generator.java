@@ -88,9 +88,7 @@ public final class Generator {
           table, List.of(chooseSeller()), firstDay, lastDay, Tile.ALL_CURRENCIES, Grouping.TOTAL);
     }
     if (percentile < 79) {
-      List<Integer> sellerIds =
-          Stream.generate(this::chooseSeller).limit(10).distinct().sorted().toList();
-      return new Tile(table, sellerIds, firstDay, lastDay, currency, Grouping.SELLER);
+      return new Tile(table, chooseSellers(), firstDay, lastDay, currency, Grouping.SELLER);
     }
     if (percentile < 89) {
       return new Tile(table, List.of(), firstDay, lastDay, currency, Grouping.DAY);
@@ -105,6 +103,45 @@ public final class Generator {
         Math.min(lastDay, firstDay + 2),
         currency,
         Grouping.TOP_SELLERS);
+  }
+
+  /**
+   * Returns a tile with both bounds on the day, which a node can answer on its event loop: 50%
+   * seller series, 15% seller totals, 4% ten sellers, 25% marketplace and 6% rankings, of which one
+   * in a hundred is ascending. Half of the tiles share two ranges, so that popular ones repeat.
+   */
+  Tile generateDashboardTile() {
+    Table table = chooseTable();
+    int firstDay = random.nextInt(1, DAY_COUNT - 1);
+    int lastDay = random.nextInt(firstDay, DAY_COUNT - 1);
+    if (random.nextBoolean()) {
+      lastDay = DAY_COUNT - 2;
+      firstDay = random.nextBoolean() ? 1 : lastDay - 6;
+    }
+    int currency = random.nextInt(CURRENCIES.size());
+    int currencyFilter = random.nextBoolean() ? currency : Tile.ALL_CURRENCIES;
+    int percentile = random.nextInt(100);
+    if (percentile < 65) {
+      Grouping grouping = percentile < 50 ? Grouping.DAY : Grouping.TOTAL;
+      return new Tile(table, List.of(chooseSeller()), firstDay, lastDay, currencyFilter, grouping);
+    }
+    if (percentile < 69) {
+      return new Tile(table, chooseSellers(), firstDay, lastDay, currencyFilter, Grouping.SELLER);
+    }
+    if (percentile < 94) {
+      Grouping grouping = random.nextBoolean() ? Grouping.DAY : Grouping.TOTAL;
+      return new Tile(table, List.of(), firstDay, lastDay, currencyFilter, grouping);
+    }
+    if (random.nextInt(100) > 0) {
+      return new Tile(table, List.of(), firstDay, lastDay, currency, Grouping.TOP_SELLERS);
+    }
+    // The model reads every seller for this tile, so its range is short.
+    lastDay = Math.min(lastDay, firstDay + 1);
+    return new Tile(table, List.of(), firstDay, lastDay, currency, Grouping.BOTTOM_SELLERS);
+  }
+
+  private List<Integer> chooseSellers() {
+    return Stream.generate(this::chooseSeller).limit(10).distinct().sorted().toList();
   }
 
   private Table chooseTable() {

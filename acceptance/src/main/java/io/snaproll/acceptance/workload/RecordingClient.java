@@ -1,5 +1,6 @@
 package io.snaproll.acceptance.workload;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.snaproll.acceptance.harness.Waiting.getMonotonicMillis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -102,7 +103,7 @@ public final class RecordingClient {
     }
   }
 
-  /** Sends one read. Several tiles form a page, which needs an {@code AtLeast} selector. */
+  /** Sends one read. Several tiles form a page. */
   public Optional<ReadAnswered> readTiles(Node node, List<Tile> tiles, Read.Selector selector) {
     Read read = new Read(node.getId(), getMonotonicMillis(), tiles, selector);
     Response response = sendRead(node.getClient(), read);
@@ -121,6 +122,11 @@ public final class RecordingClient {
             json.required("staleness_ms").longValue(),
             results.stream().map(result -> result.required("rows").toString()).toList());
     recorder.recordOperation(answer);
+    checkState(
+        response.getHeader("Snapshot-Id").equals(Long.toString(answer.snapshotId())),
+        "%s: the Snapshot-Id header differs from snapshot_id=%s",
+        read,
+        answer.snapshotId());
     return Optional.of(answer);
   }
 
@@ -144,8 +150,12 @@ public final class RecordingClient {
     if (read.tiles().size() > 1) {
       String queries =
           read.tiles().stream().map(Tile::formatQuery).collect(joining("\",\"", "[\"", "\"]"));
-      long minSnapshotId = ((Read.AtLeast) read.selector()).minSnapshotId();
-      String json = "{\"min_snapshot\":%d,\"queries\":%s}".formatted(minSnapshotId, queries);
+      String field =
+          switch (read.selector()) {
+            case Read.AtLeast(long minSnapshotId) -> "\"min_snapshot\":" + minSnapshotId;
+            case Read.Exactly exactly -> "\"snapshot\":" + exactly.snapshotId();
+          };
+      String json = "{%s,\"queries\":%s}".formatted(field, queries);
       return client.sendJson("POST", "/v1/queries", json, READ_TIMEOUT);
     }
     String parameter =

@@ -4,33 +4,21 @@ import static io.snaproll.acceptance.harness.Waiting.getMonotonicMillis;
 
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Node;
-import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.history.Operation.ReadAnswered;
 import io.snaproll.acceptance.history.Read;
 import io.snaproll.acceptance.model.Tile;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/**
- * Sessions that read from random nodes in an open loop: one thread sets the pace and each read runs
- * on a virtual thread. A node with too many reads in flight gets no more, so that a paused node
- * neither exhausts sockets nor slows the reads on the others.
- */
+/** Sessions that carry a token, and reread snapshots until they expire. */
 final class SessionReaders {
   private static final int SESSION_COUNT = 256;
-  private static final int MAX_READS_IN_FLIGHT_PER_NODE = 256;
 
   private final RecordingClient client;
-  private final List<Node> nodes;
-  private final List<Semaphore> permitsByNode;
   private final long retentionMillis;
-  private final int queryRate;
   private final SplittableRandom random;
   private final Generator generator;
   private final AtomicLongArray sessionTokens = new AtomicLongArray(SESSION_COUNT);
@@ -43,43 +31,18 @@ final class SessionReaders {
       RecordingClient client, Cluster cluster, Workload.Options options, SplittableRandom random) {
     this.client = client;
     this.random = random;
-    nodes = cluster.getNodes("serve");
-    permitsByNode = nodes.stream().map(_ -> new Semaphore(MAX_READS_IN_FLIGHT_PER_NODE)).toList();
     retentionMillis = cluster.getRetention().toMillis();
-    queryRate = options.queryRate();
     generator = new Generator(random.split(), options.sellerCount());
   }
 
-  void sendReads(BooleanSupplier isRunning, Executor executor) {
-    long startMillis = getMonotonicMillis();
-    for (long readIndex = 0; isRunning.getAsBoolean(); readIndex++) {
-      long delayMillis = startMillis + readIndex * 1000 / queryRate - getMonotonicMillis();
-      if (delayMillis > 0) {
-        Waiting.sleepMillis(delayMillis);
-      }
-      int nodeIndex = random.nextInt(nodes.size());
-      Semaphore permits = permitsByNode.get(nodeIndex);
-      if (permits.tryAcquire()) {
-        startRead(nodes.get(nodeIndex), permits, executor);
-      }
-    }
-  }
-
-  private void startRead(Node node, Semaphore permits, Executor executor) {
+  /** Chooses the next read, which the result sends. */
+  Runnable prepareRead(Node node) {
     int session = random.nextInt(SESSION_COUNT);
     Read.Selector selector = chooseSelector(session);
     boolean isPage = selector instanceof Read.AtLeast && random.nextInt(20) == 0;
     List<Tile> tiles = Stream.generate(generator::generateTile).limit(isPage ? 5 : 1).toList();
-    executor.execute(
-        () -> {
-          try {
-            client
-                .readTiles(node, tiles, selector)
-                .ifPresent(answer -> updateSession(session, answer));
-          } finally {
-            permits.release();
-          }
-        });
+    return () ->
+        client.readTiles(node, tiles, selector).ifPresent(answer -> updateSession(session, answer));
   }
 
   /** 5% reread a retained snapshot, 10% start a new session, 5% read their own latest write. */
@@ -100,9 +63,7 @@ final class SessionReaders {
     sessionTokens.accumulateAndGet(session, answer.snapshotId(), Math::max);
     Read.Exactly seenSnapshot = seenSnapshots.get(session);
     if (seenSnapshot == null || !isRetained(seenSnapshot)) {
-      long newestAtMillis = answer.read().sentMillis() - answer.stalenessMillis();
-      seenSnapshots.set(
-          session, Read.Exactly.ofRetention(answer.snapshotId(), newestAtMillis + retentionMillis));
+      seenSnapshots.set(session, Read.Exactly.ofAnswer(answer, retentionMillis));
     }
   }
 

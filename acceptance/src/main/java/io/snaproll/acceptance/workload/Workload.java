@@ -19,11 +19,12 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Writers, session readers and snapshot holders that run against a new marketplace cluster while
- * their history is checked. The thread that starts it injects faults and then finishes it.
+ * Writers, readers and snapshot holders that run against a new marketplace cluster while their
+ * history is checked. The thread that starts it injects faults and then finishes it.
  */
 public final class Workload implements AutoCloseable {
   private static final int HOLDER_COUNT = 6;
@@ -34,10 +35,17 @@ public final class Workload implements AutoCloseable {
   private static final Duration MAX_ANSWER_LAG = Duration.ofSeconds(90);
 
   /** Rates are per second. */
-  public record Options(long seed, int eventRate, int queryRate, int sellerCount) {
+  public record Options(
+      long seed, int eventRate, int queryRate, int dashboardRate, int sellerCount) {
+    /** Options without dashboard reads. */
+    public Options(long seed, int eventRate, int queryRate, int sellerCount) {
+      this(seed, eventRate, queryRate, 0, sellerCount);
+    }
+
     public Options {
       checkArgument(eventRate > 0, "event rate=%s must be positive", eventRate);
       checkArgument(queryRate > 0, "query rate=%s must be positive", queryRate);
+      checkArgument(dashboardRate >= 0, "dashboard rate=%s must not be negative", dashboardRate);
       checkArgument(sellerCount > 1, "seller count=%s must be at least 2", sellerCount);
     }
   }
@@ -125,8 +133,19 @@ public final class Workload implements AutoCloseable {
           new SnapshotHolder(client, cluster, index, options, random.split(), () -> isRunning);
       startTask(holder::holdSnapshots);
     }
-    SessionReaders readers = new SessionReaders(client, cluster, options, random.split());
-    startTask(() -> readers.sendReads(() -> isRunning, this::startTask));
+    SplittableRandom sessionRandom = random.split();
+    SessionReaders sessions = new SessionReaders(client, cluster, options, sessionRandom);
+    startReads(sessions::prepareRead, options.queryRate, sessionRandom);
+    if (options.dashboardRate > 0) {
+      DashboardReaders dashboards = new DashboardReaders(client, cluster, options, random.split());
+      startReads(dashboards::prepareRead, options.dashboardRate, random.split());
+    }
+  }
+
+  private void startReads(
+      Function<Node, Runnable> readFactory, int readRate, SplittableRandom random) {
+    ReadScheduler scheduler = new ReadScheduler(cluster.getNodes("serve"), readRate, random);
+    startTask(() -> scheduler.sendReads(readFactory, () -> isRunning, this::startTask));
   }
 
   private void readFullState(Node node) {

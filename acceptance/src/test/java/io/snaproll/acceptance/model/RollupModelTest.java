@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The incremental model equals a recompute by DuckDB, also at a held snapshot. */
 class RollupModelTest {
@@ -55,6 +57,34 @@ class RollupModelTest {
               WHERE status = 'placed' GROUP BY ALL ORDER BY ALL
               """);
       assertThat(model.evaluateTile(tile, snapshotId).replace("\"", ""))
+          .isEqualTo("[[" + String.join("],[", rows) + "]]");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TOP_SELLERS, DESC", "BOTTOM_SELLERS, ASC"})
+  void ranksSellersAsASortOfAllSellers(Tile.Grouping grouping, String direction) throws Exception {
+    RollupModel model = new RollupModel(500, new RetainedSnapshots());
+    Generator generator = new Generator(new SplittableRandom(2), 500);
+    for (int snapshotId = 1; snapshotId <= LAST_SNAPSHOT_ID; snapshotId++) {
+      model.applyEvents(snapshotId, generator.generateRequest(0, ROWS_PER_SNAPSHOT));
+    }
+    for (int snapshotId : List.of(1, HELD_SNAPSHOT_ID, LAST_SNAPSHOT_ID)) {
+      String allSellers =
+          model.evaluateTile(
+              new Tile(Table.ORDERS, List.of(), 3, 9, 0, Tile.Grouping.SELLER), snapshotId);
+      List<String> rows =
+          queryDuckDb(
+              "CREATE TABLE sellers AS FROM (VALUES %s) AS s(id, unit, orders, gross, refund, net)"
+                  .formatted(
+                      allSellers
+                          .substring(1, allSellers.length() - 1)
+                          .replace('[', '(')
+                          .replace(']', ')')
+                          .replace('"', '\'')),
+              "FROM sellers ORDER BY net %s, id LIMIT 10".formatted(direction));
+      Tile ranking = new Tile(Table.ORDERS, List.of(), 3, 9, 0, grouping);
+      assertThat(model.evaluateTile(ranking, snapshotId).replace("\"", ""))
           .isEqualTo("[[" + String.join("],[", rows) + "]]");
     }
   }
