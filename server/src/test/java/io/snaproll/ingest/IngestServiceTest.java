@@ -138,18 +138,25 @@ class IngestServiceTest {
 
   @Test
   void stalledWriteTimesOutAloneAndItsRetryCommitsOnce() throws Exception {
+    IngestService bounded = new IngestService(node, 20_000);
     StoreGate gate = blockFileWrites();
     List<RowBatch> batches = List.of(createRows(0, 3));
-    CompletableFuture<Long> stalled = ingest.submit(batches, "key", 1);
+    CompletableFuture<Long> stalled = bounded.submit(batches, "key", 1);
     waitUntil(gate::isReached, TIMEOUT);
 
-    long snapshotId = ingest.submit(batches, "key", 1).join();
+    long snapshotId = bounded.submit(batches, "key", 1).join();
     assertThat(stalled).isNotDone();
     assertRefused(stalled, ErrorCode.UNAVAILABLE, "may still commit");
 
     gate.open();
     waitUntil(() -> node.state().getLatest().id() > snapshotId, TIMEOUT);
     assertThat(node.state().getLatest().totalRowCount()).isEqualTo(3);
+
+    // A request above the limit is admitted only once every group has left the service.
+    List<RowBatch> large = List.of(createRows(0, 5_000));
+    waitUntil(
+        () -> bounded.submit(large, null, 0).handle((_, failure) -> failure == null).join(),
+        TIMEOUT);
   }
 
   @Test

@@ -57,6 +57,7 @@ class DataCleanerTest {
     packSnapshots();
 
     waitUntil(() -> runNewJobsAndListSmallFiles().equals(List.of(olderKey)), TIMEOUT);
+    writeFile(); // An orphan.
     raiseOrphanBoundary();
     assertThat(cleanAndListSmallFiles()).containsExactly(olderKey);
 
