@@ -1,6 +1,7 @@
 package io.snaproll.server;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.Query;
@@ -33,6 +34,10 @@ final class QueryEndpoints {
     Query query = serve.parse(queryText);
     if (query.options().csv() && request.head().method().equals(HttpMethod.HEAD)) {
       throw RequestException.invalid("format=csv needs GET");
+    }
+    // Without chunked encoding, a client could not tell a truncated export from a complete one.
+    if (query.options().csv() && request.head().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      throw RequestException.invalid("format=csv needs HTTP/1.1; the request is HTTP/1.0");
     }
     return serve
         .read(List.of(queryText), List.of(query), query.options(), request.eventLoop())

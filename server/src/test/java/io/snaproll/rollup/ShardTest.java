@@ -234,7 +234,9 @@ final class ShardTest {
       Arrays.setAll(
           restored.shards,
           i -> Shard.restore(fixture.schema, i, id, fixture.shards[i].writeCheckpoint(id)));
-      assertThat(restored.readRows("daily", id)).isEqualTo(fixture.readRows("daily", id));
+      for (String text : List.of("daily", "daily?group_by=day,currency")) {
+        assertThat(restored.readRows(text, id)).isEqualTo(fixture.readRows(text, id));
+      }
       return true;
     } catch (SnapshotUnavailableException e) {
       assertThat(id).as("the held snapshot").isNotEqualTo(1);

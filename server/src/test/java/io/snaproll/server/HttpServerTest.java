@@ -71,6 +71,40 @@ class HttpServerTest {
   }
 
   @Test
+  void responsesWithoutABodyKeepThePipelineAligned() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    String rows = node.formatRows(3, 1);
+
+    RawHttpClient client =
+        send(
+            "HEAD %s HTTP/1.1\r\n\r\nHEAD /unknown HTTP/1.1\r\n\r\n".formatted(ALL_GROUPS)
+                + "POST %s HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+                    .formatted(EVENTS, rows.length()));
+
+    assertThat(client.readHead().contentLength()).isPositive();
+    assertThat(client.readHead().status()).isEqualTo(404);
+    assertThat(client.readHead().status()).isEqualTo(100);
+    client.send(rows);
+    assertThat(client.readResponse().body()).contains("\"row_count\":3");
+  }
+
+  @Test
+  void refusesAnExportOverHttp10WhichHasNoChunkedEncoding() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    node.waitUntilVisible(node.commitRows(1, 1));
+
+    RawHttpClient client =
+        send(
+            "GET %s HTTP/1.0\r\nConnection: keep-alive\r\n\r\n".formatted(ALL_GROUPS)
+                + "GET %s?format=csv HTTP/1.0\r\n\r\n".formatted(ALL_GROUPS));
+
+    assertThat(client.readResponse().body()).endsWith("\"rows\":[[0,\"x\",1]]}");
+    assertThat(client.read(Integer.MAX_VALUE))
+        .startsWith("HTTP/1.1 400")
+        .contains("format=csv needs HTTP/1.1");
+  }
+
+  @Test
   void bodyOfARefusedEventRequestIsDiscardedAndItsConnectionStaysOpen() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
     node.getNode().beginShutdown();
