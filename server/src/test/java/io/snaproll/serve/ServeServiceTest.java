@@ -80,6 +80,30 @@ class ServeServiceTest {
     assertThat(formatJson(readResult(queryText))).isNotEqualTo(formatJson(before));
   }
 
+  @Test
+  void answersInTheCallingThreadOnlyAtARecentSnapshot() throws Exception {
+    long oldId = node.commitRows(1, 1);
+    for (int i = 0; i < 20; i++) {
+      node.waitUntilVisible(node.commitRows(1, 1));
+    }
+    String queryText = "totals?group_by=label&snapshot=";
+
+    waitUntil(
+        () -> isAnsweredInline(queryText + node.getNode().getCluster().state().getLatest().id()),
+        Duration.ofSeconds(10));
+    assertThat(isAnsweredInline(queryText + oldId)).isFalse();
+    assertThat(readPage(queryText + oldId, 1).join().snapshotId()).isEqualTo(oldId);
+  }
+
+  private boolean isAnsweredInline(String queryText) {
+    Query query = serve.parse(queryText);
+    return CompletableFuture.supplyAsync(
+            () ->
+                serve.read(List.of(queryText), List.of(query), query.options(), executor).isDone(),
+            executor)
+        .join();
+  }
+
   private QueryResult readResult(String queryText) {
     return readPage(queryText, 1).join().results().getFirst();
   }
