@@ -37,7 +37,10 @@ final class FailoverMonitor {
   private final Sequencer sequencer;
   private final Proposer proposer;
   private final Peers peers;
+
+  /** Kept across terms, or a leadership that keeps moving would never remove a failed member. */
   private final Map<Member, Integer> unreachableTickCounts = new HashMap<>();
+
   private @Nullable Member knownLeader;
   private int leaderFailureTickCount;
   private long tickCount;
@@ -63,9 +66,11 @@ final class FailoverMonitor {
       LOG.info("The leader is {}", leader == null ? null : leader.nodeId());
       knownLeader = leader;
       leaderFailureTickCount = 0;
-      unreachableTickCounts.clear();
     }
     Membership membership = follower.getState().getMembership();
+    unreachableTickCounts
+        .keySet()
+        .removeIf(member -> peers.isLive(member) || !membership.members().contains(member));
     if (sequencer.isLeader()) {
       lead(membership);
     } else if (peers.canLead(self) && shouldClaimLeadership(leader, membership)) {
@@ -93,11 +98,9 @@ final class FailoverMonitor {
   }
 
   private void lead(Membership membership) {
-    unreachableTickCounts.keySet().retainAll(membership.members());
     for (Member member : membership.members()) {
-      if (peers.isLive(member)) {
-        unreachableTickCounts.remove(member);
-      } else if (unreachableTickCounts.merge(member, 1, Integer::sum) % REMOVAL_TICKS == 0) {
+      if (!peers.isLive(member)
+          && unreachableTickCounts.merge(member, 1, Integer::sum) % REMOVAL_TICKS == 0) {
         LOG.warn("Removing node {}, which is unreachable", member.nodeId());
         proposer.propose(new Command.RemoveMember(member), _ -> {});
       }

@@ -30,6 +30,7 @@ class SimulationTest {
     "5, new process does not take staleness from the wall clock",
     "12, replay resolves a gap with a negative monotonic clock",
     "185, scan cache does not share the 404 of a deleted tag",
+    "47188, failed member is removed although the leadership keeps moving",
   })
   void passesRegressionSeed(long seed, String description) {
     assertThatCode(() -> Simulation.run(seed, false)).as(description).doesNotThrowAnyException();
