@@ -151,7 +151,10 @@ public final class Peers {
 
   private void receive(Member sender, Heartbeat heartbeat) {
     Peer previous = peersByIncarnation.get(sender.incarnation());
-    if (previous == null || previous.heartbeat().sendMillis() <= heartbeat.sendMillis()) {
+    // A peer keeps writing to an earlier process at this address, which only introduces the peer.
+    if (previous == null
+        || (heartbeat.echoedIncarnation() == self.incarnation()
+            && previous.heartbeat().sendMillis() <= heartbeat.sendMillis())) {
       peersByIncarnation.put(
           sender.incarnation(), new Peer(sender, heartbeat, environment.monotonicMillis()));
     }
