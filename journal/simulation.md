@@ -43,6 +43,8 @@ that fail. Those seeds are the regression tests. A later change to the protocols
 | `staleness_ms` 0 for a snapshot 25 s old | A new process, or a snapshot older than 256 observations, fell back to the wall clock. | Observations thin out with age (at most 12.5% or 50 ms too high). Without one, a read of the newest snapshot is retried, and a named snapshot reports 2^53 - 1. | 5; 11 of 106 |
 | A node never becomes ready after the change log is lost | Three deadlines started at 0, and the monotonic clock was negative. The real clock starts at 0, so this was latent. | They start at the smallest value. | 12; 5 of 300 |
 | 404 for `snapshot=S`, naming someone else's tag | The scan cache shared the failure of a concurrent read of a deleted tag. | A caller reads for itself after a shared 404 or 410. | 185; 5 of 700 |
+| With one replica, a dead node's shards stay unserved for over 30 s | Each change of leader restarted the removal timeout, and the leadership moved 13 times in 20 s. | A node keeps its count across its terms. | 47188; 1 of 100,000 |
+| Those changes of leader, on a healthy network | Peers kept sending heartbeats to a restarted node's previous process, at the same address, for 10 s. They replaced the current ones, so the node took its peers for failed. The first fix hid this; it was found by asking why the leader had moved. | Such a heartbeat only introduces its sender (`PeersTest`). | 47188 |
 
 For a named snapshot that was superseded before the process started, an estimate from wall clocks would read better than
 2^53 - 1, but it is not a bound. `committed_at` gives that estimate to whoever trusts the clocks.
