@@ -1,6 +1,7 @@
 package io.snaproll.bench;
 
-import java.io.File;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -23,9 +24,14 @@ record PostgresProcess(ProcessHandle process, URI url) {
 
   private static final long NANOS_PER_CLOCK_TICK = 10_000_000;
 
+  /** Returns whether the first {@code initdb} on the {@code PATH} is of version 18. */
   static boolean isInstalled() {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "initdb")));
+    try {
+      Process initdb = new ProcessBuilder("initdb", "--version").start();
+      return new String(initdb.getInputStream().readAllBytes(), UTF_8).contains("(PostgreSQL) 18");
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Starts the server on its cores, then confines this process to the remaining ones. */
@@ -34,7 +40,7 @@ record PostgresProcess(ProcessHandle process, URI url) {
       throws IOException, InterruptedException {
     if (!isInstalled()) {
       throw new RunFailedException(
-          "--server=postgres needs PostgreSQL 18 on the PATH, and initdb is not there; see"
+          "--server=postgres needs the initdb of PostgreSQL 18 first on the PATH; see"
               + " docs/references.md");
     }
     URI url = ProcessGroup.listFreeNodeUrls(options.firstPort, 1).getFirst();

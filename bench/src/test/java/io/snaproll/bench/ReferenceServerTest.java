@@ -62,7 +62,7 @@ class ReferenceServerTest {
   }
 
   private static String runPostgres(String options) {
-    assumeTrue(PostgresProcess.isInstalled(), "initdb is not on the PATH");
+    assumeTrue(PostgresProcess.isInstalled(), "PostgreSQL 18 is not on the PATH");
     String output = runBench("--server postgres " + options);
     assertThat(output).containsPattern(EQUAL_FINAL_STATE);
     return output;
