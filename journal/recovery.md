@@ -93,3 +93,51 @@ would matter at high rates, and would need representative queries for any schema
 - **Fixed costs per commit.** From 50 to 288 commits/s at the same event rate, a node goes from 0.9 to 1.65 cores:
   transport 0.04 to 0.17, apply 0.13 to 0.26, the log threads 0.02 to 0.09. Tile latency does not rise. Nothing was changed.
 - **Checkpoints and expiry** need no change at 20,000 queries/s: over 90 s with both, tile p99 was 3.4 ms and p99.9 14 ms.
+
+## Runs at f527c77
+
+Three rounds with `--warm-up 20s --duration 20s`, two clusters side by side on 16 vCPUs each; the overload drills and the
+run at 145,000 queries/s had all 32. Each cell lists rounds 1, 2 and 3. In every run that finished, the sampled answers
+and the final state equalled the model and `verify` was clean. No tile was unanswered in the first two tables.
+
+The guest's vCPUs waited for the host for 129, 23 and 4 s in total during the kill and pause drills (round 1: also the
+partition and lake drills), and for 2, 25 and 14 s during `empty-disk` (rounds 2 and 3: also the partition and lake drills).
+
+| drill | page p99, ms | commit gap, s | visibility gap, s | ready, s | page p99 after, ms |
+| --- | --- | --- | --- | --- | --- |
+| `kill-leader` | 23.9, 5.4, 18.5 | 1.02, 1.15, 1.06 | 1.03, 1.15, 1.06 | 12.7, 11.7, 11.0 | 78.9, 101.3, 42.9 |
+| `kill-follower` | 7.1, 6.2, 3.9 | 0.40, 0.36, 0.36 | 0.44, 0.39, 0.39 | 12.1, 10.2, 9.2 | 147.2, 70.9, 13.1 |
+| `pause-leader` | 13.3, 5.6, 6.5 | 0.98, 1.16, 1.10 | 0.93, 1.16, 1.10 | 2.8, 2.7, 2.3 | 3.8, 3.6, 3.8 |
+| `pause-follower` | 4.2, 9.8, 3.8 | 0.38, 0.39, 0.40 | 0.42, 0.42, 0.43 | 2.5, 2.8, 1.8 | 4.2, 4.6, 3.8 |
+| `partition-leader` | 5.5, 5.7, 63.7 | 1.03, 1.12, 1.08 | 1.03, 1.14, 1.09 | 1.9, 2.1, 1.8 | 10.9, 7.1, 5.8 |
+| `partition-follower` | 6.3, 6.4, 4.5 | 0.37, 0.41, 0.36 | 0.41, 0.44, 0.38 | 0.6, 0.8, 1.0 | 5.3, 4.5, 4.8 |
+| `empty-disk`, 100M keys | 4.1, 6.3, 4.4 (tile: 3.5, 4.4, 3.4) | 0.42, 0.44, 0.59 | 0.46, 0.43, 0.59 | 14.1, 14.8, 16.2 | 13.4, 38.7, 7.4 |
+| `kill-all` | | 4.54, 5.18, 4.31 | 13.76, 15.71, 14.31 | 15.4, 16.8, 16.5 | 88.8, 75.7, 174.3 |
+
+| drill | page p99, ms | `staleness_ms` | commits resume, s | backlog visible, s | page p99 after, ms |
+| --- | --- | --- | --- | --- | --- |
+| `lake-unreachable` | 10.8, 11.9, 8.0 | 20070, 20061, 20016 | 0.0, 0.1, 0.0 | 1.5, 1.4, 1.2 | 35.6, 8.1, 8.0 |
+| `lake-full` | 13.6, 10.3, 18.2 | 24, 19, 81 | 0.0, 0.0, 0.1 | 1.4, 1.7, 1.7 | 8.7, 18.1, 10.1 |
+
+`kill-leader` at 145,000 queries/s ran once and missed: page p99 was 494 ms with every tile answered, the gaps were 1.13
+and 1.16 s, and the node was ready in 10.7 s. In the next 5 s, page p99 was 1,992 ms and 0.007% of the tiles were unanswered.
+
+| drill | connections | answered or acknowledged per second | unanswered tiles | refusals | peak memory, GiB | page p99 10 s later, ms | vCPU wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `query-overload` | 19,000 | 257,346 | 52.1% | 0 | 3.8 to 4.0 | 2.8 | 13 |
+| `query-overload` | 6,000 | 227,327 | 57.8% | 0 | 3.9 to 3.9 | 3.2 | 66 |
+| `query-overload` | 17,000 | 264,808 | 50.7% | 0 | 3.9 to 4.0 | 2.5 | 7 |
+| `query-overload`, 2 cores a node | 17,000 | 112,315 | 79.1% | 49,377 tiles, 65 writes | 3.3 to 3.3 | 9.8 | 1 |
+| `ingest-burst` | 6,000 | 585,047 | 0, page p99 212 ms | 49,520 writes | 3.9 to 5.5 | 3.1 | 66 |
+| `ingest-burst` | 6,000 | 625,581 | 0, page p99 294 ms | 57,109 writes | 3.8 to 5.9 | 4.7 | 67 |
+
+The plan was 75,000 connections, so that a node's own queue would pass 100 ms. The hard limit of 20,000 open files could
+not be raised. Halving the cores lengthens the queue too, and that run did refuse tiles.
+
+Idle connections cost little. In the second 10 s of the warm-up, page p99 was 3.0 to 3.1 ms with 17,000 to 19,000
+connections and 3.3 to 3.4 ms with 6,000, and peak memory was 3.8 to 3.9 GiB with either.
+
+Three runs of `ingest-burst`, two with 19,000 connections and one with 17,000, ended with a stack trace in the generator and
+without the final checks. The last two had "Too many open files" and failed in reading a node's memory from `/proc`; the
+first one's message was not kept. The guess that a burst needs only its 2,000 open requests in sockets was wrong. So the
+`query-overload` runs with 4 cores and 17,000 or 19,000 connections, which preceded a burst, have no final check either.

@@ -1,0 +1,98 @@
+# Speed results
+
+Every run behind the published figures, on an otherwise idle guest with 32 vCPUs of an AMD EPYC and 125 GiB. At least
+48 GiB were touched first, because this guest supplies untouched pages slowly. In each run the sampled answers and the
+final state equalled the model, and `verify` was clean.
+
+## Highest passing rate
+
+The builds ran alternately, both with the generator of 6927e4b: `bin/snaproll bench --launcher BUILD/bin/snaproll`, with
+`--start-rate 25000` for `baseline` (08836bc) and `--start-rate 250000` for 6927e4b.
+
+| build | queries/s in runs 1, 2, 3 | median | time that the vCPUs waited for the host, s |
+| --- | --- | --- | --- |
+| `baseline` | 22,413, 20,859, 18,091 | 20,859 | 1.0, 1.1, 18.3 |
+| 6927e4b | 232,758, 270,000, 241,379 | 241,379 | 26.7, 1.7, 3.7 |
+
+The ratio of the medians is 11.6. Each failed step below had page p99 above 100 ms. Latencies are p99 in ms.
+
+| build, run | queries/s | seconds | verdict | page | send to visible | generator lag | generator cores | node cores | node CPU per tile, us |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `baseline`, 1 | 25,000 | 10 | fail, also the event rate | 1905.66 | 983.55 | 0.35 | 3.1 | 3.3, 2.8, 2.8 | 354.5 |
+|  | 21,551 | 15 | pass | 32.51 | 110.40 | 0.30 | 2.8 | 2.5, 2.3, 2.2 | 325.8 |
+|  | 23,275 | 12 | fail | 192.64 | 317.70 | 0.32 | 2.8 | 2.8, 2.5, 2.5 | 335.3 |
+|  | 22,413 | 15 | pass | 27.33 | 84.35 | 0.34 | 2.8 | 2.6, 2.3, 2.3 | 326.2 |
+| 6927e4b, 1 | 250,000 | 1 | fail, also the event rate | 262.14 | 175.23 | 2.63 | 8.0 | 3.7, 3.9, 3.6 | 45.5 |
+|  | 215,517 | 15 | pass | 59.17 | 105.86 | 0.56 | 7.5 | 3.4, 3.3, 3.4 | 46.9 |
+|  | 232,758 | 15 | pass | 56.67 | 98.56 | 0.43 | 7.7 | 3.4, 3.3, 3.5 | 44.3 |
+|  | 241,379 | 3 | fail | 159.87 | 174.08 | 0.69 | 7.9 | 3.6, 3.8, 3.8 | 46.5 |
+| `baseline`, 2 | 25,000 | 10 | fail | 276.99 | 285.95 | 0.36 | 3.1 | 3.4, 3.0, 2.6 | 356.9 |
+|  | 21,551 | 2 | fail | 281.34 | 312.83 | 0.30 | 2.8 | 2.3, 4.0, 2.5 | 410.3 |
+|  | 16,015 | 15 | pass | 13.66 | 81.02 | 0.33 | 2.8 | 2.3, 2.1, 2.1 | 403.9 |
+|  | 18,783 | 15 | pass | 86.72 | 197.38 | 0.32 | 2.8 | 2.5, 2.3, 2.4 | 383.8 |
+|  | 20,167 | 15 | pass | 29.70 | 117.38 | 0.30 | 2.7 | 2.6, 2.3, 2.2 | 352.0 |
+|  | 20,859 | 15 | pass | 30.14 | 102.91 | 0.33 | 2.8 | 2.7, 2.4, 2.3 | 356.9 |
+| 6927e4b, 2 | 250,000 | 15 | pass | 61.09 | 90.50 | 0.53 | 7.6 | 3.5, 3.5, 3.4 | 41.6 |
+|  | 290,000 | 9 | fail | 164.74 | 125.25 | 0.63 | 8.3 | 3.7, 3.8, 3.6 | 38.1 |
+|  | 270,000 | 15 | pass | 61.18 | 94.21 | 0.53 | 7.8 | 3.5, 3.5, 3.5 | 38.7 |
+|  | 280,000 | 4 | fail | 171.90 | 128.00 | 1.21 | 8.3 | 3.7, 3.9, 3.7 | 40.4 |
+| `baseline`, 3 | 25,000 | 4 | fail | 260.35 | 358.40 | 0.40 | 3.1 | 3.7, 2.8, 2.8 | 371.8 |
+|  | 21,551 | 2 | fail | 342.78 | 570.88 | 0.43 | 3.0 | 4.0, 2.6, 3.9 | 496.6 |
+|  | 16,015 | 15 | pass | 85.76 | 209.54 | 0.73 | 3.0 | 2.9, 2.9, 2.5 | 523.9 |
+|  | 18,783 | 15 | fail | 129.86 | 224.51 | 0.47 | 3.0 | 2.9, 2.6, 2.6 | 430.0 |
+|  | 17,399 | 15 | pass | 56.54 | 99.01 | 0.33 | 2.9 | 2.5, 2.3, 2.3 | 408.5 |
+|  | 18,091 | 15 | pass | 35.84 | 111.42 | 0.34 | 2.9 | 3.0, 2.4, 2.6 | 447.8 |
+| 6927e4b, 3 | 250,000 | 7 | fail | 151.17 | 120.70 | 0.56 | 7.5 | 3.3, 3.4, 3.4 | 40.7 |
+|  | 215,517 | 15 | pass | 17.44 | 47.62 | 0.55 | 6.8 | 3.1, 3.2, 3.2 | 43.9 |
+|  | 232,758 | 15 | pass | 36.26 | 70.40 | 0.50 | 7.3 | 3.2, 3.3, 3.3 | 42.4 |
+|  | 241,379 | 15 | pass | 37.18 | 70.91 | 0.43 | 7.5 | 3.4, 3.4, 3.5 | 42.8 |
+
+## Profile
+
+6927e4b held 217,241 queries/s, 90% of its third result, for 40 s at page p99 37 ms, with 3.1 to 3.3 cores a node.
+async-profiler 4.6 sampled one node's CPU for 20 s and found 3.16 cores.
+
+| threads | cores |
+| --- | --- |
+| HTTP event loops | 2.31 |
+| JIT compiler | 0.23 |
+| Merge, with its reads, flushes and index compaction | 0.18 |
+| Apply | 0.14 |
+| Ingest: parse and write | 0.09 |
+| Scan pool | 0.07 |
+| Cluster transport | 0.05 |
+| Young collections | 0.03 |
+| Others | 0.06 |
+
+An event loop's sample counts for the kernel, or else for its innermost frame of Netty or snaproll.
+
+| part of the event loops | cores |
+| --- | --- |
+| Kernel | 1.08: `sendto` 0.73, `recvfrom` 0.14, `epoll_pwait2` 0.13, others 0.07 |
+| Netty | 0.41 |
+| snaproll | 0.82: `query` 0.34, `rollup` 0.25, `serve` 0.08, `server` 0.07, `schema` 0.05, `change` 0.03 |
+
+## Latency at 20,000 queries/s
+
+f527c77 with 87,000 events/s, on 16 vCPUs beside another cluster on the same disk. The commands are
+`--query-rate 20000 --duration 60s --bulk commit,export`, and `--query-rate 20000 --duration 30s` with
+`--node-java-options='-Xmx8g -Dsnaproll.store.latency=15..70'` for the slow store.
+
+| measure | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| Tile p50, p99, p99.9, ms | 0.44, 3.5, 12.9 | 0.46, 3.2, 15.0 | 0.44, 3.0, 12.0 |
+| Generator lag p99, p99.9, ms | 2.0, 10.8 | 1.8, 13.0 | 1.6, 10.0 |
+| Page p99, ms | 4.3 | 3.8 | 3.7 |
+| Acknowledgement p50, p99, ms | 24, 665 | 14, 33 | 13, 30 |
+| Send to visible p50, p99, ms | 35, 699 | 20, 43 | 19, 37 |
+| The same with the slow store | 280, 380 | 285, 387 | 282, 391 |
+| 200,000-event commit visible, s | 0.54, 0.62, 0.55 | 0.56, 0.71, 0.61 | 0.52, 0.48, 0.58 |
+| Tile p99 meanwhile, ms | 2.2, 2.6, 2.7 | 2.4, 45.3, 2.7 | 23.7, 1.9, 3.3 |
+| Export of 86 MB, s | 1.36, 1.20, 1.23 | 1.33, 1.35, 1.46 | 1.22, 1.24, 1.37 |
+| Tile p99 meanwhile, ms | 5.9, 3.3, 5.7 | 6.3, 3.9, 2.7 | 6.0, 5.1, 4.7 |
+
+During run 1 the other cluster loaded 1,000,000 events/s onto the same disk. That is the likely cause of the slow
+acknowledgements, but it was not isolated. Runs 2 and 3 were then paired with the kill and pause drills instead.
+
+The generator had 4 vCPUs, and its lag is most of the tiles' tail. During the two commits with tile p99 of 45 and 24 ms,
+generator lag p99 was 35 and 20 ms.
