@@ -96,3 +96,32 @@ acknowledgements, but it was not isolated. Runs 2 and 3 were then paired with th
 
 The generator had 4 vCPUs, and its lag is most of the tiles' tail. During the two commits with tile p99 of 45 and 24 ms,
 generator lag p99 was 35 and 20 ms.
+
+## One node against the references
+
+54aa13f on another guest of the same kind, pinned to 16 vCPUs: 4 for the server and 12 for the generator. A fault run kept 14 of the
+other vCPUs busy from the end of round 1. Steps took 5 s (ingest: 8 s) after a warm-up of 10 to 25 s, so the JIT had not finished.
+
+| measure | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| Standard tiles/s: snaproll; PostgreSQL | 86,405; 17,000 | 95,954; 19,040 | 95,954; 16,413 |
+| Seller series/s: snaproll; Netty; PostgreSQL | 144,735; 208,597; 50,000 | 155,806; 215,517; 46,551 | 166,877; 224,137; 63,010 |
+| CPU for a seller series at those rates, µs: snaproll; Netty | 23.8; 16.1 | 22.2; 17.0 | 22.1; 16.3 |
+| Events/s in requests of 350: snaproll; PostgreSQL | 606,829; 80,404 | 622,441; 62,574 | 838,018; 69,439 |
+| Events/s in requests of 10,000: snaproll; PostgreSQL | 670,665; 60,074 | 601,003; 60,982 | 796,095; 59,338 |
+| PostgreSQL's CPU for a top 10 over 7 days, ms | 10.1 | 9.8 | 8.9 |
+
+An earlier PostgreSQL setup, on dense data of 90 days with smaller tiles, reached 23,900 standard tiles/s and 77,000 events/s in requests of
+10,000. Against those figures the ratios would be 3.6 to 4.0, and 7.8 to 10.
+
+## What is left
+
+300,000 tiles/s at the 88% utilization at which steps pass allows 35 µs of a node's CPU for each tile. The passing steps took 39 to 44.
+
+| cost at 217,000 tiles/s | µs for each tile | what could remove it |
+| --- | --- | --- |
+| Kernel and Netty | 20.6 | Little: the fixed-body server takes 16 to 17 near saturation, and io_uring gained nothing (`serving-path.md`). |
+| Parsing, execution and JSON | 11.3 | One table for each node instead of 64 shards' objects, which are usually cold; 7 KB of allocation for each tile. |
+| Write path and apply | 6.3 | Passing a node's own batches to merge without Parquet; the fixed costs of a commit. |
+| JIT | 3.2 | It still compiles after a minute. A warm-up before readiness would also remove the spike after a restart. The profiler's attachment may add to it. |
+| Scans, collections, others | 2.2 | |
