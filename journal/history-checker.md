@@ -21,15 +21,48 @@ These choices were reasoned; the alternatives were not built.
 
 `HistoryCheckerTest` feeds the checker bad histories, and `RollupModelTest` compares the model with DuckDB.
 
+## Dashboard reads
+
+After the read path was rewritten, the checker passed but hardly reached the new code. A session tile omits a day bound that
+equals the first or last day, and a node treats a query with an open range as a scan. So the seller series and most marketplace
+totals went to the scan pool, and only tiles with random ranges, which rarely repeat, reached the event loop and `ResultCache`.
+Rankings covered at most 3 days, in one direction, and no page named a snapshot.
+
+`DashboardReaders` adds these reads to `bin/check-history`. They are a separate client, so the fault tests keep their workload.
+To test the gap, `ResultCache` was changed to return a result of a later snapshot than the requested one, and the checker ran
+once each way with `--duration 20s --faults --seed 1`:
+
+| clients | tiles checked | outcome |
+| --- | --- | --- |
+| `--dashboard-rate 0` | 68,087 | passes, and so does `verify` |
+| with dashboards | 122,281 | 348 `WRONG_ANSWER` |
+
+For a ranking the model read every seller. It now skips a seller whose amounts, summed over all rows ever added, are below the
+tenth row. That bound uses none of the server's structures, and `RollupModelTest` compares the result with a full sort.
+
 ## Limits
 
-- A tile costs about 56 µs on the checking thread, so it cannot check more than about 18,000 tiles/s, and fewer while it
-  applies events. The benchmark samples instead.
+- It cannot check 20,000 tiles/s; the benchmark samples instead. With 4,000 reads/s and 87,000 events/s offered, the process
+  used 2.7 cores in its second minute: 1.2 in the JDK's HTTP client threads, and 0.27 in the checking thread. With 4,500 reads/s
+  that thread averaged 65% of a core over 40 minutes and was at 93% by then, so a long run at that rate slows the clients.
 - One fault at a time. SIGKILL leaves the page cache intact, so unsynced writes survive, and all nodes share one clock. Power
   loss, clock jumps and overlapping faults are left to the [simulation](simulation.md).
 - The model knows only the marketplace schema, and only 1,000,000 keys are ever amended.
 - Refusals are not violations during a fault or for 10 s after it; they are only counted.
 - The seed fixes the choices but not the timing, so a failure does not replay.
+
+Promises that a history does not check, and what checks them instead:
+
+| promise | why the history cannot | checked by |
+| --- | --- | --- |
+| An acknowledged event survives a power loss | See above. | [Power loss](power-loss.md), the simulation |
+| A snapshot expires within about one more retention period; a pin expires | An answer from an expired snapshot is only checked for its rows. | `RetentionTest` |
+| A node answers or refuses within 1 s; it has caught up when it is ready | Latency is only reported, and readiness only awaited. | `SnapshotWaitersTest`, `ScanPoolTest`, `NodeTest`; nothing under load |
+| `max_staleness_ms`, `as_of`, daily tags, CSV, gzip, invalid rows, 413, 422 | No client sends them. `verify` reads one export at the end. | The tests in `api/` |
+| A request that got 429 wrote nothing; an idempotency key lasts 15 minutes | Every write is retried under its key, and replayed after about 10 s. | `LakeStateTest` for the key; no black-box test for 429 |
+| Ties between requests of one snapshot; sums beyond 64 bits; NULL sums | Only one writer's events tie, and amounts are small. | `MergeTest`, `MeteringSchemaTest` |
+| `duckdb-view` recomputes any past snapshot | `verify` runs at the last snapshot only. | `InspectionCommandsTest`, `DailyTagTest` |
+| An unreachable or full lake, SIGTERM, a disk of another lake, lost derived files | They are not among the random faults. | `UnreachableLakeTest`, `RecoveryTest`, the drills |
 
 ## Defects found
 

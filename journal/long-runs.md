@@ -1,8 +1,76 @@
 # Long runs
 
-## 45 minutes with random faults
+## 45 minutes with random faults, after the rewrite of the data path
 
-Commit 5e4b8e8, seed 822612577, one run; `docs/testing.md` has the command. The three nodes, the checker and `wrk` shared
+Commit f527c77, "Remove a failed member although the leadership keeps moving"; seed 877758624, one run; `docs/testing.md` has the
+command. The three nodes, the checker and `wrk` shared 14 vCPUs and one disk; other jobs ran on the machine's other 18 vCPUs.
+
+The checker offered about 8,200 tiles/s, with [dashboard reads](history-checker.md#dashboard-reads), and `wrk` up to 14,000 unchecked
+ones in a closed loop. **The run did not sustain the 20,000 tiles/s that were offered.** Averaged over the outages too, the cluster took
+77,000 events/s and answered 4,500 checked and 8,400 `wrk` tiles/s.
+
+Result: 210,755,037 events in 85,105 snapshots; 12,381,564 tiles checked in 5,289,817 session answers, 1,579,588 answers at a retained
+snapshot and 47,483 at a pinned or tagged one. No violation, node exit or ERROR line; equal state on every node; `verify` exited 0.
+
+| fault | count | time to ready, s | longest commit gap, s | longest visibility gap, s | most refused by the others |
+| --- | --- | --- | --- | --- | --- |
+| kill | 8 | 12 to 25 | 1.7 | 1.4 | 0.04% |
+| pause | 8 | 0 to 23 | 1.9 | 1.9 | 1.55% |
+| partition, both directions | 8 | 0 to 6.8 | 1.7 | 1.6 | 0.57% |
+| partition, inbound | 7 | under 0.1 | 0.9 | 1.5 | 0.09% |
+| partition, outbound | 7 | 0 to 17 | 4.5 | 4.9 | 0.75% |
+| empty disk | 7 | 9 to 18 | 1.3 | 1.2 | 0 |
+| corrupt disk | 8 | 9 to 31 | 2.2 | 2.1 | 0.67% |
+| old disk | 7 | 10 to 20 | 2.1 | 1.8 | 0 |
+| all killed | 7 | 18 to 50 | (down) | (down) | |
+| all killed, empty disks | 8 | 20 to 58 | (down) | (down) | |
+
+In 59 of the 60 faults of one node, commits and visibility resumed within 3 s. The other nodes refused no query in 49 and at most 0.1%
+in 52; their p99 was within 250 ms in 40. Between faults, 0.29% were refused, p99 was 847 ms and the longest gaps were 5.0 s.
+
+| minute | resident MB of each node | log | change log | index | shard checkpoints | small files | other data files | manifest, MB | lake, GB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 4,105, 2,941, 5,182 | 1,510 | 315 | 201 | 256 | 27,229 | 66 | 1.3 | 3.0 |
+| 10 | 3,608, 3,965, 3,310 | 992 | 349 | 175 | 447 | 52,028 | 136 | 2.4 | 6.3 |
+| 15 | 5,288, 5,107, 5,029 | 872 | 251 | 191 | 306 | 64,852 | 213 | 3.2 | 9.0 |
+| 20 | 4,666, 4,958, down | 1,200 | 357 | 212 | 384 | 64,888 | 251 | 3.5 | 11.0 |
+| 26 | 3,006, 3,102, 3,703 | 1,562 | 379 | 217 | 320 | 56,611 | 218 | 3.6 | 12.3 |
+| 31 | 3,457, 4,161, 3,232 | 1,167 | 447 | 219 | 256 | 71,267 | 224 | 3.7 | 14.5 |
+| 36 | down, 3,710, 4,779 | 285 | 601 | 201 | 276 | 48,132 | 283 | 2.9 | 21.1 |
+| 45 | 4,220, 3,847, 4,088 | 275 | 418 | 208 | 292 | 24,897 | 263 | 1.9 | 23.2 |
+
+The highest resident memory in a sample was 7,167 MB. No process lived long enough to show a slow leak. Small files are now deleted
+although the nodes keep restarting, an old disk is about as fast as an empty one, and an empty disk no longer stalls commits.
+
+What is weak or unexplained:
+
+- **The last 14 minutes were slower.** The log and small-file counts fell because there were fewer, larger commits. Seven of the nine
+  faults with over 0.1% refused or a gap over 3 s were in this period. A sample at minute 39 showed 16% steal time on the guest and a saturated
+  checking thread, which delays the clients and inflates their measured gaps. The first merge to level 2, 3.9 GB, ended at minute 33.
+  These causes were not separated.
+- **After all nodes were killed, readiness took up to 58 s**, against 27 s in the earlier run on 24 vCPUs. In a short run with
+  49 s, the shards were restored 34 to 45 s after the start. Ingest acknowledges events meanwhile, so the replay
+  probably follows a growing log; this was not confirmed.
+- To bound the disk use, the saved old disks were deleted twice after minute 34, so a later old disk could be only seconds old.
+
+### Short runs
+
+One run each, with all ten kinds of fault. None had a violation, a node exit or an ERROR line, and `verify` exited 0. The first three
+ran on 10 vCPUs. All but the third offered 87,000 events/s and about 20,000 tiles/s, `wrk` included.
+
+| commit | run | faults | events | checked | one node failed: longest gap, most refused | all killed: ready, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 378f854, "Record the design and the measurements of the write path" | 8 minutes, before dashboard reads existed | 14 | 38.0M | 674,000 answers | 2.0 s, 0.02% | 17 to 23 |
+| 6927e4b, "Check the fast read paths in the history checker" | 7 minutes | 10 | 33.2M | 1,626,000 tiles | 1.5 s, 0.50% | 37 to 49 |
+| 54aa13f, "Test which snapshots are read in the calling thread" | 2 minutes; `--replicas 2 --retention 3s --frequent-maintenance`, 17,400 events/s | 10 | 2.2M | 304,000 tiles | 1.3 s, 0 | 10 to 12 |
+| 1da7864, "Run the PostgreSQL reference only on version 18" | 3 minutes; `--max-fault-duration 3s`, 14 vCPUs | 10 | 12.2M | 427,000 tiles | 3.6 s, 5.4% | 18 to 28 |
+
+The last is the only one with "Ignore heartbeats that are meant for an earlier process", which landed during the 45-minute run.
+Its worst figures come from its first two faults, on cold JVMs and while the long run's `verify` used the same vCPUs.
+
+## 45 minutes with random faults, before the rewrite
+
+Commit 5e4b8e8, seed 822612577, one run, with `--query-rate 3000` and no dashboard reads. The three nodes, the checker and `wrk` shared
 24 vCPUs, with other jobs at a lower priority; each node saw 4 processors but was not pinned.
 
 The checker cannot check 20,000 tiles/s, so it offered 3,000 and `wrk` added the standard mix, about 6,200 tiles/s for each
