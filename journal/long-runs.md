@@ -131,3 +131,10 @@ One run each, with the production code of bf26179, on 8 slow vCPUs: 3 nodes of 2
 | --- | --- | --- | --- |
 | `--replicas 1` | 40 | 71 | 114 |
 | 15 to 70 ms of store latency (10.8 commits/s) | 167 | 317 | 1,005 |
+
+## After the heartbeat fix
+
+The 45-minute run's options ran for 10 minutes at 1da7864, on 18 vCPUs that a benchmark shared for two of them, without `wrk`
+(seed 51699535). It had 16 faults, 3 of them to all nodes, 47.7M events and 3.2M checked tiles. There was no violation, and `verify` exited 0.
+With one node failed, no gap exceeded 2.7 s, and one partition of the leader had 1.6% of queries refused. With all nodes killed, they were ready
+in 24 to 34 s.
