@@ -61,3 +61,9 @@ Every manifest still holds all of them: 21 MB at 500 keyed requests a second.
 - With a floor of 10 snapshots for that threshold, a test with two competing leaders never became idle. The likely cause is that
   their own log entries filled the next pack. The floor is 25.
 - On a full disk a failed merge ran again every second. A merge now waits 30 times as long as its failed attempt took.
+
+## FileCountTest on 2 cores
+
+At 96520b0 the test passes on 32 vCPUs, and it passed on 18 and on 4 at earlier commits. Pinned to 2, it timed out while more than 18 files of
+unmerged packs were older than 45 s; none was left after the run. With two busy loops on the same cores, it timed out on the age of the change log
+instead. The cause is not known: cleanup may lag, or the pin may hold more early packs after a slow start.
