@@ -48,7 +48,9 @@ final class Packs {
           ErrorCode.CONFLICT, "snapshot " + pack.firstSnapshotId() + " is already packed");
     }
     packsByFirstSnapshotId.put(pack.firstSnapshotId(), pack);
-    replacedFiles.addAll(ReplacedFiles.groupKeys(smallFileKeys, pack, entryId, expiryMillis));
+    replacedFiles.addAll(
+        ReplacedFiles.groupKeys(
+            smallFileKeys, true, pack.firstSnapshotId(), entryId, expiryMillis));
     return new Outcome.Applied();
   }
 
@@ -66,9 +68,12 @@ final class Packs {
               .formatted(merged.firstSnapshotId(), merged.lastSnapshotId(), merged.level() - 1));
     }
     if (merged.level() <= Pack.MAX_FILE_LEVEL) {
-      List<String> keys =
-          sources.values().stream().flatMap(source -> source.listKeys().stream()).toList();
-      replacedFiles.addAll(ReplacedFiles.groupKeys(keys, merged, entryId, expiryMillis));
+      // Each source has its own records, so that a pin keeps none that starts after its snapshot.
+      for (Pack source : sources.values()) {
+        replacedFiles.addAll(
+            ReplacedFiles.groupKeys(
+                source.listKeys(), false, source.firstSnapshotId(), entryId, expiryMillis));
+      }
     }
     sources.clear();
     packsByFirstSnapshotId.put(merged.firstSnapshotId(), merged);

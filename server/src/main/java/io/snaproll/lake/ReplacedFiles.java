@@ -11,9 +11,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of one directory that a log entry replaced, which a reader of an earlier state may
- * still need. They are described by the range of their base snapshot ids, so thousands of small
- * files take one record. Cleanup spares the range for as long as the state has the record.
+ * The small files of one directory that a log entry replaced, or a replaced pack's file, which a
+ * reader of an earlier state may still need. They are described by the range of their base snapshot
+ * ids, so thousands of small files take one record. Cleanup spares the range for as long as the
+ * state has the record.
  *
  * @param directory a key prefix that ends with a slash
  * @param isSmall whether each file holds only snapshots after its base
@@ -32,7 +33,11 @@ public record ReplacedFiles(
 
   /** Returns one record for each directory of {@code keys}. */
   static List<ReplacedFiles> groupKeys(
-      Collection<String> keys, Pack successor, long replaceSnapshotId, long expiryLogTimeMillis) {
+      Collection<String> keys,
+      boolean isSmall,
+      long firstSnapshotId,
+      long replaceSnapshotId,
+      long expiryLogTimeMillis) {
     Map<String, LongSummaryStatistics> basesByDirectory =
         keys.stream()
             .collect(
@@ -47,8 +52,8 @@ public record ReplacedFiles(
                     bases.getKey(),
                     bases.getValue().getMin(),
                     bases.getValue().getMax(),
-                    successor.level() == 0,
-                    successor.firstSnapshotId(),
+                    isSmall,
+                    firstSnapshotId,
                     replaceSnapshotId,
                     expiryLogTimeMillis))
         .toList();

@@ -79,7 +79,24 @@ class LakeStateTest {
             ReplacedFiles::directory,
             ReplacedFiles::minBaseSnapshotId,
             ReplacedFiles::maxBaseSnapshotId)
-        .containsExactly(tuple("data/_index/0/", 2L, 4L));
+        .containsExactly(tuple("data/_index/0/", 2L, 2L), tuple("data/_index/0/", 4L, 4L));
+  }
+
+  @Test
+  void pinKeepsOnlyTheMergedPacksThatStartAtOrBeforeItsSnapshot() {
+    for (int firstId = 1; firstId <= 5; firstId += 2) {
+      append(List.of());
+      append(List.of());
+      apply(new Command.AddPack(createPack(0, firstId, firstId + 1)));
+    }
+    apply(new Command.CreatePin("pin", 3L, Duration.ofDays(7).toMillis()));
+    apply(new Command.MergePacks(createPack(1, 1, 6)));
+    logTimeMillis += Duration.ofDays(1).toMillis();
+    apply(new Command.RaiseOrphanBoundary(state.getLatest().id()));
+
+    assertThat(state.getDataReferences().replacedFiles())
+        .extracting(ReplacedFiles::firstSnapshotId)
+        .containsExactly(1L, 3L);
   }
 
   @Test

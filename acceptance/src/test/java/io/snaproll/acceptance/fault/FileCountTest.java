@@ -43,7 +43,9 @@ class FileCountTest {
   /** Ten index files for each of the 12 key buckets. */
   private static final int MAX_OLD_INDEX_FILE_COUNT = 120;
 
-  /** The permanent pin keeps up to three packs of levels 0 and 1, of three files each. */
+  /**
+   * On levels 0 and 1, the permanent pin keeps one pack and two await a third; each has 3 files.
+   */
   private static final int MAX_OLD_UNMERGED_FILE_COUNT = 18;
 
   @Test
