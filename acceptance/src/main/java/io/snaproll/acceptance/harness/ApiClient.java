@@ -19,12 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A thread-safe HTTP client for one node. A transport failure is a {@link Response} too. */
 public final class ApiClient implements AutoCloseable {
   public static final String JSON_LINES = "application/x-ndjson";
 
   private final String url;
+  private final @Nullable String token;
   private final HttpClient httpClient =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -32,7 +34,17 @@ public final class ApiClient implements AutoCloseable {
           .build();
 
   public ApiClient(int port) {
-    url = "http://127.0.0.1:" + port;
+    this(port, null);
+  }
+
+  ApiClient(int port, @Nullable String token) {
+    this("http://127.0.0.1:" + port, token);
+  }
+
+  /** Every request carries {@code token}, if there is one, as its bearer token. */
+  public ApiClient(String url, @Nullable String token) {
+    this.url = url;
+    this.token = token;
   }
 
   /** Repeats {@code request} until its status is not retryable or the default timeout elapses. */
@@ -49,6 +61,10 @@ public final class ApiClient implements AutoCloseable {
 
   public String getUrl() {
     return url;
+  }
+
+  @Nullable String getToken() {
+    return token;
   }
 
   public boolean isReady() {
@@ -103,6 +119,9 @@ public final class ApiClient implements AutoCloseable {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path)).method(method, body);
     headers.forEach(request::header);
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
     CompletableFuture<HttpResponse<String>> future =
         httpClient.sendAsync(request.build(), BodyHandlers.ofString());
     try {

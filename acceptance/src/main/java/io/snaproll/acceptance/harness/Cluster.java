@@ -11,31 +11,37 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A new lake and its node processes. Closing it kills the nodes and keeps their files. */
-public final class Cluster implements AutoCloseable {
+public final class Cluster implements Deployment {
   public static final String ALL_ROLES = "ingest,merge,serve";
 
   private final Path directory;
+  private final String lakeUri;
   private final Duration retention;
   private final PortRange ports = PortRange.reserveRange();
   private final List<Node> nodes = new ArrayList<>();
   private final @Nullable ProxiedNetwork network;
 
-  private Cluster(Builder builder) {
+  private Cluster(Builder builder, @Nullable String token) {
     directory = builder.directory;
+    lakeUri = Objects.requireNonNullElse(builder.lakeUri, getLakeDirectory().toString());
     retention = builder.retention;
     network = builder.isProxied ? new ProxiedNetwork(builder.nodes.size(), ports) : null;
     for (int index = 0; index < builder.nodes.size(); index++) {
       Builder.NodeSettings settings = builder.nodes.get(index);
       List<String> javaOptions = new ArrayList<>(builder.javaOptions);
       javaOptions.addAll(settings.javaOptions());
-      List<Object> arguments = new ArrayList<>(List.of("--lake", getLakeDirectory()));
+      List<Object> arguments = new ArrayList<>(List.of("--lake", lakeUri));
+      if (builder.secretFile != null) {
+        arguments.addAll(List.of("--secret-file", builder.secretFile));
+      }
       if (network != null) {
         javaOptions.add(network.writeHostsFile(index, directory));
         arguments.addAll(List.of("--advertise-host", ProxiedNetwork.getHostName(index)));
       }
       int port = ports.getHttpPort(index);
       nodes.add(
-          new Node("node-" + index, settings.roles(), port, directory, javaOptions, arguments));
+          new Node(
+              "node-" + index, settings.roles(), port, token, directory, javaOptions, arguments));
     }
   }
 
@@ -48,10 +54,12 @@ public final class Cluster implements AutoCloseable {
     return directory;
   }
 
+  /** Returns the lake of a cluster that was built without {@link Builder#setLake}. */
   public Path getLakeDirectory() {
     return directory.resolve("lake");
   }
 
+  @Override
   public Duration getRetention() {
     return retention;
   }
@@ -60,10 +68,12 @@ public final class Cluster implements AutoCloseable {
     return Objects.requireNonNull(network, "the cluster was built without proxies");
   }
 
+  @Override
   public List<Node> getNodes() {
     return List.copyOf(nodes);
   }
 
+  @Override
   public List<Node> getNodes(String role) {
     return nodes.stream().filter(node -> node.hasRole(role)).toList();
   }
@@ -78,7 +88,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Returns the leader according to the first node; empty during a failover. */
   public Optional<Node> findLeader() {
-    String leaderId = getClient(0).getPath("/v1/status").getField("leader_id").asString("");
+    String leaderId = getLeaderId();
     return nodes.stream().filter(node -> node.getId().equals(leaderId)).findFirst();
   }
 
@@ -87,8 +97,14 @@ public final class Cluster implements AutoCloseable {
     waitUntilReady();
   }
 
+  @Override
   public void waitUntilReady() {
     nodes.forEach(Node::waitUntilReady);
+  }
+
+  @Override
+  public void requireRunning() {
+    nodes.forEach(Node::requireRunning);
   }
 
   public void killAllNodes() {
@@ -97,10 +113,18 @@ public final class Cluster implements AutoCloseable {
 
   /** Runs {@code snaproll verify} against the first serving node. */
   public Launcher.Result runVerify(Object... extraArguments) {
-    List<Object> arguments = new ArrayList<>(List.of("verify", "--lake", getLakeDirectory()));
-    arguments.addAll(List.of("--url", getNodes("serve").getFirst().getClient().getUrl()));
-    arguments.addAll(List.of(extraArguments));
-    return Launcher.runCommand(arguments.toArray());
+    ApiClient client = getNodes("serve").getFirst().getClient();
+    return Launcher.runVerify(lakeUri, client, List.of(extraArguments));
+  }
+
+  @Override
+  public Optional<Launcher.Result> verifyLake() {
+    return Optional.of(runVerify());
+  }
+
+  @Override
+  public String toString() {
+    return "lake=%s; node logs: %s".formatted(lakeUri, directory);
   }
 
   @Override
@@ -124,6 +148,8 @@ public final class Cluster implements AutoCloseable {
     private String replicas = "all";
     private Duration retention = Duration.ofSeconds(60);
     private boolean isProxied;
+    private @Nullable String lakeUri;
+    private @Nullable Path secretFile;
 
     private Builder(Path directory) {
       this.directory = directory;
@@ -141,6 +167,18 @@ public final class Cluster implements AutoCloseable {
 
     public Builder setRetention(Duration retention) {
       this.retention = retention;
+      return this;
+    }
+
+    /** Creates the lake at {@code lakeUri} instead of in the run directory. */
+    public Builder setLake(String lakeUri) {
+      this.lakeUri = lakeUri.contains(":") ? lakeUri : Path.of(lakeUri).toAbsolutePath().toString();
+      return this;
+    }
+
+    /** Starts the nodes with {@code secretFile}, and gives their clients an admin token. */
+    public Builder setSecretFile(Path secretFile) {
+      this.secretFile = secretFile.toAbsolutePath();
       return this;
     }
 
@@ -186,21 +224,26 @@ public final class Cluster implements AutoCloseable {
 
     /** Initializes the lake, starts the nodes and waits until all are ready. */
     public Cluster startCluster() {
-      Cluster cluster = new Cluster(this);
+      Cluster cluster = new Cluster(this, secretFile == null ? null : createAdminToken(secretFile));
       try {
-        initArguments.addAll(List.of("--lake", cluster.getLakeDirectory(), "--schema", schemaFile));
+        initArguments.addAll(List.of("--lake", cluster.lakeUri, "--schema", schemaFile));
         initArguments.addAll(
             List.of("--replicas", replicas, "--snapshot-retention", retention.toSeconds() + "s"));
-        Launcher.Result result = Launcher.runCommandWithJavaOptions(javaOptions, initArguments);
-        if (result.exitCode() != 0) {
-          throw new IllegalStateException("init failed: " + result);
-        }
+        Launcher.runCommandWithJavaOptions(javaOptions, initArguments).requireSuccess("init");
         cluster.startAllNodes();
         return cluster;
       } catch (RuntimeException e) {
         cluster.close();
         throw e;
       }
+    }
+
+    private static String createAdminToken(Path secretFile) {
+      return Launcher.runCommand(
+              "token", "--secret-file", secretFile, "--role", "admin", "--ttl", "7d")
+          .requireSuccess("token")
+          .standardOutput()
+          .strip();
     }
   }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 public final class Launcher {
   public static final Path ROOT_DIRECTORY = findRootDirectory();
   public static final Path MARKETPLACE_SCHEMA = ROOT_DIRECTORY.resolve("examples/marketplace.sql");
+  public static final String TOKEN_VARIABLE = "SNAPROLL_TOKEN";
 
   /** Keeps dozens of concurrent JVMs within one machine's memory and thread limits. */
   public static final List<String> SMALL_JVM_OPTIONS =
@@ -39,6 +40,13 @@ public final class Launcher {
     public String getOutput() {
       return standardOutput + standardError;
     }
+
+    Result requireSuccess(String commandName) {
+      if (exitCode != 0) {
+        throw new IllegalStateException(commandName + " failed: " + this);
+      }
+      return this;
+    }
   }
 
   private Launcher() {}
@@ -57,11 +65,25 @@ public final class Launcher {
   }
 
   static Result runCommandWithJavaOptions(List<String> javaOptions, List<?> arguments) {
-    Process process = startProcess(buildCommand(javaOptions, arguments));
+    return runToCompletion(buildCommand(javaOptions, arguments));
+  }
+
+  /** Runs {@code snaproll verify} with the URL and the token of {@code client}. */
+  static Result runVerify(String lakeUri, ApiClient client, List<?> extraArguments) {
+    List<Object> arguments =
+        new ArrayList<>(List.of("verify", "--lake", lakeUri, "--url", client.getUrl()));
+    arguments.addAll(extraArguments);
+    ProcessBuilder command = buildCommand(SMALL_JVM_OPTIONS, arguments);
+    command.environment().compute(TOKEN_VARIABLE, (_, _) -> client.getToken());
+    return runToCompletion(command);
+  }
+
+  private static Result runToCompletion(ProcessBuilder command) {
+    Process process = startProcess(command);
     CompletableFuture<String> standardOutput = readAsynchronously(process.getInputStream());
     CompletableFuture<String> standardError = readAsynchronously(process.getErrorStream());
     try {
-      Waiting.waitUntil(arguments + " exits", () -> !process.isAlive(), COMMAND_TIMEOUT);
+      Waiting.waitUntil(command.command() + " exits", () -> !process.isAlive(), COMMAND_TIMEOUT);
       return new Result(process.exitValue(), standardOutput.join(), standardError.join());
     } finally {
       killProcessTree(process);

@@ -1,7 +1,6 @@
 package io.snaproll.acceptance.harness;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -12,9 +11,7 @@ import org.jspecify.annotations.Nullable;
  * under the same id, port and data directory. One thread controls the process; any thread may use
  * the client.
  */
-public final class Node implements AutoCloseable {
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
-
+public final class Node implements Endpoint, AutoCloseable {
   private final String id;
   private final String roles;
   private final Path dataDirectory;
@@ -28,6 +25,7 @@ public final class Node implements AutoCloseable {
       String id,
       String roles,
       int port,
+      @Nullable String token,
       Path clusterDirectory,
       List<String> javaOptions,
       List<Object> extraArguments) {
@@ -36,16 +34,18 @@ public final class Node implements AutoCloseable {
     this.javaOptions = javaOptions;
     dataDirectory = clusterDirectory.resolve(id);
     logFile = clusterDirectory.resolve(id + ".log");
-    client = new ApiClient(port);
+    client = new ApiClient(port, token);
     arguments = new ArrayList<>(List.of("node", "--node-id", id, "--port", port));
     arguments.addAll(List.of("--data-dir", dataDirectory, "--roles", roles));
     arguments.addAll(extraArguments);
   }
 
+  @Override
   public String getId() {
     return id;
   }
 
+  @Override
   public boolean hasRole(String role) {
     return roles.contains(role);
   }
@@ -54,6 +54,7 @@ public final class Node implements AutoCloseable {
     return dataDirectory;
   }
 
+  @Override
   public ApiClient getClient() {
     return client;
   }
@@ -70,7 +71,7 @@ public final class Node implements AutoCloseable {
           requireRunning();
           return client.isReady();
         },
-        READY_TIMEOUT);
+        Deployment.READY_TIMEOUT);
   }
 
   public void requireRunning() {

@@ -30,10 +30,10 @@ public final class Recorder {
   private final BlockingQueue<Entry> queue = new LinkedBlockingQueue<>(QUEUE_CAPACITY);
   private final CompletableFuture<Report> report;
 
-  public Recorder(HistoryChecker checker) {
+  public Recorder(HistoryChecker checker, ProgressLog progressLog) {
     report =
         CompletableFuture.supplyAsync(
-            () -> checkEntries(checker),
+            () -> checkEntries(checker, progressLog),
             task -> Thread.ofPlatform().name("history-checker").daemon().start(task));
   }
 
@@ -51,7 +51,7 @@ public final class Recorder {
     return report.join();
   }
 
-  private Report checkEntries(HistoryChecker checker) {
+  private Report checkEntries(HistoryChecker checker, ProgressLog progressLog) {
     HistoryStatistics statistics = new HistoryStatistics();
     while (true) {
       Entry entry = takeUninterruptibly(queue);
@@ -60,6 +60,7 @@ public final class Recorder {
       }
       checker.checkOperation(entry.timeMillis, entry.operation);
       statistics.addOperation(entry.timeMillis, entry.operation);
+      progressLog.addOperation(entry.timeMillis, entry.operation);
     }
   }
 }

@@ -2,8 +2,7 @@ package io.snaproll.acceptance.workload;
 
 import static io.snaproll.acceptance.harness.Waiting.getMonotonicMillis;
 
-import io.snaproll.acceptance.harness.Cluster;
-import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Endpoint;
 import io.snaproll.acceptance.history.Operation.ReadAnswered;
 import io.snaproll.acceptance.history.Read;
 import io.snaproll.acceptance.model.Tile;
@@ -17,30 +16,22 @@ import java.util.stream.Stream;
  * Reads for a node's fast paths, which the open day ranges of {@link SessionReaders} mostly miss:
  * popular tiles, rankings, and tiles and pages at one of the last few snapshots.
  */
-final class DashboardReaders {
+final class DashboardReaders extends RandomReader {
   private static final int RECENT_SNAPSHOT_COUNT = 32;
   private static final int TILES_PER_PAGE = 5;
 
-  private final RecordingClient client;
-  private final long retentionMillis;
-  private final SplittableRandom random;
-  private final Generator generator;
   private final AtomicLong sessionToken = new AtomicLong();
 
   /** Answered snapshots, by id modulo the length. */
   private final AtomicReferenceArray<Read.Exactly> recentSnapshots =
       new AtomicReferenceArray<>(RECENT_SNAPSHOT_COUNT);
 
-  DashboardReaders(
-      RecordingClient client, Cluster cluster, Workload.Options options, SplittableRandom random) {
-    this.client = client;
-    this.random = random;
-    retentionMillis = cluster.getRetention().toMillis();
-    generator = new Generator(random.split(), options.sellerCount());
+  DashboardReaders(Context context, SplittableRandom random) {
+    super(context, random);
   }
 
   /** Chooses the next read, which the result sends. One in four is a page. */
-  Runnable prepareRead(Node node) {
+  Runnable prepareRead(Endpoint node) {
     Read.Selector selector = chooseSelector();
     int tileCount = random.nextInt(4) == 0 ? TILES_PER_PAGE : 1;
     List<Tile> tiles = Stream.generate(generator::generateDashboardTile).limit(tileCount).toList();

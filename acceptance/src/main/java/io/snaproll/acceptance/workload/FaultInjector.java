@@ -89,8 +89,7 @@ public final class FaultInjector {
   /** Like {@link #injectFault} for any {@code fault}, which returns the action that undoes it. */
   public void runFault(
       String description, List<Node> targets, Supplier<Runnable> fault, long durationMillis) {
-    cluster.getNodes().forEach(Node::requireRunning);
-    System.out.printf("%d ms: %s%n", getMonotonicMillis(), description);
+    cluster.requireRunning();
     client.recordOperation(
         new Operation.FaultStarted(
             description, targets.stream().map(Node::getId).collect(toSet())));

@@ -2,7 +2,7 @@ package io.snaproll.acceptance.workload;
 
 import static io.snaproll.acceptance.harness.Waiting.getMonotonicMillis;
 
-import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Endpoint;
 import io.snaproll.acceptance.harness.Waiting;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -19,12 +19,12 @@ import java.util.random.RandomGenerator;
 final class ReadScheduler {
   private static final int MAX_READS_IN_FLIGHT_PER_NODE = 256;
 
-  private final List<Node> nodes;
+  private final List<? extends Endpoint> nodes;
   private final List<Semaphore> permitsByNode;
   private final int readRate;
   private final RandomGenerator random;
 
-  ReadScheduler(List<Node> nodes, int readRate, RandomGenerator random) {
+  ReadScheduler(List<? extends Endpoint> nodes, int readRate, RandomGenerator random) {
     this.nodes = nodes;
     this.readRate = readRate;
     this.random = random;
@@ -32,7 +32,7 @@ final class ReadScheduler {
   }
 
   void sendReads(
-      Function<Node, Runnable> readFactory, BooleanSupplier isRunning, Executor executor) {
+      Function<Endpoint, Runnable> readFactory, BooleanSupplier isRunning, Executor executor) {
     long startMillis = getMonotonicMillis();
     for (long readIndex = 0; isRunning.getAsBoolean(); readIndex++) {
       long delayMillis = startMillis + readIndex * 1000 / readRate - getMonotonicMillis();

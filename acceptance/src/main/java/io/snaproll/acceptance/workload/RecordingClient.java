@@ -6,8 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.snaproll.acceptance.harness.ApiClient;
-import io.snaproll.acceptance.harness.Cluster;
-import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Deployment;
+import io.snaproll.acceptance.harness.Endpoint;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.history.Operation;
@@ -39,14 +39,14 @@ public final class RecordingClient {
   record Acknowledgement(int nodeIndex, long snapshotId) {}
 
   private final Recorder recorder;
-  private final List<Node> ingestNodes;
+  private final List<? extends Endpoint> ingestNodes;
   private final AtomicLong nextRequestId = new AtomicLong();
   private final AtomicLong highestAcknowledgedSnapshotId = new AtomicLong();
   private volatile boolean isAborted;
 
-  RecordingClient(Cluster cluster, Recorder recorder) {
+  RecordingClient(Deployment deployment, Recorder recorder) {
     this.recorder = recorder;
-    ingestNodes = cluster.getNodes("ingest");
+    ingestNodes = deployment.getNodes("ingest");
   }
 
   public void recordOperation(Operation operation) {
@@ -81,7 +81,7 @@ public final class RecordingClient {
     long deadlineMillis = getMonotonicMillis() + RESOLUTION_TIMEOUT.toMillis();
     for (int attempt = firstNodeIndex; ; attempt++) {
       int nodeIndex = attempt % ingestNodes.size();
-      Node node = ingestNodes.get(nodeIndex);
+      Endpoint node = ingestNodes.get(nodeIndex);
       Response response =
           node.getClient()
               .sendRequest(
@@ -104,7 +104,7 @@ public final class RecordingClient {
   }
 
   /** Sends one read. Several tiles form a page. */
-  public Optional<ReadAnswered> readTiles(Node node, List<Tile> tiles, Read.Selector selector) {
+  public Optional<ReadAnswered> readTiles(Endpoint node, List<Tile> tiles, Read.Selector selector) {
     Read read = new Read(node.getId(), getMonotonicMillis(), tiles, selector);
     Response response = sendRead(node.getClient(), read);
     if (response.status() != 200) {
@@ -131,7 +131,7 @@ public final class RecordingClient {
   }
 
   /** Repeats a read until it is answered. */
-  public void waitUntilAnswered(Node node, Tile tile, Read.Selector selector) {
+  public void waitUntilAnswered(Endpoint node, Tile tile, Read.Selector selector) {
     Waiting.waitUntil(
         "node=%s answers %.100s with %s".formatted(node.getId(), tile.formatQuery(), selector),
         () -> readTiles(node, List.of(tile), selector).isPresent());

@@ -2,8 +2,7 @@ package io.snaproll.acceptance.workload;
 
 import static io.snaproll.acceptance.harness.Waiting.getMonotonicMillis;
 
-import io.snaproll.acceptance.harness.Cluster;
-import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Endpoint;
 import io.snaproll.acceptance.history.Operation.ReadAnswered;
 import io.snaproll.acceptance.history.Read;
 import io.snaproll.acceptance.model.Tile;
@@ -14,29 +13,21 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 
 /** Sessions that carry a token, and reread snapshots until they expire. */
-final class SessionReaders {
+final class SessionReaders extends RandomReader {
   private static final int SESSION_COUNT = 256;
 
-  private final RecordingClient client;
-  private final long retentionMillis;
-  private final SplittableRandom random;
-  private final Generator generator;
   private final AtomicLongArray sessionTokens = new AtomicLongArray(SESSION_COUNT);
 
   /** For each session, a snapshot it has seen and the time until which retention must keep it. */
   private final AtomicReferenceArray<Read.Exactly> seenSnapshots =
       new AtomicReferenceArray<>(SESSION_COUNT);
 
-  SessionReaders(
-      RecordingClient client, Cluster cluster, Workload.Options options, SplittableRandom random) {
-    this.client = client;
-    this.random = random;
-    retentionMillis = cluster.getRetention().toMillis();
-    generator = new Generator(random.split(), options.sellerCount());
+  SessionReaders(Context context, SplittableRandom random) {
+    super(context, random);
   }
 
   /** Chooses the next read, which the result sends. */
-  Runnable prepareRead(Node node) {
+  Runnable prepareRead(Endpoint node) {
     int session = random.nextInt(SESSION_COUNT);
     Read.Selector selector = chooseSelector(session);
     boolean isPage = selector instanceof Read.AtLeast && random.nextInt(20) == 0;

@@ -2,8 +2,7 @@ package io.snaproll.acceptance.workload;
 
 import static io.snaproll.acceptance.harness.Waiting.getMonotonicMillis;
 
-import io.snaproll.acceptance.harness.Cluster;
-import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Endpoint;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.history.Operation;
@@ -20,34 +19,22 @@ import java.util.function.BooleanSupplier;
  * others often ask for a snapshot that is about to expire: the request may fail, but if it succeeds
  * the snapshot must stay.
  */
-final class SnapshotHolder {
+final class SnapshotHolder extends RandomReader {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final long READ_INTERVAL_MILLIS = 100;
   private static final int READS_PER_RENEWAL = 50;
   private static final int PIN_TTL_SECONDS = 600;
 
-  private final RecordingClient client;
-  private final List<Node> nodes;
-  private final long retentionMillis;
+  private final List<? extends Endpoint> nodes;
   private final int holderIndex;
-  private final SplittableRandom random;
-  private final Generator generator;
   private final BooleanSupplier isRunning;
 
   SnapshotHolder(
-      RecordingClient client,
-      Cluster cluster,
-      int holderIndex,
-      Workload.Options options,
-      SplittableRandom random,
-      BooleanSupplier isRunning) {
-    this.client = client;
+      Context context, int holderIndex, SplittableRandom random, BooleanSupplier isRunning) {
+    super(context, random);
     this.holderIndex = holderIndex;
-    this.random = random;
     this.isRunning = isRunning;
-    nodes = cluster.getNodes("serve");
-    retentionMillis = cluster.getRetention().toMillis();
-    generator = new Generator(random.split(), options.sellerCount());
+    nodes = context.deployment().getNodes("serve");
   }
 
   void holdSnapshots() {
@@ -135,7 +122,7 @@ final class SnapshotHolder {
       String method, String path, String json, Set<Integer> allowedStatuses) {
     long deadlineMillis = getMonotonicMillis() + PIN_TTL_SECONDS * 1000L;
     while (true) {
-      Node node = chooseNode();
+      Endpoint node = chooseNode();
       Response response = node.getClient().sendJson(method, path, json, REQUEST_TIMEOUT);
       if (!Response.isRetryable(response.status())
           || client.isAborted()
@@ -158,7 +145,7 @@ final class SnapshotHolder {
     }
   }
 
-  private Node chooseNode() {
+  private Endpoint chooseNode() {
     return nodes.get(random.nextInt(nodes.size()));
   }
 }

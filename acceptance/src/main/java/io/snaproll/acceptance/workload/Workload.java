@@ -3,11 +3,12 @@ package io.snaproll.acceptance.workload;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
-import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Deployment;
+import io.snaproll.acceptance.harness.Endpoint;
 import io.snaproll.acceptance.harness.Launcher;
-import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.history.HistoryChecker;
+import io.snaproll.acceptance.history.ProgressLog;
 import io.snaproll.acceptance.history.Read;
 import io.snaproll.acceptance.history.Recorder;
 import io.snaproll.acceptance.model.Marketplace.Table;
@@ -15,9 +16,11 @@ import io.snaproll.acceptance.model.Tile;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -51,7 +54,8 @@ public final class Workload implements AutoCloseable {
   }
 
   /** The checked history, and {@code failures} outside it: exceptions, exits and verify. */
-  public record Result(Recorder.Report report, List<String> failures, String context) {
+  public record Result(
+      Recorder.Report report, List<String> failures, boolean hasRunVerify, String context) {
     public boolean isClean() {
       return failures.isEmpty() && report.violations().getKinds().isEmpty();
     }
@@ -60,12 +64,13 @@ public final class Workload implements AutoCloseable {
     public String toString() {
       List<String> lines = new ArrayList<>(List.of(context, report.toString()));
       lines.addAll(failures);
-      lines.add(isClean() ? "PASSED: full state equal on every node; verify exited 0" : "FAILED");
+      String verifyOutcome = hasRunVerify ? "verify exited 0" : "verify did not run";
+      lines.add(isClean() ? "PASSED: full state equal on every node; " + verifyOutcome : "FAILED");
       return String.join("\n", lines);
     }
   }
 
-  private final Cluster cluster;
+  private final Deployment deployment;
   private final Options options;
   private final Recorder recorder;
   private final RecordingClient client;
@@ -73,16 +78,25 @@ public final class Workload implements AutoCloseable {
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
   private volatile boolean isRunning = true;
 
-  private Workload(Cluster cluster, Options options) {
-    this.cluster = cluster;
+  private Workload(Deployment deployment, Options options, Duration progressInterval) {
+    this.deployment = deployment;
     this.options = options;
-    Duration window = cluster.getRetention().multipliedBy(2).plus(MAX_ANSWER_LAG);
-    recorder = new Recorder(new HistoryChecker(options.sellerCount, window));
-    client = new RecordingClient(cluster, recorder);
+    Duration window = deployment.getRetention().multipliedBy(2).plus(MAX_ANSWER_LAG);
+    recorder =
+        new Recorder(
+            new HistoryChecker(options.sellerCount, window),
+            new ProgressLog(progressInterval, System.out::println));
+    client = new RecordingClient(deployment, recorder);
   }
 
-  public static Workload startWorkload(Cluster cluster, Options options) {
-    Workload workload = new Workload(cluster, options);
+  public static Workload startWorkload(Deployment deployment, Options options) {
+    return startWorkload(deployment, options, Duration.ofMinutes(1));
+  }
+
+  public static Workload startWorkload(
+      Deployment deployment, Options options, Duration progressInterval) {
+    requireNoRows(deployment.getNodes("serve").getFirst());
+    Workload workload = new Workload(deployment, options, progressInterval);
     workload.startClients();
     return workload;
   }
@@ -107,48 +121,63 @@ public final class Workload implements AutoCloseable {
   public Result runScenario(Runnable scenario) {
     runAndReportFailure(scenario);
     isRunning = false;
+    AtomicBoolean hasRunVerify = new AtomicBoolean();
     runAndReportFailure(
         () -> {
-          cluster.waitUntilReady();
+          deployment.waitUntilReady();
           Waiting.waitUntil("every client has stopped", () -> activeTaskCount.get() == 0);
-          cluster.getNodes("serve").forEach(this::readFullState);
-          Launcher.Result verification = cluster.runVerify();
-          if (verification.exitCode() != 0) {
-            failures.add("verify failed: %.3000s".formatted(verification));
+          deployment.getNodes("serve").forEach(this::readFullState);
+          Optional<Launcher.Result> verification = deployment.verifyLake();
+          hasRunVerify.set(verification.isPresent());
+          if (verification.isPresent() && verification.get().exitCode() != 0) {
+            failures.add("verify failed: %.3000s".formatted(verification.get()));
           }
-          cluster.getNodes().forEach(Node::requireRunning);
+          deployment.requireRunning();
         });
-    String context = "%s; lake and node logs: %s".formatted(options, cluster.getDirectory());
-    return new Result(recorder.finishHistory(), List.copyOf(failures), context);
+    String context = options + "; " + deployment;
+    return new Result(recorder.finishHistory(), List.copyOf(failures), hasRunVerify.get(), context);
+  }
+
+  /** The model starts empty, so it would report every answer over earlier rows as wrong. */
+  private static void requireNoRows(Endpoint node) {
+    for (Table table : Table.values()) {
+      String query = Tile.ofAllDays(table, List.of(), Tile.Grouping.DAY).formatQuery();
+      checkArgument(
+          node.getClient().queryRollup(query).getField("rows").isEmpty(),
+          "query=%s on node=%s has rows; the workload needs a new lake",
+          query,
+          node.getId());
+    }
   }
 
   private void startClients() {
+    RandomReader.Context context =
+        new RandomReader.Context(client, deployment, options.sellerCount);
     SplittableRandom random = new SplittableRandom(options.seed);
     for (int index = 0; index < Generator.WRITER_COUNT; index++) {
       EventWriter writer = new EventWriter(client, index, options, random.split());
       startTask(() -> writer.writeEvents(() -> isRunning));
     }
     for (int index = 0; index < HOLDER_COUNT; index++) {
-      SnapshotHolder holder =
-          new SnapshotHolder(client, cluster, index, options, random.split(), () -> isRunning);
+      SnapshotHolder holder = new SnapshotHolder(context, index, random.split(), () -> isRunning);
       startTask(holder::holdSnapshots);
     }
     SplittableRandom sessionRandom = random.split();
-    SessionReaders sessions = new SessionReaders(client, cluster, options, sessionRandom);
+    SessionReaders sessions = new SessionReaders(context, sessionRandom);
     startReads(sessions::prepareRead, options.queryRate, sessionRandom);
     if (options.dashboardRate > 0) {
-      DashboardReaders dashboards = new DashboardReaders(client, cluster, options, random.split());
+      DashboardReaders dashboards = new DashboardReaders(context, random.split());
       startReads(dashboards::prepareRead, options.dashboardRate, random.split());
     }
   }
 
   private void startReads(
-      Function<Node, Runnable> readFactory, int readRate, SplittableRandom random) {
-    ReadScheduler scheduler = new ReadScheduler(cluster.getNodes("serve"), readRate, random);
+      Function<Endpoint, Runnable> readFactory, int readRate, SplittableRandom random) {
+    ReadScheduler scheduler = new ReadScheduler(deployment.getNodes("serve"), readRate, random);
     startTask(() -> scheduler.sendReads(readFactory, () -> isRunning, this::startTask));
   }
 
-  private void readFullState(Node node) {
+  private void readFullState(Endpoint node) {
     Read.Selector selector = new Read.AtLeast(client.getHighestAcknowledgedSnapshotId());
     List<Integer> allSellerIds = IntStream.range(0, options.sellerCount).boxed().toList();
     for (Table table : Table.values()) {
