@@ -1,6 +1,7 @@
 package io.snaproll.cli;
 
 import io.snaproll.lake.Lake;
+import io.snaproll.verify.NodeClient;
 import io.snaproll.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,9 +42,15 @@ final class VerifyCommand extends BaseCommand {
       throw new IllegalArgumentException("--temp-dir " + temporaryRoot + " is not a directory");
     }
     Lake lake = lakeOption.openLake();
+    NodeClient client = urlOption.createClient();
     Verifier.Report report =
-        new Verifier(lake, urlOption.createClient(), temporaryRoot, memoryLimitMib, getErr())
+        new Verifier(lake, client, temporaryRoot, memoryLimitMib, getErr())
             .verifySnapshot(snapshotOptions.resolveSnapshotId(lake));
+    try {
+      client.reportVerification(report.snapshotId(), report.differenceCount());
+    } catch (IOException e) {
+      getErr().println("warning: the cluster may not have stored the result: " + e.getMessage());
+    }
     report.differences().forEach(getOut()::println);
     if (report.differenceCount() > 0) {
       getOut()

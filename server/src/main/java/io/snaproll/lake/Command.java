@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AddPack.class, name = "add_pack"),
   @JsonSubTypes.Type(value = Command.MergePacks.class, name = "merge_packs"),
   @JsonSubTypes.Type(value = Command.RaiseOrphanBoundary.class, name = "raise_orphan_boundary"),
+  @JsonSubTypes.Type(value = Command.RecordVerification.class, name = "record_verification"),
 })
 public sealed interface Command {
   /**
@@ -62,4 +63,7 @@ public sealed interface Command {
    * replaced files that no reader needs any more.
    */
   record RaiseOrphanBoundary(long snapshotId) implements Command {}
+
+  /** Replaces the last {@link Verification}. */
+  record RecordVerification(long snapshotId, long differenceCount) implements Command {}
 }

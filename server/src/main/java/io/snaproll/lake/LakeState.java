@@ -38,6 +38,7 @@ public final class LakeState {
   private volatile Snapshot latest;
   private volatile @Nullable Member leader;
   private volatile Membership membership;
+  private volatile @Nullable Verification lastVerification;
 
   public LakeState(LakeConfig config, Manifest manifest) {
     this.config = config;
@@ -52,6 +53,7 @@ public final class LakeState {
     latest = manifest.snapshots().getLast();
     leader = manifest.leader();
     membership = manifest.membership();
+    lastVerification = manifest.lastVerification();
   }
 
   public synchronized Manifest toManifest() {
@@ -65,6 +67,7 @@ public final class LakeState {
         membership,
         pins.list(),
         tags.list(),
+        lastVerification,
         new LinkedHashMap<>(appliedProposals),
         idempotencyKeys.encode());
   }
@@ -79,6 +82,10 @@ public final class LakeState {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  public @Nullable Verification getLastVerification() {
+    return lastVerification;
   }
 
   public long getOldestRetainedSnapshotId() {
@@ -241,6 +248,7 @@ public final class LakeState {
       case Command.MergePacks(Pack pack) ->
           packs.mergePacks(pack, entry.snapshotId(), getGraceEndLogTime(entry));
       case Command.RaiseOrphanBoundary(long snapshotId) -> raiseOrphanBoundary(snapshotId, entry);
+      case Command.RecordVerification report -> recordVerification(report, entry);
     };
   }
 
@@ -288,9 +296,7 @@ public final class LakeState {
       LogEntry entry) {
     long snapshotId = requestedSnapshotId == null ? latest.id() : requestedSnapshotId;
     if (snapshotId > latest.id()) {
-      return new Outcome.Refused(
-          ErrorCode.NOT_FOUND,
-          "snapshot_id=%d does not exist; the newest is %d".formatted(snapshotId, latest.id()));
+      return refuseFutureSnapshot(snapshotId);
     }
     OptionalLong commitTimeMillis = findQueryableCommitTime(snapshotId);
     if (commitTimeMillis.isEmpty()) {
@@ -313,6 +319,26 @@ public final class LakeState {
     appliedProposals.values().removeIf(baseSnapshotId -> baseSnapshotId < boundary);
     packs.expire(entry.logTimeMillis(), boundary, pins.list());
     return new Outcome.Applied();
+  }
+
+  private Outcome recordVerification(Command.RecordVerification report, LogEntry entry) {
+    if (report.snapshotId() > latest.id()) {
+      return refuseFutureSnapshot(report.snapshotId());
+    }
+    long mismatchCount = lastVerification == null ? 0 : lastVerification.totalMismatchCount();
+    lastVerification =
+        new Verification(
+            report.snapshotId(),
+            report.differenceCount(),
+            entry.commitTimeMillis(),
+            mismatchCount + (report.differenceCount() > 0 ? 1 : 0));
+    return new Outcome.Applied();
+  }
+
+  private Outcome refuseFutureSnapshot(long snapshotId) {
+    return new Outcome.Refused(
+        ErrorCode.NOT_FOUND,
+        "snapshot_id=%d does not exist; the newest is %d".formatted(snapshotId, latest.id()));
   }
 
   private long getGraceEndLogTime(LogEntry entry) {

@@ -21,6 +21,7 @@ public record Manifest(
     Membership membership,
     List<Hold> pins,
     List<Hold> tags,
+    @Nullable Verification lastVerification,
     Map<Long, Long> appliedProposals,
     List<byte[]> idempotencyKeys) {
 
@@ -36,6 +37,7 @@ public record Manifest(
         Membership.createEmpty(config),
         List.of(),
         List.of(),
+        null,
         Map.of(),
         List.of());
   }

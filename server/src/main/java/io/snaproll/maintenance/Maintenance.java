@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,7 @@ public final class Maintenance {
   private final Environment environment;
   private final long intervalMillis;
   private final List<GarbageSource> garbageSources;
+  private final LongAdder failureCount = new LongAdder();
 
   /**
    * An {@code intervalMillis} below the default lowers the thresholds of work in proportion, and
@@ -72,6 +74,11 @@ public final class Maintenance {
     repeat("discard", intervalMillis * INTERVALS_PER_DISCARD, discard);
   }
 
+  /** Returns how many runs of a job the store has failed in this process. */
+  public long getFailureCount() {
+    return failureCount.sum();
+  }
+
   private Executor createExecutor(String jobName) {
     return environment.createBackgroundExecutor("maintenance-" + jobName, 1);
   }
@@ -105,12 +112,13 @@ public final class Maintenance {
   }
 
   /** Runs as a task, so that any failure but the store's stops the node. */
-  private static void reportFailure(String jobName, Throwable failure) {
+  private void reportFailure(String jobName, Throwable failure) {
     Throwable cause =
         Throwables.getCausalChain(failure).stream()
             .filter(IOException.class::isInstance)
             .findFirst()
             .orElseThrow(() -> new IllegalStateException("job " + jobName + " failed", failure));
+    failureCount.increment();
     LOG.warn("Maintenance job {} failed and will run again: {}", jobName, cause.toString());
   }
 }

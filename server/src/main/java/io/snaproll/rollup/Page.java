@@ -48,6 +48,7 @@ final class Page {
 
   private int entryCount;
   private int blockCount;
+  private int cellCount;
   private int usedLength;
   private int liveLength;
 
@@ -108,6 +109,11 @@ final class Page {
   /** Returns the number of blocks that are not empty. Writer only. */
   int blockCount() {
     return blockCount;
+  }
+
+  /** Returns the number of occupied slots, which may be outdated unless the writer calls it. */
+  int cellCount() {
+    return cellCount;
   }
 
   /** Returns the entry of a series, or {@link #ABSENT}. */
@@ -209,6 +215,7 @@ final class Page {
     if (!inPlace && location != 0) {
       freeBlock(location);
     }
+    cellCount += Integer.bitCount(newMask) - Integer.bitCount(oldMask);
     return this;
   }
 
@@ -279,6 +286,7 @@ final class Page {
     System.arraycopy(rows, rowsOffset, slab, offset, Integer.bitCount(slotMask) * width);
     directory[entry * ENTRY_LENGTH] = key;
     directory[entry * ENTRY_LENGTH + 1] = Blocks.createLocation(slotMask, offset);
+    cellCount += Integer.bitCount(slotMask);
   }
 
   private int claimEntry(int seriesIndex) {

@@ -221,6 +221,13 @@ public final class Shard {
     return state.tables[getTableIndex(view, true)].dictionary().catalog().seriesCount();
   }
 
+  /** Counts the groups of {@code view}; during an apply, some of its changes may be included. */
+  public long countGroups(View view) {
+    return getTable(view, false).cells().pages().listPages().stream()
+        .mapToLong(Page::cellCount)
+        .sum();
+  }
+
   /** Estimates the heap that all readable snapshots occupy. */
   public long estimateSizeBytes() {
     return Arrays.stream(state.tables).mapToLong(Table::estimateSizeBytes).sum();

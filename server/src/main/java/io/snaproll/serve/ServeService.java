@@ -6,6 +6,7 @@ import io.snaproll.query.Query;
 import io.snaproll.query.QueryParser;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.rollup.Shard;
+import io.snaproll.schema.View;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,13 @@ public final class ServeService {
   public boolean isFresh(long millis) {
     long snapshotId = replicator.getServed().snapshotId();
     return snapshotId < 0 ? isCaughtUp() : cluster.log().wasNewestWithin(snapshotId, millis);
+  }
+
+  /** Counts the groups of {@code view} in this node's shards. */
+  public long countGroups(View view) {
+    return replicator.getServed().listShards().stream()
+        .mapToLong(shard -> shard.countGroups(view))
+        .sum();
   }
 
   public long estimateSizeBytes() {

@@ -36,9 +36,10 @@ final class ApiRouter {
   private final QueryEndpoints queries;
   private final EventEndpoints events;
   private final List<Route> routes;
+  private final RequestMetrics requestMetrics;
 
-  ApiRouter(Node node) {
-    NodeMetrics metrics = new NodeMetrics(node);
+  ApiRouter(Node node, NodeMetrics metrics) {
+    requestMetrics = metrics.getRequestMetrics();
     queries = new QueryEndpoints(node);
     events = new EventEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
@@ -56,10 +57,18 @@ final class ApiRouter {
             new Route(HttpMethod.PUT, "/v1/tags/*", snapshots::createTag),
             new Route(HttpMethod.DELETE, "/v1/tags/*", (_, name) -> snapshots.deleteTag(name)),
             new Route(HttpMethod.GET, "/v1/snapshots", (request, _) -> snapshots.findAsOf(request)),
+            new Route(
+                HttpMethod.POST,
+                "/v1/verifications",
+                (request, _) -> snapshots.recordVerification(request)),
             new Route(HttpMethod.GET, "/v1/status", (_, _) -> status.getStatus().toFuture()),
             new Route(HttpMethod.GET, "/health/ready", (_, _) -> status.getReadiness().toFuture()),
             new Route(HttpMethod.GET, "/health/live", (_, _) -> status.getLiveness().toFuture()),
-            new Route(HttpMethod.GET, "/metrics", (_, _) -> metrics.scrape().toFuture()));
+            new Route(HttpMethod.GET, "/metrics", (_, _) -> metrics.scrape()));
+  }
+
+  RequestMetrics getRequestMetrics() {
+    return requestMetrics;
   }
 
   /** Throws TOO_LARGE if {@code request} may not have a body of {@code byteCount}. */
@@ -80,7 +89,7 @@ final class ApiRouter {
         : null;
   }
 
-  private static boolean hasEvents(HttpRequest request) {
+  static boolean hasEvents(HttpRequest request) {
     return new QueryStringDecoder(request.uri()).rawPath().endsWith("/events");
   }
 

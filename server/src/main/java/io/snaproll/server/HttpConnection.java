@@ -55,6 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private List<byte[]> bodyChunks = new ArrayList<>();
   private long bodyBytes;
   private long reservedBytes;
+  private long dispatchNanos;
   private boolean responding;
   private boolean closing;
   private int idlePeriodCount;
@@ -177,6 +178,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void dispatch(ChannelHandlerContext context, HttpRequest request) {
+    dispatchNanos = System.nanoTime();
     if (earlyRefusal != null) {
       respond(context, request, ApiResponse.ofRefusal(earlyRefusal));
       return;
@@ -216,6 +218,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       respond(context, request, ApiResponse.ofRefusal(refuseOverload()));
       return;
     }
+    router.getRequestMetrics().recordResponse(request, response.status(), dispatchNanos);
     boolean keepAlive = HttpUtil.isKeepAlive(request);
     closing |= !keepAlive;
     ChannelFuture sent =
@@ -250,6 +253,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Discards the rest of the request for a while: closing at once could reset the response. */
   private void refuseIncompleteRequest(ChannelHandlerContext context, RequestException refusal) {
     closing = true;
+    router.getRequestMetrics().recordRefusal(head, refusal.code().httpStatus());
     endRequest();
     var _ =
         ResponseSender.send(

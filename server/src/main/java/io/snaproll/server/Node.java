@@ -61,6 +61,10 @@ public final class Node {
     return cluster;
   }
 
+  Maintenance getMaintenance() {
+    return maintenance;
+  }
+
   public Optional<MergeService> findMerge() {
     return Optional.ofNullable(merge);
   }

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.util.ResourceLeakDetector;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.TcpTransport;
 import io.snaproll.lake.Lake;
@@ -33,7 +34,8 @@ public final class NodeProcess {
   public static void run(NodeOptions options) throws IOException, InterruptedException {
     // Sampling buffers for leaks takes 2% of a tile's time. In-process tests keep it on.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-    Lake lake = Lake.open(ObjectStores.open(options.lakeUri()));
+    PrometheusRegistry registry = new PrometheusRegistry();
+    Lake lake = Lake.open(MeteredStore.wrap(ObjectStores.open(options.lakeUri()), registry));
     ObjectStores.checkPutIfAbsent(lake.store());
     MaintenanceSchedule schedule = MaintenanceSchedule.load();
     Files.createDirectories(options.dataDirectory());
@@ -43,14 +45,18 @@ public final class NodeProcess {
       if (lock.tryLock() == null) {
         throw new IOException("--data-dir " + options.dataDirectory() + " is in use by a node");
       }
-      serve(options, lake, schedule, stopped);
+      serve(options, lake, registry, schedule, stopped);
     } finally {
       stopped.countDown();
     }
   }
 
   private static void serve(
-      NodeOptions options, Lake lake, MaintenanceSchedule schedule, CountDownLatch stopped)
+      NodeOptions options,
+      Lake lake,
+      PrometheusRegistry registry,
+      MaintenanceSchedule schedule,
+      CountDownLatch stopped)
       throws IOException, InterruptedException {
     SystemEnvironment environment = new SystemEnvironment(NodeProcess::halt);
     Member self =
@@ -70,7 +76,8 @@ public final class NodeProcess {
               new Cluster(environment, transport, lake, self),
               new FileKeyIndexFactory(options.dataDirectory(), lake),
               schedule);
-      try (HttpServer server = new HttpServer(new ApiRouter(node), options, environment)) {
+      NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);
+      try (HttpServer server = new HttpServer(new ApiRouter(node, metrics), options, environment)) {
         node.start();
         LOG.info("Node {} listens on {} as {}", self.nodeId(), self.formatUrl(), self.roles());
         awaitSignal(stopped);

@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Pins, tags and the lookup of a snapshot by time. Any node serves them, whatever its roles. */
+/** Pins, tags, reports of {@code verify} and the lookup of a snapshot by time, on any node. */
 final class SnapshotEndpoints {
   private static final long DEFAULT_TTL_SECONDS = 600;
   private static final long MAX_TTL_SECONDS = Duration.ofDays(7).toSeconds();
@@ -86,6 +86,16 @@ final class SnapshotEndpoints {
     return syncLog()
         .thenApply(_ -> cluster.state().getRetention().tags().stream().map(TagBody::new).toList())
         .thenApply(tags -> ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("tags", tags)));
+  }
+
+  CompletableFuture<ApiResponse> recordVerification(ApiRequest request) {
+    JsonNode body = request.readObject(Set.of("snapshot_id", "difference_count"));
+    Long snapshotId = readSnapshotId(body);
+    Long differenceCount = ApiRequest.readInteger(body, "difference_count", 0, Long.MAX_VALUE);
+    if (snapshotId == null || differenceCount == null) {
+      throw RequestException.invalid("snapshot_id and difference_count are required");
+    }
+    return propose(new Command.RecordVerification(snapshotId, differenceCount), PinBody::new);
   }
 
   CompletableFuture<ApiResponse> findAsOf(ApiRequest request) {

@@ -5,8 +5,9 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Verification;
+import io.snaproll.serve.ServeService;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,6 +19,17 @@ final class StatusEndpoints {
 
   record ShardStatus(int shardId, String nodeId, long snapshotId) {}
 
+  record VerificationStatus(
+      String outcome, long snapshotId, long differenceCount, String reportedAt) {
+    VerificationStatus(Verification verification) {
+      this(
+          verification.differenceCount() == 0 ? "equal" : "mismatch",
+          verification.snapshotId(),
+          verification.differenceCount(),
+          AnswerEncoder.formatTime(verification.reportTimeMillis()));
+    }
+  }
+
   record Status(
       String lakeId,
       String nodeId,
@@ -25,6 +37,7 @@ final class StatusEndpoints {
       long committedSnapshotId,
       @Nullable Long visibleSnapshotId,
       long oldestRetainedSnapshotId,
+      @Nullable VerificationStatus lastVerification,
       List<NodeStatus> nodes,
       List<ShardStatus> shards) {}
 
@@ -36,32 +49,36 @@ final class StatusEndpoints {
     cluster = node.getCluster();
   }
 
+  /** Returns the node id of the sequencer, or null during a failover. */
+  static @Nullable String findLeaderId(Cluster cluster) {
+    Member leader = cluster.state().getLeader();
+    return leader != null && cluster.peers().canLead(leader) ? leader.nodeId() : null;
+  }
+
   ApiResponse getStatus() {
     List<Member> members = cluster.state().getMembership().members();
     List<ShardStatus> shards = new ArrayList<>();
-    long[] newestSnapshotIds = new long[cluster.lake().config().shardCount()];
-    Arrays.fill(newestSnapshotIds, -1);
     for (Member member : members) {
       ServeProgress progress = cluster.peers().getReportedServeProgress(member);
-      for (int shardId = 0; shardId < newestSnapshotIds.length; shardId++) {
+      for (int shardId = 0; shardId < cluster.lake().config().shardCount(); shardId++) {
         if (progress.hasShard(shardId)) {
           shards.add(new ShardStatus(shardId, member.nodeId(), progress.snapshotId()));
-          newestSnapshotIds[shardId] = Math.max(newestSnapshotIds[shardId], progress.snapshotId());
         }
       }
     }
-    long visibleId = Arrays.stream(newestSnapshotIds).min().orElseThrow();
+    long visibleId = ServeService.getVisibleSnapshotId(cluster);
     long committedId = cluster.state().getLatest().id();
-    Member leader = cluster.state().getLeader();
+    Verification verification = cluster.state().getLastVerification();
     return ApiResponse.ofJson(
         HttpResponseStatus.OK,
         new Status(
             cluster.lake().config().lakeId(),
             cluster.self().nodeId(),
-            leader != null && cluster.peers().canLead(leader) ? leader.nodeId() : null,
+            findLeaderId(cluster),
             committedId,
-            visibleId < 0 ? null : Math.min(visibleId, committedId),
+            visibleId < 0 ? null : visibleId,
             cluster.state().getOldestRetainedSnapshotId(),
+            verification == null ? null : new VerificationStatus(verification),
             members.stream().map(this::describe).toList(),
             shards));
   }

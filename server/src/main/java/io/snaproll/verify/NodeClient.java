@@ -82,6 +82,13 @@ public final class NodeClient {
     return callJson("GET", "/v1/status", Map.of(), Status.class);
   }
 
+  /** Stores the outcome of a comparison in the cluster, for its status and metrics. */
+  public void reportVerification(long snapshotId, long differenceCount)
+      throws IOException, InterruptedException {
+    var fields = Map.of("snapshot_id", snapshotId, "difference_count", differenceCount);
+    call("POST", "/v1/verifications", fields);
+  }
+
   /** Sends {@code fields}, if any, as a JSON object and parses the reply. */
   <T> T callJson(String method, String path, Map<String, ?> fields, Class<T> replyType)
       throws IOException, InterruptedException {

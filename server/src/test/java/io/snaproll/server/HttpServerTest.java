@@ -8,6 +8,7 @@ import static io.snaproll.server.RawHttpClient.formatPostHead;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.StoreGate;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -277,7 +278,9 @@ class HttpServerTest {
     String host = address.getHostAddress();
     server =
         new HttpServer(
-            new ApiRouter(node.getNode()),
+            new ApiRouter(
+                node.getNode(),
+                new NodeMetrics(node.getNode(), Path.of(""), new PrometheusRegistry())),
             new NodeOptions("", "node", Path.of(""), host, host, port, List.of()),
             node.getNode().getCluster().environment(),
             serverBudget,

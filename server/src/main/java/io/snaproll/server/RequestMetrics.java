@@ -1,0 +1,73 @@
+package io.snaproll.server;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.snaproll.common.ErrorCode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The latency of answered queries and commits, and the count of refusals. Thread-safe. */
+final class RequestMetrics {
+  private final Histogram queryDuration;
+  private final Histogram commitDuration;
+  private final Counter refusals;
+
+  RequestMetrics(PrometheusRegistry registry) {
+    queryDuration = registerHistogram(registry, "query", "Time to answer a query");
+    commitDuration = registerHistogram(registry, "commit", "Time to acknowledge events");
+    refusals =
+        Counter.builder()
+            .name("snaproll_refusals_total")
+            .help("Requests that got an error response")
+            .labelNames("request", "code")
+            .withoutExemplars()
+            .register(registry);
+    // increase() misses the first increment of a series that did not start at 0.
+    for (String request : List.of("query", "events", "other")) {
+      for (ErrorCode code : ErrorCode.values()) {
+        refusals.initLabelValues(request, code.wireName());
+      }
+    }
+  }
+
+  /** Records the response to a request whose last byte arrived at {@code startNanos}. */
+  void recordResponse(HttpRequest request, HttpResponseStatus status, long startNanos) {
+    if (status.code() >= HttpResponseStatus.BAD_REQUEST.code()) {
+      recordRefusal(request, status.code());
+    } else if (ApiRouter.isQuery(request)) {
+      queryDuration.observe((System.nanoTime() - startNanos) / 1e9);
+    } else if (ApiRouter.hasEvents(request)) {
+      commitDuration.observe((System.nanoTime() - startNanos) / 1e9);
+    }
+  }
+
+  /** {@code request} is null if its head could not be parsed. */
+  void recordRefusal(@Nullable HttpRequest request, int httpStatus) {
+    for (ErrorCode code : ErrorCode.values()) {
+      if (code.httpStatus() == httpStatus) {
+        refusals.labelValues(classifyRequest(request), code.wireName()).inc();
+        return;
+      }
+    }
+  }
+
+  private static String classifyRequest(@Nullable HttpRequest request) {
+    if (request == null) {
+      return "other";
+    }
+    return ApiRouter.isQuery(request) ? "query" : ApiRouter.hasEvents(request) ? "events" : "other";
+  }
+
+  private static Histogram registerHistogram(
+      PrometheusRegistry registry, String name, String help) {
+    return Histogram.builder()
+        .name("snaproll_" + name + "_duration_seconds")
+        .help(help)
+        .classicOnly()
+        .withoutExemplars()
+        .register(registry);
+  }
+}
