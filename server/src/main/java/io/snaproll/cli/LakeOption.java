@@ -8,7 +8,11 @@ import picocli.CommandLine.Option;
 /** The {@code --lake} option. */
 @SuppressWarnings("NullAway.Init")
 final class LakeOption {
-  @Option(names = "--lake", paramLabel = "URI", required = true, description = "Lake directory.")
+  @Option(
+      names = "--lake",
+      paramLabel = "URI",
+      required = true,
+      description = "Lake directory, or s3://bucket/prefix.")
   private String uri;
 
   String getUri() {

@@ -19,12 +19,16 @@ public final class ObjectStores {
 
   /** Opens the store at {@code uri}, creating its directory if needed. */
   public static ObjectStore create(String uri) throws IOException {
-    return addLatency(DirectoryStore.create(parseDirectory(uri)));
+    return isS3Uri(uri) ? open(uri) : addLatency(DirectoryStore.create(parseDirectory(uri)));
   }
 
   /** Opens the store at {@code uri} without writing to it. */
   public static ObjectStore open(String uri) {
-    return addLatency(DirectoryStore.open(parseDirectory(uri)));
+    return addLatency(isS3Uri(uri) ? S3Store.open(uri) : DirectoryStore.open(parseDirectory(uri)));
+  }
+
+  public static boolean isS3Uri(String uri) {
+    return uri.startsWith(S3Location.SCHEME);
   }
 
   /** Checks that put-if-absent, on which every guarantee rests, works on {@code store}. */
@@ -42,7 +46,8 @@ public final class ObjectStores {
       return Path.of(URI.create(uri));
     }
     if (uri.contains("://")) {
-      throw new IllegalArgumentException("--lake " + uri + " is not supported; give a directory");
+      throw new IllegalArgumentException(
+          "--lake " + uri + " is not supported; give a directory or s3://bucket/prefix");
     }
     return Path.of(uri);
   }

@@ -14,6 +14,7 @@ import io.snaproll.verify.TableSql.Source;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the event files of one snapshot, past or present, for {@link TableSql}. Immutable. */
@@ -48,17 +49,24 @@ public final class SnapshotSql {
 
   /** Returns one statement that defines a view with the table's name, columns and live rows. */
   public String formatCreateView(Table table) {
-    return selectTable(table).formatCreateView();
+    return selectTable(table, lake.store()::locate).formatCreateView();
   }
 
-  TableSql selectTable(Table table) {
+  /** {@code locator} turns the key of a file into the path that DuckDB reads. */
+  TableSql selectTable(Table table, UnaryOperator<String> locator) {
     List<Source> sources = new ArrayList<>();
     for (Segment segment : segments) {
       for (PackIndex.Slice slice : segment.slices()) {
         if (slice.file().tableId() == table.id() && segment.firstSnapshotId() <= snapshotId) {
           long lastId = Math.min(segment.lastSnapshotId(), snapshotId);
           sources.add(
-              createSource(slice.file(), true, segment.firstSnapshotId(), lastId, List.of()));
+              new Source(
+                  locator.apply(slice.file().key()),
+                  true,
+                  slice.file().rowCount(),
+                  segment.firstSnapshotId(),
+                  lastId,
+                  List.of()));
         }
       }
     }
@@ -69,16 +77,16 @@ public final class SnapshotSql {
         if (file.tableId() == table.id() && snapshot.id() <= snapshotId) {
           commit++;
           sources.add(
-              createSource(file, false, commit, commit, committed.rejectedRequestIndexes()));
+              new Source(
+                  locator.apply(file.key()),
+                  false,
+                  file.rowCount(),
+                  commit,
+                  commit,
+                  committed.rejectedRequestIndexes()));
         }
       }
     }
     return new TableSql(table, sources);
-  }
-
-  private Source createSource(
-      EventFile file, boolean isPacked, long firstCommit, long lastCommit, List<Integer> rejected) {
-    String path = lake.store().locate(file.key());
-    return new Source(path, isPacked, file.rowCount(), firstCommit, lastCommit, rejected);
   }
 }

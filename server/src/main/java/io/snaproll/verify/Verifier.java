@@ -72,14 +72,16 @@ public final class Verifier {
         DuckDb database = new DuckDb()) {
       database.limitMemory(memoryLimitMib, directory.resolve("spill"));
       StoredZones.install(database, lake.config().schema().zones());
-      return compareViews(database, pin.getSnapshotId(), downloads);
+      var files = new LocalFiles(lake.store(), directory);
+      return compareViews(database, pin.getSnapshotId(), files, downloads);
     } finally {
       deleteDirectory(directory);
       Runtime.getRuntime().removeShutdownHook(cleanup);
     }
   }
 
-  private Report compareViews(DuckDb database, long snapshotId, AnswerDownloads downloads)
+  private Report compareViews(
+      DuckDb database, long snapshotId, LocalFiles files, AnswerDownloads downloads)
       throws IOException, InterruptedException {
     SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
     AnswerComparator comparator = new AnswerComparator(database);
@@ -88,7 +90,8 @@ public final class Verifier {
     long differenceCount = 0;
     List<String> differences = new ArrayList<>();
     for (Table table : lake.schema().tables()) {
-      TableSql tableSql = snapshot.selectTable(table);
+      TableSql tableSql = snapshot.selectTable(table, files::requestFile);
+      files.downloadFiles();
       long tableEventCount = database.countRows(tableSql.formatEventQuery());
       eventCount += tableEventCount;
       log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);

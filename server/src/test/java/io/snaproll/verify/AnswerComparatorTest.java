@@ -162,7 +162,9 @@ final class AnswerComparatorTest {
     View view = builder.lake.schema().views().get(viewId);
     List<Column> dimensions = view.dimensions().subList(0, dimensionCount);
     try (DuckDb database = new DuckDb()) {
-      TableSql table = SnapshotSql.load(builder.lake, snapshotId).selectTable(view.table());
+      TableSql table =
+          SnapshotSql.load(builder.lake, snapshotId)
+              .selectTable(view.table(), builder.lake.store()::locate);
       new Recompute(database, table, 1).evaluateView(view);
       Path file = Files.writeString(directory.resolve("answer.csv"), csv);
       return new AnswerComparator(database).compareAnswer(view, dimensions, file, 100);

@@ -91,7 +91,8 @@ final class SnapshotSqlTest {
   private void checkBatchedRecompute(Lake lake, long snapshotId, long maxBatchRowCount)
       throws IOException {
     View view = lake.schema().views().getFirst();
-    TableSql table = SnapshotSql.load(lake, snapshotId).selectTable(view.table());
+    TableSql table =
+        SnapshotSql.load(lake, snapshotId).selectTable(view.table(), lake.store()::locate);
     String select = "SELECT concat_ws(' ', *COLUMNS(*)) FROM ";
     try (DuckDb database = new DuckDb()) {
       database.limitMemory(1024, directory.resolve("spill"));

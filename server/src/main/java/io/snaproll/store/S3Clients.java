@@ -1,0 +1,79 @@
+package io.snaproll.store;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** The connections, timeouts and retries of requests to S3. */
+final class S3Clients {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration BASE_UPLOAD_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
+
+  /** S3 closes a connection that has been idle for about 20 seconds. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
+
+  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final Duration BASE_RETRY_DELAY = Duration.ofMillis(25);
+  private static final Duration BASE_THROTTLED_RETRY_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private S3Clients() {}
+
+  /**
+   * Returns a builder that takes the endpoint, region and credentials from the SDK's standard
+   * settings. The pool has no limit of its own: each request blocks a thread, so threads bound the
+   * connections, and a log write never queues behind transfers.
+   */
+  static S3ClientBuilder createBuilder() {
+    return S3Client.builder()
+        .httpClientBuilder(
+            Apache5HttpClient.builder()
+                .maxConnections(Integer.MAX_VALUE)
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .socketTimeout(READ_TIMEOUT)
+                .connectionMaxIdleTime(MAX_IDLE_TIME)
+                .expectContinueEnabled(false))
+        .endpointProvider(createEndpointProvider())
+        .overrideConfiguration(configuration -> configuration.retryStrategy(createRetryStrategy()));
+  }
+
+  /** A socket has no write timeout, so each attempt to upload gets a deadline. */
+  static Consumer<AwsRequestOverrideConfiguration.Builder> limitUploadTime(long sizeBytes) {
+    return configuration ->
+        configuration.apiCallAttemptTimeout(
+            BASE_UPLOAD_TIMEOUT.plusSeconds(sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND));
+  }
+
+  /** Only AWS is sure to have a DNS name for each bucket, so other endpoints get it in the path. */
+  private static S3EndpointProvider createEndpointProvider() {
+    S3EndpointProvider standard = S3EndpointProvider.defaultProvider();
+    return parameters ->
+        standard.resolveEndpoint(
+            parameters.endpoint() == null
+                ? parameters
+                : parameters.toBuilder().forcePathStyle(true).build());
+  }
+
+  private static RetryStrategy createRetryStrategy() {
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .maxAttempts(MAX_ATTEMPT_COUNT)
+        .backoffStrategy(BackoffStrategy.exponentialDelay(BASE_RETRY_DELAY, MAX_RETRY_DELAY))
+        .throttlingBackoffStrategy(
+            BackoffStrategy.exponentialDelay(BASE_THROTTLED_RETRY_DELAY, MAX_RETRY_DELAY))
+        .retryOnException(
+            failure ->
+                failure instanceof S3Exception e
+                    && S3Errors.hasCode(e, "ConditionalRequestConflict"))
+        .build();
+  }
+}

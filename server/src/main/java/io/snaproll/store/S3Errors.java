@@ -1,0 +1,56 @@
+package io.snaproll.store;
+
+import java.io.IOException;
+import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Turns the SDK's unchecked exceptions into IOExceptions of one line that name the remedy. */
+final class S3Errors {
+  private S3Errors() {}
+
+  static boolean hasCode(S3Exception failure, String errorCode) {
+    return errorCode.equals(failure.awsErrorDetails().errorCode());
+  }
+
+  static IOException convertFailure(String operation, String uri, SdkException failure) {
+    String reason =
+        failure instanceof S3Exception response
+            ? describeResponse(response)
+            : describeClientFailure(failure);
+    return new IOException("cannot %s %s: %s".formatted(operation, uri, reason), failure);
+  }
+
+  private static String describeResponse(S3Exception failure) {
+    AwsErrorDetails details = failure.awsErrorDetails();
+    String code = details.errorCode() == null ? "" : details.errorCode();
+    String reason =
+        switch (code) {
+          case "NoSuchBucket" -> "the bucket does not exist; create it first";
+          case "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken" ->
+              "the credentials were refused; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and"
+                  + " AWS_SESSION_TOKEN, or the profile";
+          case "AccessDenied" -> "access is denied; docs/s3.md lists the required permissions";
+          case "PermanentRedirect", "AuthorizationHeaderMalformed" ->
+              "the bucket is in another region; set AWS_REGION to "
+                  + details
+                      .sdkHttpResponse()
+                      .firstMatchingHeader("x-amz-bucket-region")
+                      .orElse("it");
+          default -> details.errorMessage() == null ? "no error message" : details.errorMessage();
+        };
+    return "%s (%s)".formatted(reason, ("HTTP " + failure.statusCode() + " " + code).strip());
+  }
+
+  /** The SDK's message for a missing setting lists every provider, in over 1,000 characters. */
+  static String describeClientFailure(SdkException failure) {
+    String message = String.valueOf(failure.rawMessage());
+    if (message.startsWith("Unable to load credentials from any")) {
+      return "no AWS credentials were found; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or"
+          + " AWS_PROFILE";
+    }
+    return message.startsWith("Unable to load region from any")
+        ? "no AWS region was found; set AWS_REGION"
+        : message.lines().findFirst().orElse("");
+  }
+}
