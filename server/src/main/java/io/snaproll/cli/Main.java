@@ -43,6 +43,12 @@ public final class Main {
       description = "Prints this help.")
   boolean helpRequested;
 
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Prints the version.")
+  boolean versionRequested;
+
   private Main() {}
 
   public static void main(String[] args) {
@@ -72,6 +78,9 @@ public final class Main {
             .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
             .setExecutionExceptionHandler(
                 (failure, command, _) -> reportFailure(failure, command.getErr()));
+    commandLine
+        .getCommandSpec()
+        .version("snaproll " + Main.class.getPackage().getImplementationVersion());
     for (CommandLine command : commandLine.getSubcommands().values()) {
       command.getCommandSpec().usageMessage().sortOptions(false).sortSynopsis(false);
       command.getCommandSpec().usageMessage().showDefaultValues(true).longOptionsMaxWidth(32);
