@@ -29,6 +29,7 @@ final class ArchitectureTest {
       List.of(
           Set.of("common", "runtime"),
           Set.of("schema", "store"),
+          Set.of("access"),
           Set.of("change", "lake"),
           Set.of("cluster", "datafile", "rollup", "verify"),
           Set.of("ingest", "maintenance", "merge", "query"),

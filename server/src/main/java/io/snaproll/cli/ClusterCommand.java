@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
 import io.snaproll.lake.Lake;
+import io.snaproll.server.ListenerSettings;
 import io.snaproll.store.ObjectStore;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
@@ -41,6 +42,7 @@ final class ClusterCommand extends BaseCommand {
       description = "Schema of a new lake. Default: examples/marketplace.sql.")
   private @Nullable Path schemaFile;
 
+  @Mixin private final ListenerOptions listenerOptions = new ListenerOptions();
   @Mixin private final LakeSettings settings = new LakeSettings();
 
   @Override
@@ -50,11 +52,12 @@ final class ClusterCommand extends BaseCommand {
     }
     checkRange("--nodes", nodeCount, 1, MAX_NODE_COUNT);
     checkRange("--port", firstPort, 1, LocalCluster.computeMaxFirstPort(nodeCount));
+    ListenerSettings listener = listenerOptions.loadSettings();
     Path root = directory.toAbsolutePath().normalize();
     Path lakeDirectory = root.resolve("lake");
     prepareLake(lakeDirectory);
-    try (var cluster = new LocalCluster(root, lakeDirectory, getOut(), getErr())) {
-      cluster.startNodes(nodeCount, firstPort);
+    try (var cluster = new LocalCluster(root, lakeDirectory, listener, getOut(), getErr())) {
+      cluster.startNodes(nodeCount, firstPort, listenerOptions.formatArguments());
       cluster.superviseNodes();
     }
     return 0;

@@ -3,6 +3,10 @@ package io.snaproll.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.net.HostAndPort;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.snaproll.access.ClientCredentials;
+import io.snaproll.server.ListenerSettings;
 import io.snaproll.verify.NodeClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,19 +39,34 @@ final class LocalCluster implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final int LOG_TAIL_BYTES = 4096;
 
+  /** A readiness probe of a child process sends no token, so it need not know the issuer. */
+  private static final ClientCredentials PROBE_CREDENTIALS =
+      new ClientCredentials(
+          null,
+          ClientCredentials.createSslContext(
+              InsecureTrustManagerFactory.INSTANCE.getTrustManagers()));
+
   /** {@code logOffset} is the size of the log file before this run. */
-  private record Node(String id, URI url, Process process, Path logFile, long logOffset) {}
+  private record Node(
+      String id, URI url, NodeClient probe, Process process, Path logFile, long logOffset) {}
 
   private final Path directory;
   private final Path lakeDirectory;
+  private final ListenerSettings listener;
   private final PrintWriter out;
   private final PrintWriter err;
   private final List<Node> runningNodes = new CopyOnWriteArrayList<>();
   private volatile boolean isClosed;
 
-  LocalCluster(Path directory, Path lakeDirectory, PrintWriter out, PrintWriter err) {
+  LocalCluster(
+      Path directory,
+      Path lakeDirectory,
+      ListenerSettings listener,
+      PrintWriter out,
+      PrintWriter err) {
     this.directory = directory;
     this.lakeDirectory = lakeDirectory;
+    this.listener = listener;
     this.out = out;
     this.err = err;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close, "stop-nodes"));
@@ -57,14 +76,14 @@ final class LocalCluster implements AutoCloseable {
     return 65_536 - PORTS_PER_NODE - (nodeCount - 1) * PORT_STRIDE;
   }
 
-  void startNodes(int nodeCount, int firstPort) throws IOException {
+  void startNodes(int nodeCount, int firstPort, List<String> nodeArguments) throws IOException {
     for (int index = 0; index < nodeCount; index++) {
       checkPortsAreFree(firstPort + index * PORT_STRIDE);
     }
     String javaOptions = addHeapLimit(System.getenv().getOrDefault("JAVA_OPTS", ""), nodeCount);
     out.printf("Starting %d nodes; their logs are in %s%n", nodeCount, directory);
     for (int index = 0; index < nodeCount; index++) {
-      startNode("node" + (index + 1), firstPort + index * PORT_STRIDE, javaOptions);
+      startNode("node" + (index + 1), firstPort + index * PORT_STRIDE, nodeArguments, javaOptions);
     }
   }
 
@@ -75,10 +94,10 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /** Another server on a node's port could otherwise answer the readiness check. */
-  private static void checkPortsAreFree(int nodePort) throws IOException {
+  private void checkPortsAreFree(int nodePort) throws IOException {
     for (int port = nodePort; port < nodePort + PORTS_PER_NODE; port++) {
       try {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        new ServerSocket(port, 1, listener.address()).close();
       } catch (IOException e) {
         throw new IOException(
             "cannot listen on port %d (%s); choose another --port".formatted(port, e.getMessage()),
@@ -87,7 +106,8 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private synchronized void startNode(String id, int port, String javaOptions) throws IOException {
+  private synchronized void startNode(
+      String id, int port, List<String> nodeArguments, String javaOptions) throws IOException {
     if (isClosed) {
       return;
     }
@@ -103,9 +123,26 @@ final class LocalCluster implements AutoCloseable {
                 "--port=" + port)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.command().addAll(nodeArguments);
     builder.environment().put("JAVA_OPTS", javaOptions);
-    URI url = URI.create("http://127.0.0.1:" + port);
-    runningNodes.add(new Node(id, url, builder.start(), logFile, logOffset));
+    InetAddress address =
+        listener.address().isAnyLocalAddress()
+            ? InetAddress.getLoopbackAddress()
+            : listener.address();
+    NodeClient probe = new NodeClient(formatUrl(address.getHostAddress(), port), PROBE_CREDENTIALS);
+    runningNodes.add(
+        new Node(
+            id,
+            formatUrl(listener.advertiseHost(), port),
+            probe,
+            builder.start(),
+            logFile,
+            logOffset));
+  }
+
+  private URI formatUrl(String host, int port) {
+    return URI.create(
+        (listener.tlsFiles() == null ? "http://" : "https://") + HostAndPort.fromParts(host, port));
   }
 
   /**
@@ -131,7 +168,7 @@ final class LocalCluster implements AutoCloseable {
         throw new IOException("every node has exited");
       }
       for (Node node : List.copyOf(startingNodes)) {
-        if (new NodeClient(node.url).isReady()) {
+        if (node.probe.isReady()) {
           startingNodes.remove(node);
           out.printf("%s  %s  pid %d%n", node.id, node.url, node.process.pid());
         }

@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       NodeCommand.class,
       ClusterCommand.class,
+      TokenCommand.class,
       StatusCommand.class,
       VerifyCommand.class,
       DuckDbViewCommand.class

@@ -4,13 +4,9 @@ import io.snaproll.lake.Member.Role;
 import io.snaproll.server.NodeOptions;
 import io.snaproll.server.NodeProcess;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,15 +39,6 @@ final class NodeCommand extends BaseCommand {
       description = "HTTP port. Cluster traffic uses P+1, and P+2 is reserved.")
   private Integer port;
 
-  @Option(names = "--host", paramLabel = "ADDRESS", description = "Loopback address to listen on.")
-  private String host = "127.0.0.1";
-
-  @Option(
-      names = "--advertise-host",
-      paramLabel = "NAME",
-      description = "Name under which others reach this node. Default: --host.")
-  private @Nullable String advertiseHost;
-
   @Option(
       names = "--roles",
       paramLabel = "ROLE",
@@ -59,6 +46,8 @@ final class NodeCommand extends BaseCommand {
       defaultValue = "ingest,merge,serve",
       description = "Stages of the data flow to run.")
   private List<Role> roles;
+
+  @Mixin private final ListenerOptions listenerOptions = new ListenerOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -73,28 +62,15 @@ final class NodeCommand extends BaseCommand {
     if (dataDirectory.toString().isBlank()) {
       throw new IllegalArgumentException("--data-dir must not be empty");
     }
-    checkLoopbackHost();
+
     NodeProcess.run(
         new NodeOptions(
             lakeOption.getUri(),
             nodeId,
             dataDirectory,
-            host,
-            Objects.requireNonNullElse(advertiseHost, host),
+            listenerOptions.loadSettings(),
             checkRange("--port", port, 1, LocalCluster.computeMaxFirstPort(1)),
             roles.stream().distinct().sorted().toList()));
     return 0;
-  }
-
-  private void checkLoopbackHost() {
-    try {
-      if (host.isEmpty() || !InetAddress.getByName(host).isLoopbackAddress()) {
-        throw new IllegalArgumentException(
-            "--host '%s' is not a loopback address; a node has no authentication, so use 127.0.0.1"
-                .formatted(host));
-      }
-    } catch (UnknownHostException e) {
-      throw new IllegalArgumentException("--host '" + host + "' does not resolve", e);
-    }
   }
 }

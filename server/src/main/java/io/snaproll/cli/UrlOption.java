@@ -1,6 +1,8 @@
 package io.snaproll.cli;
 
+import io.snaproll.access.ClientCredentials;
 import io.snaproll.verify.NodeClient;
+import java.io.IOException;
 import java.net.URI;
 import picocli.CommandLine.Option;
 
@@ -14,11 +16,12 @@ final class UrlOption {
       description = "HTTP address of a node, such as http://127.0.0.1:8400.")
   private String url;
 
-  NodeClient createClient() {
+  NodeClient createClient() throws IOException {
     if (!url.matches("https?://[^/?#\\s]+(/[^?#\\s]*)?") || URI.create(url).getHost() == null) {
       throw new IllegalArgumentException(
           "--url '" + url + "' is not an address such as http://127.0.0.1:8400");
     }
-    return new NodeClient(URI.create(url.replaceFirst("/+$", "")));
+    return new NodeClient(
+        URI.create(url.replaceFirst("/+$", "")), ClientCredentials.read(System.getenv()));
   }
 }

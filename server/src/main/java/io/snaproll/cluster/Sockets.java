@@ -18,6 +18,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.function.Consumer;
 
 /** Netty set-up on epoll, or on the JDK's selector where the platform has no epoll. */
@@ -37,7 +38,7 @@ public final class Sockets {
   }
 
   public static Channel listen(
-      EventLoopGroup eventLoops, String host, int port, Consumer<Channel> initializer)
+      EventLoopGroup eventLoops, InetAddress address, int port, Consumer<Channel> initializer)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -47,11 +48,12 @@ public final class Sockets {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(toHandler(initializer))
-            .bind(host, port)
+            .bind(address, port)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(
-          "cannot listen on %s:%d: %s".formatted(host, port, bound.cause().getMessage()),
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostAddress(), port, bound.cause().getMessage()),
           bound.cause());
     }
     return bound.channel();

@@ -1,19 +1,30 @@
 package io.snaproll.cluster;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.RateLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.snaproll.access.PeerTls;
 import io.snaproll.lake.Member;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -25,17 +36,22 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Length-prefixed messages over one-way TCP connections that open on demand. A connection starts
- * with a greeting that names the lake and the sender. A message is dropped when its connection is
+ * with the TLS handshake if the node has a secret, then a signature that no web browser can send,
+ * then a greeting that names the lake and the sender. A message is dropped when its connection is
  * down or its send buffer is full, so a slow peer cannot exhaust this node's memory.
  */
 public final class TcpTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
   private static final int PROTOCOL_VERSION = 1;
+  private static final long SIGNATURE = Longs.fromByteArray("\0snaprol".getBytes(US_ASCII));
   private static final int MAX_FRAME_BYTES = 1 << 30;
   private static final WriteBufferWaterMark SEND_BUFFER_LIMITS =
       new WriteBufferWaterMark(16 << 20, 32 << 20);
   private static final long RECONNECT_DELAY_MILLIS = 50;
   private static final int FLUSH_BATCH_SIZE = 64;
+
+  /** Anyone can reach the port, and a misconfigured peer reconnects 20 times a second. */
+  private static final RateLimiter WARNING_LIMITER = RateLimiter.create(1);
 
   record Greeting(int protocolVersion, String lakeId, Member sender) implements Message {}
 
@@ -43,21 +59,23 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
   private final String lakeId;
   private final Member self;
+  private final @Nullable PeerTls tls;
   private final EventLoopGroup eventLoops;
   private final MessageDispatcher dispatcher = new MessageDispatcher();
   private final Map<Route, ChannelFuture> connections = new ConcurrentHashMap<>();
 
-  /** Listens on {@code bindHost} at the cluster port of {@code self}. */
-  public TcpTransport(String lakeId, Member self, String bindHost, int threadCount)
+  /**
+   * Listens on {@code address} at the cluster port of {@code self}, in plain text if {@code tls} is
+   * null.
+   */
+  public TcpTransport(
+      String lakeId, Member self, InetAddress address, @Nullable PeerTls tls, int threadCount)
       throws IOException {
     this.lakeId = lakeId;
     this.self = self;
+    this.tls = tls;
     eventLoops = Sockets.createEventLoops("cluster-io", threadCount);
-    Sockets.listen(
-        eventLoops,
-        bindHost,
-        self.clusterPort(),
-        channel -> channel.pipeline().addLast(createFrameDecoder(), new Receiver()));
+    Sockets.listen(eventLoops, address, self.clusterPort(), this::initializeReceiver);
   }
 
   @Override
@@ -109,12 +127,23 @@ public final class TcpTransport implements Transport, AutoCloseable {
     }
   }
 
+  private void initializeReceiver(Channel channel) {
+    channel.pipeline().addLast(new SignatureDecoder(), createFrameDecoder(), new Receiver());
+    if (tls != null) {
+      tls.inbound().secure(channel);
+    }
+  }
+
   private void initializeSender(Channel channel) {
     channel.config().setWriteBufferWaterMark(SEND_BUFFER_LIMITS);
     channel
         .pipeline()
         .addLast(new FlushConsolidationHandler(FLUSH_BATCH_SIZE, true), new ClosingHandler());
-    // Queued before the connection completes, so that it precedes every message.
+    if (tls != null) {
+      tls.outbound().secure(channel);
+    }
+    // Queued before the connection completes, so that they precede every message.
+    var _ = channel.write(Unpooled.copyLong(SIGNATURE));
     var _ = channel.write(encode(new Greeting(PROTOCOL_VERSION, lakeId, self)));
   }
 
@@ -134,6 +163,22 @@ public final class TcpTransport implements Transport, AutoCloseable {
     return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
   }
 
+  /** Passes on nothing, and buffers nothing, from a client of another protocol. */
+  private static final class SignatureDecoder extends ByteToMessageDecoder {
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+      if (input.readableBytes() < Long.BYTES) {
+        return;
+      }
+      if (input.readLong() == SIGNATURE && context.channel().isOpen()) {
+        context.pipeline().remove(this);
+      } else {
+        input.skipBytes(input.readableBytes());
+        throw new DecoderException("the peer is not a node, or only it has a --secret-file");
+      }
+    }
+  }
+
   /** Closes a connection after any error; the protocols above recover by retrying. */
   private static class ClosingHandler extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
@@ -143,9 +188,11 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (!(cause instanceof IOException)) {
+      if (!(cause instanceof IOException) && WARNING_LIMITER.tryAcquire()) {
         LOG.warn(
-            "Closing the link with {}: {}", context.channel().remoteAddress(), cause.toString());
+            "Closing the link with {}: {}",
+            context.channel().remoteAddress(),
+            Throwables.getRootCause(cause).toString());
       }
       var _ = context.close();
     }

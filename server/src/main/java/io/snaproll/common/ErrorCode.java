@@ -5,6 +5,8 @@ import java.util.Locale;
 /** The stable error codes of the public API, with their HTTP status. */
 public enum ErrorCode {
   INVALID_REQUEST(400),
+  UNAUTHENTICATED(401),
+  FORBIDDEN(403),
   NOT_FOUND(404),
   METHOD_NOT_ALLOWED(405),
   CONFLICT(409),

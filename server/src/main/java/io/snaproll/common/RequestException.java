@@ -16,6 +16,14 @@ public final class RequestException extends RuntimeException {
     return new RequestException(ErrorCode.INVALID_REQUEST, detail);
   }
 
+  public static RequestException unauthenticated(String detail) {
+    return new RequestException(ErrorCode.UNAUTHENTICATED, detail);
+  }
+
+  public static RequestException forbidden(String detail) {
+    return new RequestException(ErrorCode.FORBIDDEN, detail);
+  }
+
   public static RequestException unavailable(String detail) {
     return new RequestException(ErrorCode.UNAVAILABLE, detail);
   }

@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.snaproll.access.Principal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +42,12 @@ public sealed interface Command {
   record RemoveMember(Member member) implements Command {}
 
   /** Pins {@code snapshotId}, or the newest snapshot if it is null. */
-  record CreatePin(String pinId, @Nullable Long snapshotId, long ttlMillis) implements Command {}
+  record CreatePin(String pinId, @Nullable Long snapshotId, long ttlMillis, Principal caller)
+      implements Command {}
 
-  record RenewPin(String pinId, long ttlMillis) implements Command {}
+  record RenewPin(String pinId, long ttlMillis, Principal caller) implements Command {}
 
-  record DeletePin(String pinId) implements Command {}
+  record DeletePin(String pinId, Principal caller) implements Command {}
 
   /** Tags {@code snapshotId}, or the newest snapshot if it is null. */
   record CreateTag(String name, @Nullable Long snapshotId) implements Command {}

@@ -1,5 +1,8 @@
 package io.snaproll.lake;
 
+import io.snaproll.access.Principal;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A pin or a tag, which keeps a snapshot queryable.
  *
@@ -8,6 +11,7 @@ package io.snaproll.lake;
  * @param createSnapshotId the log entry that created the hold
  * @param expiryLogTimeMillis the log time at which a pin ends; {@code Long.MAX_VALUE} for a tag
  * @param expiryTimeMillis the same moment by the wall clock, for display
+ * @param owner the creator of a pin; null for a tag
  */
 public record Hold(
     String name,
@@ -15,4 +19,5 @@ public record Hold(
     long commitTimeMillis,
     long createSnapshotId,
     long expiryLogTimeMillis,
-    long expiryTimeMillis) {}
+    long expiryTimeMillis,
+    @Nullable Principal owner) {}

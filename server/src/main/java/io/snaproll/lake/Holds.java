@@ -1,9 +1,12 @@
 package io.snaproll.lake;
 
+import io.snaproll.access.AccessRole;
+import io.snaproll.access.Principal;
 import io.snaproll.common.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The pins, or the tags, of a {@link LakeState}, whose lock guards them. */
@@ -36,18 +39,40 @@ final class Holds {
   }
 
   Outcome put(Hold hold) {
-    if (holdsByName.size() >= MAX_COUNT && !holdsByName.containsKey(hold.name())) {
-      return new Outcome.Refused(
-          ErrorCode.OVERLOADED, "the lake has its limit of " + MAX_COUNT + " " + kind + "s");
+    if (!holdsByName.containsKey(hold.name())) {
+      if (holdsByName.size() >= MAX_COUNT) {
+        return new Outcome.Refused(
+            ErrorCode.OVERLOADED, "the lake has its limit of " + MAX_COUNT + " " + kind + "s");
+      }
+      String excess =
+          hold.owner() == null
+              ? null
+              : PinLimits.findExcess(hold.owner(), hold.snapshotId(), holdsByName.values());
+      if (excess != null) {
+        return new Outcome.Refused(ErrorCode.OVERLOADED, excess);
+      }
     }
     return new Outcome.Held(hold, holdsByName.put(hold.name(), hold) == null);
+  }
+
+  /** Applies {@code action} to a hold if {@code caller} is its owner or an admin. */
+  Outcome change(String name, Principal caller, Function<Hold, Outcome> action) {
+    Hold hold = holdsByName.get(name);
+    if (hold == null) {
+      return refuseMissing(name);
+    }
+    if (caller.role() != AccessRole.ADMIN && !caller.equals(hold.owner())) {
+      return new Outcome.Refused(
+          ErrorCode.FORBIDDEN, kind + " '" + name + "' belongs to another caller");
+    }
+    return action.apply(hold);
   }
 
   Outcome delete(String name) {
     return holdsByName.remove(name) == null ? refuseMissing(name) : new Outcome.Applied();
   }
 
-  Outcome refuseMissing(String name) {
+  private Outcome refuseMissing(String name) {
     return new Outcome.Refused(ErrorCode.NOT_FOUND, kind + " '" + name + "' does not exist");
   }
 

@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.snaproll.access.Principal;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import java.util.ArrayList;
@@ -229,14 +230,14 @@ public final class LakeState {
         yield new Outcome.Applied();
       }
       case Command.CreatePin pin ->
-          putHold(pins, pin.pinId(), pin.snapshotId(), pin.ttlMillis(), entry);
-      case Command.RenewPin(String pinId, long ttlMillis) -> {
-        Hold pin = pins.findByName(pinId);
-        yield pin == null
-            ? pins.refuseMissing(pinId)
-            : putHold(pins, pinId, pin.snapshotId(), ttlMillis, entry);
-      }
-      case Command.DeletePin(String pinId) -> pins.delete(pinId);
+          putHold(pins, pin.pinId(), pin.snapshotId(), pin.ttlMillis(), pin.caller(), entry);
+      case Command.RenewPin(String pinId, long ttlMillis, Principal caller) ->
+          pins.change(
+              pinId,
+              caller,
+              pin -> putHold(pins, pinId, pin.snapshotId(), ttlMillis, pin.owner(), entry));
+      case Command.DeletePin(String pinId, Principal caller) ->
+          pins.change(pinId, caller, _ -> pins.delete(pinId));
       case Command.CreateTag tag -> createTag(tag, entry);
       case Command.DeleteTag(String name) -> tags.delete(name);
       case Command.AddPack(Pack pack) ->
@@ -278,7 +279,7 @@ public final class LakeState {
   private Outcome createTag(Command.CreateTag command, LogEntry entry) {
     Hold tag = tags.findByName(command.name());
     if (tag == null) {
-      return putHold(tags, command.name(), command.snapshotId(), null, entry);
+      return putHold(tags, command.name(), command.snapshotId(), null, null, entry);
     }
     if (Objects.equals(command.snapshotId(), tag.snapshotId())) {
       return new Outcome.Held(tag, false);
@@ -293,6 +294,7 @@ public final class LakeState {
       String name,
       @Nullable Long requestedSnapshotId,
       @Nullable Long ttlMillis,
+      @Nullable Principal owner,
       LogEntry entry) {
     long snapshotId = requestedSnapshotId == null ? latest.id() : requestedSnapshotId;
     if (snapshotId > latest.id()) {
@@ -310,7 +312,8 @@ public final class LakeState {
             commitTimeMillis.getAsLong(),
             existing == null ? entry.snapshotId() : existing.createSnapshotId(),
             ttlMillis == null ? Long.MAX_VALUE : entry.logTimeMillis() + ttlMillis,
-            ttlMillis == null ? Long.MAX_VALUE : entry.commitTimeMillis() + ttlMillis));
+            ttlMillis == null ? Long.MAX_VALUE : entry.commitTimeMillis() + ttlMillis,
+            owner));
   }
 
   private Outcome raiseOrphanBoundary(long snapshotId, LogEntry entry) {

@@ -9,12 +9,17 @@ import java.util.List;
  * @param incarnation a random number that tells this run from others with the same {@code nodeId}
  * @param port the HTTP port; cluster traffic uses the next one
  */
-public record Member(String nodeId, long incarnation, String host, int port, List<Role> roles) {
+public record Member(
+    String nodeId, long incarnation, String host, int port, List<Role> roles, boolean https) {
   /** The stages of the data flow that a node can run. */
   public enum Role {
     INGEST,
     MERGE,
     SERVE
+  }
+
+  public Member(String nodeId, long incarnation, String host, int port, List<Role> roles) {
+    this(nodeId, incarnation, host, port, roles, false);
   }
 
   public boolean hasRole(Role role) {
@@ -26,6 +31,6 @@ public record Member(String nodeId, long incarnation, String host, int port, Lis
   }
 
   public String formatUrl() {
-    return "http://" + HostAndPort.fromParts(host, port);
+    return (https ? "https://" : "http://") + HostAndPort.fromParts(host, port);
   }
 }

@@ -8,6 +8,7 @@ import io.snaproll.rollup.DimensionFilter.Bound;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,11 @@ final class FilterBuilder {
         }
       }
     }
+  }
+
+  /** Returns the alternatives so far, whatever the other conditions. */
+  List<DimensionValue> listValues() {
+    return Arrays.asList(values).subList(0, valueCount);
   }
 
   DimensionFilter build() {

@@ -17,6 +17,7 @@ public final class Query {
   private final boolean byTime;
   private final long limit;
   private final ReadOptions options;
+  private final String text;
   private final String cacheKey;
 
   Query(
@@ -25,12 +26,14 @@ public final class Query {
       ResultShape shape,
       long limit,
       ReadOptions options,
+      String text,
       String cacheKey) {
     this.view = view;
     this.shape = shape;
     this.filters = filters;
     this.limit = limit;
     this.options = options;
+    this.text = text;
     this.cacheKey = cacheKey;
     int timeIndex = view.timeDimensionIndex();
     timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
@@ -43,6 +46,11 @@ public final class Query {
 
   public ReadOptions options() {
     return options;
+  }
+
+  /** Returns a text that parses to this query, the caller's row filter included. */
+  public String text() {
+    return text;
   }
 
   /** Returns the text without the read options: equal keys give equal rows at one snapshot. */

@@ -1,5 +1,6 @@
 package io.snaproll.query;
 
+import io.snaproll.access.RowFilter;
 import io.snaproll.common.RequestException;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.schema.ColumnType;
@@ -62,7 +63,39 @@ final class QueryBuilder {
     seenNames.add(name);
   }
 
-  Query build(String cacheKey) {
+  /**
+   * Limits the query to the groups that {@code filter} admits, after all its parameters were added.
+   *
+   * @return whether that took the filter as one more parameter
+   */
+  boolean restrict(RowFilter filter) {
+    ResultColumn dimension = columns.findDimension(filter.column());
+    if (dimension == null) {
+      throw RequestException.forbidden(
+          "view=%s has no dimension for the token's filter %s"
+              .formatted(columns.view().name(), filter));
+    }
+    FilterBuilder admitted = new FilterBuilder(dimension.type());
+    try {
+      admitted.addCondition(FilterBuilder.Operator.EQUAL, filter.valueText());
+    } catch (IllegalArgumentException e) {
+      throw RequestException.forbidden(
+          "the token's filter %s is invalid: %s".formatted(filter, e.getMessage()));
+    }
+    FilterBuilder requested = filterBuilders[dimension.index()];
+    if (requested == null || requested.listValues().isEmpty()) {
+      addParameter(filter.column(), filter.valueText());
+      return true;
+    }
+    if (!admitted.listValues().containsAll(requested.listValues())) {
+      throw RequestException.forbidden(
+          "the query names a value of %s outside the token's filter %s"
+              .formatted(filter.column(), filter));
+    }
+    return false;
+  }
+
+  Query build(String text, String cacheKey) {
     if (snapshot.isPresent() && tag.isPresent()) {
       throw createError(
           "tag", tag.get(), "it cannot be combined with snapshot=" + snapshot.getAsLong());
@@ -76,7 +109,7 @@ final class QueryBuilder {
     }
     ReadOptions options = new ReadOptions(minSnapshot, snapshot, tag, maxStalenessMillis, csv);
     ResultShape shape = columns.getShape(groupBy, orderBy);
-    Query query = new Query(columns.view(), filters, shape, limit, options, cacheKey);
+    Query query = new Query(columns.view(), filters, shape, limit, options, text, cacheKey);
     int unitIndex = columns.view().unitDimensionIndex();
     if (unitIndex >= 0 && !query.isConstantInRow(unitIndex)) {
       String unit = columns.dimensions().get(unitIndex).name();

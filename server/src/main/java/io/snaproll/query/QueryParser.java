@@ -1,12 +1,17 @@
 package io.snaproll.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.snaproll.access.RowFilter;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
+import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the text of a query: a view's name and a URL query string. Thread-safe. */
 public final class QueryParser {
@@ -27,6 +32,18 @@ public final class QueryParser {
    * @throws RequestException if the view is unknown or a parameter is invalid
    */
   public Query parse(String viewAndParameters) {
+    return parse(viewAndParameters, null);
+  }
+
+  /**
+   * Parses a query that reads only the groups that {@code filter} admits. The filter becomes an
+   * ordinary parameter of the query's text and cache key, so neither a cache nor another node needs
+   * to know the caller.
+   *
+   * @throws RequestException FORBIDDEN if the view lacks the filter's column or the query names
+   *     another value of it
+   */
+  public Query parse(String viewAndParameters, @Nullable RowFilter filter) {
     String text = viewAndParameters;
     boolean encoded = text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
     int end = findDelimiter(text, '?', 0, text.length());
@@ -51,7 +68,15 @@ public final class QueryParser {
         }
       }
     }
-    return builder.build(cacheKey.toString());
+    if (filter != null && builder.restrict(filter)) {
+      String parameter =
+          URLEncoder.encode(filter.column(), UTF_8)
+              + '='
+              + URLEncoder.encode(filter.valueText(), UTF_8);
+      cacheKey.append('&').append(parameter);
+      text += (text.indexOf('?') < 0 ? '?' : '&') + parameter;
+    }
+    return builder.build(text, cacheKey.toString());
   }
 
   private static int findDelimiter(String text, char delimiter, int start, int end) {

@@ -1,5 +1,7 @@
 package io.snaproll.serve;
 
+import io.snaproll.access.Caller;
+import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.Query;
@@ -51,18 +53,22 @@ public final class ServeService {
     checkpointer.start(checkpointIntervalMillis);
   }
 
-  /** Parses a view's name followed by a URL query string. */
-  public Query parse(String queryText) {
-    return parser.parse(queryText);
+  /**
+   * Parses a view's name followed by a URL query string, into a query that reads only what {@code
+   * caller} may. Every protocol gets its queries here.
+   */
+  public Query parse(Caller caller, String queryText) {
+    caller.checkPermission(Permission.QUERY);
+    return parser.parse(queryText, caller.filter());
   }
 
   /**
-   * Answers {@code queries}, which were parsed from {@code queryTexts}, at one snapshot. The caller
-   * runs on {@code executor}, which is single-threaded. The future is already complete if the
-   * queries are cheap and this node has their shards; otherwise it completes on any thread.
+   * Answers {@code queries} at one snapshot. The caller runs on {@code executor}, which is
+   * single-threaded. The future is already complete if the queries are cheap and this node has
+   * their shards; otherwise it completes on any thread.
    */
   public CompletableFuture<Answer> read(
-      List<String> queryTexts, List<Query> queries, ReadOptions options, Executor executor) {
+      List<Query> queries, ReadOptions options, Executor executor) {
     Answer inline = inlineReader.tryRead(queries, options);
     if (inline != null) {
       return CompletableFuture.completedFuture(inline);
@@ -71,7 +77,7 @@ public final class ServeService {
         () ->
             new CoordinatedRead(
                     readContext,
-                    queryTexts,
+                    queries.stream().map(Query::text).toList(),
                     queries,
                     options,
                     executor,

@@ -2,6 +2,7 @@ package io.snaproll.server;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpRequest;
+import io.snaproll.access.Caller;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
 import java.io.ByteArrayInputStream;
@@ -16,9 +17,13 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 
-/** A complete HTTP request, with the event loop of its connection. */
+/** A complete HTTP request, with its caller and the event loop of its connection. */
 record ApiRequest(
-    HttpRequest head, List<byte[]> bodyChunks, Executor eventLoop, ByteBufAllocator allocator) {
+    HttpRequest head,
+    Caller caller,
+    List<byte[]> bodyChunks,
+    Executor eventLoop,
+    ByteBufAllocator allocator) {
 
   InputStream openBody() {
     return new SequenceInputStream(

@@ -60,9 +60,11 @@ record ApiResponse(
         new Problem(
             "about:blank", status.reasonPhrase(), status.code(), code.wireName(), refusal.detail());
     ApiResponse response = of(status, "application/problem+json", encodeJson(problem));
-    return code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE
-        ? response.withHeader("retry-after", "1")
-        : response;
+    return switch (code) {
+      case OVERLOADED, UNAVAILABLE -> response.withHeader("retry-after", "1");
+      case UNAUTHENTICATED -> response.withHeader("www-authenticate", "Bearer");
+      default -> response;
+    };
   }
 
   ApiResponse withHeader(String name, String value) {

@@ -1,70 +1,117 @@
 package io.snaproll.server;
 
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.snaproll.access.Permission.ADMINISTER;
+import static io.snaproll.access.Permission.LIST_TAGS;
+import static io.snaproll.access.Permission.PIN;
+import static io.snaproll.access.Permission.QUERY;
+import static io.snaproll.access.Permission.READ_METRICS;
+import static io.snaproll.access.Permission.READ_STATUS;
+import static io.snaproll.access.Permission.WRITE_EVENTS;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.snaproll.access.Caller;
+import io.snaproll.access.Permission;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.schema.ValueText;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Maps each method and path of the HTTP API to its endpoint. Thread-safe. */
+/**
+ * Maps each method and path of the HTTP API to its endpoint, and decides from the head alone
+ * whether a request may reach it. A route cannot be declared without a permission. Thread-safe.
+ */
 final class ApiRouter {
+  static final long MAX_JSON_BODY_BYTES = 1 << 20;
   private static final String ROLLUPS_PREFIX = "/v1/rollups/";
   private static final String QUERIES_PATH = "/v1/queries";
-  private static final long MAX_JSON_BODY_BYTES = 1 << 20;
 
-  /** The handler's second argument is the path's {@code *} segment, or empty. */
-  private record Route(
-      HttpMethod method,
-      Pattern path,
-      BiFunction<ApiRequest, String, CompletableFuture<ApiResponse>> handler) {
-    Route(
-        HttpMethod method,
-        String path,
-        BiFunction<ApiRequest, String, CompletableFuture<ApiResponse>> handler) {
-      this(method, Pattern.compile(path.replace("*", "([^/]+)")), handler);
+  /** The second argument is the path's {@code *} segment, or empty. */
+  interface Handler extends BiFunction<ApiRequest, String, CompletableFuture<ApiResponse>> {}
+
+  /** What the head of a request decides. */
+  sealed interface Admission {}
+
+  /** The response does not depend on the body, which is not kept. */
+  record Answered(ApiResponse response) implements Admission {}
+
+  /** {@code caller} may use {@code handler}. */
+  record Accepted(Caller caller, Handler handler, String segment) implements Admission {
+    /** Returns a future that always completes normally: a failure becomes an error response. */
+    CompletableFuture<ApiResponse> handle(ApiRequest request) {
+      try {
+        return handler.apply(request, segment).exceptionally(ApiRouter::toErrorResponse);
+      } catch (RuntimeException e) {
+        return toErrorResponse(e).toFuture();
+      }
     }
   }
 
-  private final QueryEndpoints queries;
+  private record Route(HttpMethod method, Pattern path, Permission permission, Handler handler) {
+    Route(HttpMethod method, String path, Permission permission, Handler handler) {
+      this(method, Pattern.compile(path.replace("*", "([^/]+)")), permission, handler);
+    }
+  }
+
+  private final HttpAuthenticator authenticator;
   private final EventEndpoints events;
+  private final Route rollupRoute;
   private final List<Route> routes;
   private final RequestMetrics requestMetrics;
 
-  ApiRouter(Node node, NodeMetrics metrics) {
+  /** The only responses that need no token. */
+  private final Map<String, Supplier<ApiResponse>> publicPagesByPath;
+
+  ApiRouter(Node node, NodeMetrics metrics, HttpAuthenticator authenticator) {
+    this.authenticator = authenticator;
     requestMetrics = metrics.getRequestMetrics();
-    queries = new QueryEndpoints(node);
     events = new EventEndpoints(node);
+    QueryEndpoints queries = new QueryEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
+    publicPagesByPath =
+        Map.of("/health/ready", status::getReadiness, "/health/live", status::getLiveness);
+    rollupRoute =
+        new Route(
+            GET,
+            ROLLUPS_PREFIX + "*",
+            QUERY,
+            (request, _) ->
+                queries.getRollup(
+                    request, request.head().uri().substring(ROLLUPS_PREFIX.length())));
     routes =
         List.of(
-            new Route(HttpMethod.GET, ROLLUPS_PREFIX + "*", (request, _) -> getRollup(request)),
-            new Route(HttpMethod.POST, QUERIES_PATH, (request, _) -> queries.postQueries(request)),
-            new Route(HttpMethod.POST, "/v1/tables/*/events", events::postTableEvents),
-            new Route(HttpMethod.POST, "/v1/events", (request, _) -> events.postEvents(request)),
-            new Route(HttpMethod.POST, "/v1/pins", (request, _) -> snapshots.createPin(request)),
-            new Route(HttpMethod.PUT, "/v1/pins/*", snapshots::renewPin),
-            new Route(HttpMethod.DELETE, "/v1/pins/*", (_, pinId) -> snapshots.deletePin(pinId)),
-            new Route(HttpMethod.GET, "/v1/tags", (_, _) -> snapshots.listTags()),
-            new Route(HttpMethod.PUT, "/v1/tags/*", snapshots::createTag),
-            new Route(HttpMethod.DELETE, "/v1/tags/*", (_, name) -> snapshots.deleteTag(name)),
-            new Route(HttpMethod.GET, "/v1/snapshots", (request, _) -> snapshots.findAsOf(request)),
+            rollupRoute,
+            new Route(POST, QUERIES_PATH, QUERY, (request, _) -> queries.postQueries(request)),
+            new Route(POST, "/v1/tables/*/events", WRITE_EVENTS, events::postTableEvents),
+            new Route(POST, "/v1/events", WRITE_EVENTS, (request, _) -> events.postEvents(request)),
+            new Route(POST, "/v1/pins", PIN, (request, _) -> snapshots.createPin(request)),
+            new Route(PUT, "/v1/pins/*", PIN, snapshots::renewPin),
+            new Route(DELETE, "/v1/pins/*", PIN, snapshots::deletePin),
+            new Route(GET, "/v1/tags", LIST_TAGS, (_, _) -> snapshots.listTags()),
+            new Route(PUT, "/v1/tags/*", ADMINISTER, snapshots::createTag),
+            new Route(DELETE, "/v1/tags/*", ADMINISTER, (_, name) -> snapshots.deleteTag(name)),
+            new Route(GET, "/v1/snapshots", QUERY, (request, _) -> snapshots.findAsOf(request)),
             new Route(
-                HttpMethod.POST,
+                POST,
                 "/v1/verifications",
+                ADMINISTER,
                 (request, _) -> snapshots.recordVerification(request)),
-            new Route(HttpMethod.GET, "/v1/status", (_, _) -> status.getStatus().toFuture()),
-            new Route(HttpMethod.GET, "/health/ready", (_, _) -> status.getReadiness().toFuture()),
-            new Route(HttpMethod.GET, "/health/live", (_, _) -> status.getLiveness().toFuture()),
-            new Route(HttpMethod.GET, "/metrics", (_, _) -> metrics.scrape()));
+            new Route(GET, "/v1/status", READ_STATUS, (_, _) -> status.getStatus().toFuture()),
+            new Route(GET, "/metrics", READ_METRICS, (_, _) -> metrics.scrape()));
   }
 
   RequestMetrics getRequestMetrics() {
@@ -82,13 +129,6 @@ final class ApiRouter {
     }
   }
 
-  /** Returns the refusal of a request whose body is not worth keeping, or null. */
-  @Nullable RequestException findEarlyRefusal(HttpRequest request) {
-    return request.method().equals(HttpMethod.POST) && hasEvents(request)
-        ? events.findRefusal()
-        : null;
-  }
-
   static boolean hasEvents(HttpRequest request) {
     return new QueryStringDecoder(request.uri()).rawPath().endsWith("/events");
   }
@@ -97,35 +137,24 @@ final class ApiRouter {
     return request.uri().startsWith(ROLLUPS_PREFIX) || request.uri().startsWith(QUERIES_PATH);
   }
 
-  /** Returns a future that always completes normally: a failure becomes an error response. */
-  CompletableFuture<ApiResponse> route(ApiRequest request) {
-    try {
-      HttpRequest head = request.head();
-      CompletableFuture<ApiResponse> response =
-          head.method().equals(HttpMethod.GET) && head.uri().startsWith(ROLLUPS_PREFIX)
-              ? getRollup(request)
-              : dispatch(request);
-      return response.exceptionally(ApiRouter::toErrorResponse);
-    } catch (RuntimeException e) {
-      return toErrorResponse(e).toFuture();
+  /** Throws the refusal of a request that lacks a valid token, the permission or a known path. */
+  Admission admit(HttpRequest head) {
+    HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
+    if (method.equals(GET) && head.uri().startsWith(ROLLUPS_PREFIX)) {
+      return accept(authenticator.authenticate(head.headers()), rollupRoute, "");
     }
-  }
-
-  private CompletableFuture<ApiResponse> getRollup(ApiRequest request) {
-    return queries.getRollup(request, request.head().uri().substring(ROLLUPS_PREFIX.length()));
-  }
-
-  private CompletableFuture<ApiResponse> dispatch(ApiRequest request) {
-    String path = new QueryStringDecoder(request.head().uri()).rawPath();
-    HttpMethod method = request.head().method();
+    String path = new QueryStringDecoder(head.uri()).rawPath();
+    Supplier<ApiResponse> publicPage = publicPagesByPath.get(path);
+    if (publicPage != null) {
+      return new Answered(
+          method.equals(GET) ? publicPage.get() : refuseMethod(head, path, GET.name()));
+    }
+    Caller caller = authenticator.authenticate(head.headers());
     List<Route> matching = routes.stream().filter(r -> r.path().matcher(path).matches()).toList();
     for (Route route : matching) {
       Matcher matcher = route.path().matcher(path);
-      if (route.method().equals(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method)
-          && matcher.matches()) {
-        return route
-            .handler()
-            .apply(request, matcher.groupCount() == 0 ? "" : decode(matcher.group(1)));
+      if (route.method().equals(method) && matcher.matches()) {
+        return accept(caller, route, matcher.groupCount() == 0 ? "" : decode(matcher.group(1)));
       }
     }
     if (matching.isEmpty()) {
@@ -133,12 +162,23 @@ final class ApiRouter {
     }
     String allowed =
         matching.stream().map(r -> r.method().name()).collect(Collectors.joining(", "));
-    ApiResponse response =
-        ApiResponse.ofRefusal(
+    return new Answered(refuseMethod(head, path, allowed));
+  }
+
+  private Admission accept(Caller caller, Route route, String segment) {
+    caller.checkPermission(route.permission());
+    RequestException refusal = route.permission() == WRITE_EVENTS ? events.findRefusal() : null;
+    return refusal == null
+        ? new Accepted(caller, route.handler(), segment)
+        : new Answered(ApiResponse.ofRefusal(refusal));
+  }
+
+  private static ApiResponse refuseMethod(HttpRequest head, String path, String allowed) {
+    return ApiResponse.ofRefusal(
             new RequestException(
                 ErrorCode.METHOD_NOT_ALLOWED,
-                "%s takes %s, not %s".formatted(path, allowed, method)));
-    return response.withHeader("allow", allowed).toFuture();
+                "%s takes %s, not %s".formatted(path, allowed, head.method())))
+        .withHeader("allow", allowed);
   }
 
   private static String decode(String segment) {

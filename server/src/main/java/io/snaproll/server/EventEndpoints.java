@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code POST /v1/tables/TABLE/events} and {@code POST /v1/events}. */
 final class EventEndpoints {
   static final long MAX_BODY_BYTES = 256L << 20;
-  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
+
   private static final long MAX_TINY_BODY_BYTES = 4L << 10;
   private static final long MIN_LARGE_BODY_BYTES = 4L << 20;
   private static final int TYPICAL_GZIP_RATIO = 6;
@@ -88,20 +88,14 @@ final class EventEndpoints {
   private CompletableFuture<ApiResponse> ingest(ApiRequest request, @Nullable Table table) {
     IngestService ingest = node.getIngest();
     String idempotencyKey = request.head().headers().get("Idempotency-Key");
-    if (idempotencyKey != null
-        && (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
-      throw RequestException.invalid(
-          "Idempotency-Key has %d characters; expected 1 to %d"
-              .formatted(idempotencyKey.length(), MAX_IDEMPOTENCY_KEY_LENGTH));
-    }
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
             () -> parse(request, table, ingest, deadlineMillis), selectExecutor(request))
         .thenCompose(
             body -> {
               long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
-              return ingest
-                  .submit(body.batches(), idempotencyKey, body.digest())
+              return IngestPath.submit(
+                      node, request.caller(), body.batches(), idempotencyKey, body.digest())
                   .thenApply(snapshotId -> new Acknowledgement(snapshotId, rowCount));
             })
         .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));

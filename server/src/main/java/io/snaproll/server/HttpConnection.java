@@ -1,5 +1,7 @@
 package io.snaproll.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,6 +18,9 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.server.ApiRouter.Accepted;
+import io.snaproll.server.ApiRouter.Admission;
+import io.snaproll.server.ApiRouter.Answered;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,10 +53,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private final Executor eventLoop;
   private @Nullable HttpRequest head;
-
-  /** The answer to a request whose body is being discarded. */
-  private @Nullable RequestException earlyRefusal;
-
+  private @Nullable Admission admission;
   private List<byte[]> bodyChunks = new ArrayList<>();
   private long bodyBytes;
   private long reservedBytes;
@@ -107,7 +109,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // A failed TLS handshake arrives as the cause of a DecoderException.
+    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
       LOG.warn("Closing an HTTP connection", cause);
     }
     var _ = context.close();
@@ -135,8 +138,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     checkDecoded(message);
     if (message instanceof HttpRequest request) {
       head = request;
+      admission = admit(request);
       ApiRouter.checkBodySize(request, HttpUtil.getContentLength(request, 0L));
-      earlyRefusal = router.findEarlyRefusal(request);
+
       if (HttpUtil.is100ContinueExpected(request)) {
         ResponseSender.sendContinue(context);
       }
@@ -146,14 +150,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (chunk.content().isReadable()) {
         bodyBytes += chunk.content().readableBytes();
         ApiRouter.checkBodySize(request, bodyBytes);
-        if (earlyRefusal == null) {
+        if (admission instanceof Accepted) {
           reserve(chunk.content().readableBytes() + CHUNK_OVERHEAD_BYTES);
           bodyChunks.add(ByteBufUtil.getBytes(chunk.content()));
         }
       }
       if (message instanceof LastHttpContent) {
-        dispatch(context, request);
+        dispatchNanos = System.nanoTime();
+        switch (requireNonNull(admission)) {
+          case Answered(ApiResponse response) -> respond(context, request, response);
+          case Accepted accepted -> dispatch(context, request, accepted);
+        }
       }
+    }
+  }
+
+  /**
+   * A refusal keeps the connection, which other callers may share, unless the body may be large.
+   */
+  private Admission admit(HttpRequest request) {
+    try {
+      return router.admit(request);
+    } catch (RuntimeException e) {
+      RequestException refusal = RequestException.from(e);
+      if (HttpUtil.getContentLength(request, 0L) > ApiRouter.MAX_JSON_BODY_BYTES
+          || HttpUtil.isTransferEncodingChunked(request)
+          || HttpUtil.is100ContinueExpected(request)) {
+        throw refusal;
+      }
+      return new Answered(ApiResponse.ofRefusal(refusal));
     }
   }
 
@@ -177,12 +202,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     reservedBytes += byteCount;
   }
 
-  private void dispatch(ChannelHandlerContext context, HttpRequest request) {
-    dispatchNanos = System.nanoTime();
-    if (earlyRefusal != null) {
-      respond(context, request, ApiResponse.ofRefusal(earlyRefusal));
-      return;
-    }
+  private void dispatch(ChannelHandlerContext context, HttpRequest request, Accepted accepted) {
     if (shedder.shouldRefuseQuery() && ApiRouter.isQuery(request)) {
       RequestException refusal =
           new RequestException(
@@ -191,7 +211,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     CompletableFuture<ApiResponse> response =
-        router.route(new ApiRequest(request, bodyChunks, eventLoop, context.alloc()));
+        accepted.handle(
+            new ApiRequest(request, accepted.caller(), bodyChunks, eventLoop, context.alloc()));
     if (response.isDone()) {
       respond(context, request, response.join());
       return;
@@ -267,6 +288,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void endRequest() {
     head = null;
+    admission = null;
     bodyBytes = 0;
     if (reservedBytes > 0) {
       budget.release(reservedBytes);

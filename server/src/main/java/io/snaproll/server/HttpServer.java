@@ -8,16 +8,21 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
+import io.snaproll.access.TlsContext;
 import io.snaproll.cluster.Sockets;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.ThreadPriority;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** The HTTP listener, with one event loop per processor. */
+/**
+ * The HTTP listener, with one event loop per processor. It serves HTTPS if it has a TLS context.
+ */
 final class HttpServer implements AutoCloseable {
   static final int MAX_URL_BYTES = 64 * 1024;
   private static final int REQUEST_LINE_OVERHEAD_BYTES = 32;
@@ -27,16 +32,23 @@ final class HttpServer implements AutoCloseable {
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final ApiRouter router;
+  private final @Nullable TlsContext tls;
   private final RequestBudget budget;
   private final Duration stallTimeout;
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, LoadShedder> sheddersByEventLoop = new HashMap<>();
   private final Channel listener;
 
-  HttpServer(ApiRouter router, NodeOptions options, Environment environment) throws IOException {
+  HttpServer(
+      ApiRouter router,
+      InetSocketAddress address,
+      @Nullable TlsContext tls,
+      Environment environment)
+      throws IOException {
     this(
         router,
-        options,
+        address,
+        tls,
         environment,
         new RequestBudget(Runtime.getRuntime().maxMemory() / 4),
         STALL_TIMEOUT);
@@ -45,12 +57,14 @@ final class HttpServer implements AutoCloseable {
   /** A request or response that makes no progress for {@code stallTimeout} ends its connection. */
   HttpServer(
       ApiRouter router,
-      NodeOptions options,
+      InetSocketAddress address,
+      @Nullable TlsContext tls,
       Environment environment,
       RequestBudget budget,
       Duration stallTimeout)
       throws IOException {
     this.router = router;
+    this.tls = tls;
     this.budget = budget;
     this.stallTimeout = stallTimeout;
     eventLoops = Sockets.createEventLoops("http", environment.processorCount());
@@ -62,7 +76,8 @@ final class HttpServer implements AutoCloseable {
           eventLoop.scheduleWithFixedDelay(
               shedder::beginIteration, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
-    listener = Sockets.listen(eventLoops, options.host(), options.port(), this::initialize);
+    listener =
+        Sockets.listen(eventLoops, address.getAddress(), address.getPort(), this::initialize);
   }
 
   /** Stops accepting connections and waits for the requests in flight. */
@@ -95,5 +110,8 @@ final class HttpServer implements AutoCloseable {
                 budget,
                 requireNonNull(sheddersByEventLoop.get(channel.eventLoop())),
                 channel.eventLoop()));
+    if (tls != null) {
+      tls.secure(channel);
+    }
   }
 }

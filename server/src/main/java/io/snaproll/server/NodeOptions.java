@@ -9,7 +9,6 @@ public record NodeOptions(
     String lakeUri,
     String nodeId,
     Path dataDirectory,
-    String host,
-    String advertiseHost,
+    ListenerSettings listener,
     int port,
     List<Member.Role> roles) {}

@@ -15,6 +15,7 @@ import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -59,17 +60,26 @@ public final class NodeProcess {
       CountDownLatch stopped)
       throws IOException, InterruptedException {
     SystemEnvironment environment = new SystemEnvironment(NodeProcess::halt);
+    ListenerSettings listener = options.listener();
+    ListenerSecurity security =
+        ListenerSecurity.create(listener, lake.config().lakeId(), environment);
     Member self =
         new Member(
             options.nodeId(),
             environment.nextRandomLong(),
-            options.advertiseHost(),
+            listener.advertiseHost(),
             options.port(),
-            options.roles());
+            options.roles(),
+            security.clientTls() != null);
     int transportThreadCount = Math.clamp(environment.processorCount() / 2, 1, 4);
     Node node;
     try (TcpTransport transport =
-            new TcpTransport(lake.config().lakeId(), self, options.host(), transportThreadCount);
+            new TcpTransport(
+                lake.config().lakeId(),
+                self,
+                listener.address(),
+                security.peerTls(),
+                transportThreadCount);
         environment) {
       node =
           new Node(
@@ -77,7 +87,9 @@ public final class NodeProcess {
               new FileKeyIndexFactory(options.dataDirectory(), lake),
               schedule);
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);
-      try (HttpServer server = new HttpServer(new ApiRouter(node, metrics), options, environment)) {
+      ApiRouter router = new ApiRouter(node, metrics, security.authenticator());
+      InetSocketAddress address = new InetSocketAddress(listener.address(), options.port());
+      try (HttpServer server = new HttpServer(router, address, security.clientTls(), environment)) {
         node.start();
         LOG.info("Node {} listens on {} as {}", self.nodeId(), self.formatUrl(), self.roles());
         awaitSignal(stopped);

@@ -31,7 +31,7 @@ final class QueryEndpoints {
 
   CompletableFuture<ApiResponse> getRollup(ApiRequest request, String queryText) {
     ServeService serve = node.getServe();
-    Query query = serve.parse(queryText);
+    Query query = serve.parse(request.caller(), queryText);
     if (query.options().csv() && request.head().method().equals(HttpMethod.HEAD)) {
       throw RequestException.invalid("format=csv needs GET");
     }
@@ -40,7 +40,7 @@ final class QueryEndpoints {
       throw RequestException.invalid("format=csv needs HTTP/1.1; the request is HTTP/1.0");
     }
     return serve
-        .read(List.of(queryText), List.of(query), query.options(), request.eventLoop())
+        .read(List.of(query), query.options(), request.eventLoop())
         .thenApply(answer -> encode(request, query, answer));
   }
 
@@ -52,7 +52,7 @@ final class QueryEndpoints {
     long minSnapshot = readOptional(body, "min_snapshot").orElse(0);
     for (String queryText : queryTexts) {
       try {
-        queries.add(serve.parse(queryText));
+        queries.add(serve.parse(request.caller(), queryText));
         minSnapshot = Math.max(minSnapshot, getPageMinSnapshot(queries.getLast().options()));
       } catch (RequestException e) {
         throw new RequestException(
@@ -70,7 +70,7 @@ final class QueryEndpoints {
       throw RequestException.invalid("snapshot and tag exclude each other");
     }
     return serve
-        .read(queryTexts, queries, options, request.eventLoop())
+        .read(queries, options, request.eventLoop())
         .thenApply(answer -> AnswerEncoder.encodePage(answer, request.allocator()));
   }
 

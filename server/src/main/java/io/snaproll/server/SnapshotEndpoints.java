@@ -9,6 +9,7 @@ import io.snaproll.datafile.SnapshotTimeline;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Outcome;
+import io.snaproll.lake.PinLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 /** Pins, tags, reports of {@code verify} and the lookup of a snapshot by time, on any node. */
 final class SnapshotEndpoints {
   private static final long DEFAULT_TTL_SECONDS = 600;
-  private static final long MAX_TTL_SECONDS = Duration.ofDays(7).toSeconds();
+
   private static final Pattern TAG_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
   record PinBody(String pinId, long snapshotId, String expiresAt) {
@@ -56,17 +57,21 @@ final class SnapshotEndpoints {
     JsonNode body = request.readObject(Set.of("snapshot_id", "ttl_seconds"));
     return propose(
         new Command.CreatePin(
-            UUID.randomUUID().toString(), readSnapshotId(body), readTtlMillis(body)),
+            UUID.randomUUID().toString(),
+            readSnapshotId(body),
+            readTtlMillis(request, body),
+            request.caller().getPrincipal()),
         PinBody::new);
   }
 
   CompletableFuture<ApiResponse> renewPin(ApiRequest request, String pinId) {
-    long ttlMillis = readTtlMillis(request.readObject(Set.of("ttl_seconds")));
-    return propose(new Command.RenewPin(pinId, ttlMillis), PinBody::new);
+    long ttlMillis = readTtlMillis(request, request.readObject(Set.of("ttl_seconds")));
+    return propose(
+        new Command.RenewPin(pinId, ttlMillis, request.caller().getPrincipal()), PinBody::new);
   }
 
-  CompletableFuture<ApiResponse> deletePin(String pinId) {
-    return propose(new Command.DeletePin(pinId), PinBody::new);
+  CompletableFuture<ApiResponse> deletePin(ApiRequest request, String pinId) {
+    return propose(new Command.DeletePin(pinId, request.caller().getPrincipal()), PinBody::new);
   }
 
   CompletableFuture<ApiResponse> createTag(ApiRequest request, String name) {
@@ -176,8 +181,9 @@ final class SnapshotEndpoints {
     return ApiRequest.readInteger(body, "snapshot_id", 0, Long.MAX_VALUE);
   }
 
-  private static long readTtlMillis(JsonNode body) {
-    Long ttlSeconds = ApiRequest.readInteger(body, "ttl_seconds", 1, MAX_TTL_SECONDS);
+  private static long readTtlMillis(ApiRequest request, JsonNode body) {
+    Duration maxTtl = PinLimits.of(request.caller().role()).maxTtl();
+    Long ttlSeconds = ApiRequest.readInteger(body, "ttl_seconds", 1, maxTtl.toSeconds());
     return Duration.ofSeconds(ttlSeconds == null ? DEFAULT_TTL_SECONDS : ttlSeconds).toMillis();
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Ascii;
+import io.snaproll.access.ClientCredentials;
 import io.snaproll.common.Json;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -40,11 +41,6 @@ public final class NodeClient {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_ERROR_LENGTH = 400;
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(10))
-          .build();
 
   /** The reply to {@code GET /v1/status}. */
   public record Status(
@@ -63,16 +59,25 @@ public final class NodeClient {
   }
 
   private final URI url;
+  private final ClientCredentials credentials;
+  private final HttpClient http;
 
   /** Creates a client of {@code url}, which has no trailing slash. */
-  public NodeClient(URI url) {
+  public NodeClient(URI url, ClientCredentials credentials) {
     this.url = url;
+    this.credentials = credentials;
+    http =
+        credentials
+            .configure(HttpClient.newBuilder())
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(10))
+            .build();
   }
 
   public boolean isReady() throws InterruptedException {
     try {
       HttpRequest request = createRequest("/health/ready").timeout(READINESS_TIMEOUT).build();
-      return HTTP.send(request, BodyHandlers.discarding()).statusCode() == 200;
+      return http.send(request, BodyHandlers.discarding()).statusCode() == 200;
     } catch (IOException e) {
       return false;
     }
@@ -139,10 +144,10 @@ public final class NodeClient {
   }
 
   private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create(url + path));
+    return credentials.authorize(HttpRequest.newBuilder(URI.create(url + path)));
   }
 
-  private static HttpResponse<String> sendWithRetries(
+  private HttpResponse<String> sendWithRetries(
       HttpRequest request, BodyHandler<String> handler, LongSupplier receivedBytes)
       throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
@@ -162,11 +167,11 @@ public final class NodeClient {
   }
 
   /** The client's own timeout ends with the headers, so it would not detect a stalled body. */
-  private static HttpResponse<String> send(
+  private HttpResponse<String> send(
       HttpRequest request, BodyHandler<String> handler, LongSupplier receivedBytes)
       throws IOException, InterruptedException {
     String prefix = request.method() + " " + request.uri() + " failed: ";
-    Future<HttpResponse<String>> response = HTTP.sendAsync(request, handler);
+    Future<HttpResponse<String>> response = http.sendAsync(request, handler);
     try {
       while (true) {
         long byteCount = receivedBytes.getAsLong();

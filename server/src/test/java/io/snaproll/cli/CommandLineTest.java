@@ -153,6 +153,9 @@ final class CommandLineTest {
       if (section.contains("(#lake-settings)")) {
         section += findSection(sections, "Lake settings");
       }
+      if (section.contains("(#listener-options)")) {
+        section += findSection(sections, "Listener options");
+      }
       assertThat(optionRow.matcher(section).results().map(match -> match.group(1)))
           .as(name)
           .containsExactlyInAnyOrderElementsOf(

@@ -155,7 +155,7 @@ class TcpTransportTest {
   }
 
   private TcpTransport startTransport(String lakeId, Member member) throws IOException {
-    transports.add(new TcpTransport(lakeId, member, member.host(), 1));
+    transports.add(new TcpTransport(lakeId, member, LOOPBACK, null, 1));
     return transports.getLast();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.snaproll.access.Caller;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.InterceptedStore;
@@ -45,7 +46,8 @@ class CommitLogFailureTest {
   @Test
   void unreadableManifestIsAnErrorInsteadOfAStateWithoutPins() throws IOException {
     CommitLog log = new CommitLog(lake);
-    Proposal pin = new Proposal(1, 0, new Command.CreatePin("pin", null, 60_000));
+    Proposal pin =
+        new Proposal(1, 0, new Command.CreatePin("pin", null, 60_000, Caller.LOCAL.getPrincipal()));
     log.tryAppend(new LogEntry(1, 1, 1, List.of(pin)));
     for (long snapshotId = 2; snapshotId <= 4; snapshotId++) {
       log.tryAppend(new LogEntry(snapshotId, 1, 1, List.of()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.Json;
 import io.snaproll.lake.Command.CommitEvents;
@@ -89,7 +90,9 @@ class LakeStateTest {
       append(List.of());
       apply(new Command.AddPack(createPack(0, firstId, firstId + 1)));
     }
-    apply(new Command.CreatePin("pin", 3L, Duration.ofDays(7).toMillis()));
+    apply(
+        new Command.CreatePin(
+            "pin", 3L, Duration.ofDays(7).toMillis(), Caller.LOCAL.getPrincipal()));
     apply(new Command.MergePacks(createPack(1, 1, 6)));
     logTimeMillis += Duration.ofDays(1).toMillis();
     apply(new Command.RaiseOrphanBoundary(state.getLatest().id()));
@@ -121,14 +124,14 @@ class LakeStateTest {
     logTimeMillis++;
     append(List.of());
     assertThat(state.findQueryableCommitTime(1)).isEmpty();
-    assertThat(apply(new Command.CreatePin("late", 1L, 1_000)))
+    assertThat(apply(new Command.CreatePin("late", 1L, 1_000, Caller.LOCAL.getPrincipal())))
         .isEqualTo(new Outcome.Refused(ErrorCode.SNAPSHOT_EXPIRED, state.describeExpiry(1)));
   }
 
   @Test
   void wallClockJumpExpiresNothing() {
     append(List.of());
-    apply(new Command.CreatePin("pin", 1L, 1_000));
+    apply(new Command.CreatePin("pin", 1L, 1_000, Caller.LOCAL.getPrincipal()));
     state.apply(new LogEntry(3, Duration.ofDays(365).toMillis(), logTimeMillis + 1, List.of()));
 
     assertThat(state.getRetention().oldestSnapshotId()).isZero();
@@ -138,17 +141,18 @@ class LakeStateTest {
   @Test
   void pinHoldsUntilItsRenewedTtlAndTagHoldsForever() {
     append(List.of());
-    apply(new Command.CreatePin("pin", 1L, 2 * RETENTION_MILLIS));
+    apply(new Command.CreatePin("pin", 1L, 2 * RETENTION_MILLIS, Caller.LOCAL.getPrincipal()));
     apply(new Command.CreateTag("close", 2L));
     logTimeMillis += 2 * RETENTION_MILLIS - 1;
-    apply(new Command.RenewPin("pin", RETENTION_MILLIS));
+    apply(new Command.RenewPin("pin", RETENTION_MILLIS, Caller.LOCAL.getPrincipal()));
     logTimeMillis += RETENTION_MILLIS - 1;
     append(List.of());
     reloadFromManifest();
     assertThat(state.getRetention().listHeldSnapshotIds()).containsExactly(1, 2);
 
     logTimeMillis++;
-    assertThat(apply(new Command.RenewPin("pin", 1))).isInstanceOf(Outcome.Refused.class);
+    assertThat(apply(new Command.RenewPin("pin", 1, Caller.LOCAL.getPrincipal())))
+        .isInstanceOf(Outcome.Refused.class);
     assertThat(state.findQueryableCommitTime(1)).isEmpty();
     assertThat(state.findQueryableCommitTime(2)).isPresent();
   }

@@ -5,6 +5,7 @@ import static io.snaproll.cluster.LocalCluster.commit;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LocalCluster;
 import io.snaproll.datafile.DataKeys;
@@ -50,7 +51,7 @@ class DataCleanerTest {
   @Test
   void longPinKeepsOlderFilesButNotThoseWrittenAfterIt() throws Exception {
     String olderKey = commitFile();
-    commit(node, new Command.CreatePin("pin", null, 600_000));
+    commit(node, new Command.CreatePin("pin", null, 600_000, Caller.LOCAL.getPrincipal()));
     commitFile();
     packSnapshots();
     commitFile();
@@ -61,7 +62,7 @@ class DataCleanerTest {
     raiseOrphanBoundary();
     assertThat(cleanAndListSmallFiles()).containsExactly(olderKey);
 
-    commit(node, new Command.DeletePin("pin"));
+    commit(node, new Command.DeletePin("pin", Caller.LOCAL.getPrincipal()));
     raiseOrphanBoundary();
     assertThat(cleanAndListSmallFiles()).isEmpty();
   }

@@ -6,6 +6,7 @@ import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static io.snaproll.datafile.EventFixtures.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LocalCluster;
 import io.snaproll.cluster.StoreGate;
@@ -145,7 +146,7 @@ class MaintenanceTest {
   @Test
   void pinKeepsTheFilesOfAStateLoadedAfterItButNotOlderGarbage() throws Exception {
     commitUntil(() -> expectedRows.size() >= 3);
-    commit(node, new Command.CreatePin("first", null, 600_000));
+    commit(node, new Command.CreatePin("first", null, 600_000, Caller.LOCAL.getPrincipal()));
     LakeState pinnedState = new CommitLog(lake).loadLatestState();
     Set<String> pinnedKeys = listReferencedKeys(pinnedState);
     startMaintenance(node);
@@ -153,8 +154,8 @@ class MaintenanceTest {
     waitForRuns(4 * GRACE_MILLIS / INTERVAL_MILLIS);
     assertEventsAreIntact(pinnedState);
 
-    commit(node, new Command.CreatePin("second", null, 600_000));
-    commit(node, new Command.DeletePin("first"));
+    commit(node, new Command.CreatePin("second", null, 600_000, Caller.LOCAL.getPrincipal()));
+    commit(node, new Command.DeletePin("first", Caller.LOCAL.getPrincipal()));
     waitUntil(() -> store.list(DataKeys.PREFIX).stream().noneMatch(pinnedKeys::contains), TIMEOUT);
   }
 
@@ -211,7 +212,7 @@ class MaintenanceTest {
     startMaintenance(node);
     commitUntil(() -> node.state().getPackedSnapshotId() > 0);
     long pinnedId = node.state().getLatest().id();
-    commit(node, new Command.CreatePin("pin", pinnedId, 600_000));
+    commit(node, new Command.CreatePin("pin", pinnedId, 600_000, Caller.LOCAL.getPrincipal()));
     List<LakeState> states = new ArrayList<>();
     commitUntil(
         () -> {
@@ -223,7 +224,7 @@ class MaintenanceTest {
     for (LakeState state : states) {
       assertEventsAreIntact(state, pinnedId);
     }
-    commit(node, new Command.DeletePin("pin"));
+    commit(node, new Command.DeletePin("pin", Caller.LOCAL.getPrincipal()));
     waitUntil(this::holdsOnlyReferencedFiles, TIMEOUT);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.snaproll.access.Caller;
 import io.snaproll.cluster.StoreGate;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -96,11 +97,9 @@ class ServeServiceTest {
   }
 
   private boolean isAnsweredInline(String queryText) {
-    Query query = serve.parse(queryText);
+    Query query = serve.parse(Caller.LOCAL, queryText);
     return CompletableFuture.supplyAsync(
-            () ->
-                serve.read(List.of(queryText), List.of(query), query.options(), executor).isDone(),
-            executor)
+            () -> serve.read(List.of(query), query.options(), executor).isDone(), executor)
         .join();
   }
 
@@ -115,11 +114,11 @@ class ServeServiceTest {
   }
 
   private CompletableFuture<Answer> readPage(String queryText, int queryCount) {
-    Query query = serve.parse(queryText);
-    List<String> queryTexts = Collections.nCopies(queryCount, queryText);
+    Query query = serve.parse(Caller.LOCAL, queryText);
+
     List<Query> queries = Collections.nCopies(queryCount, query);
     return CompletableFuture.completedFuture(query.options())
-        .thenComposeAsync(options -> serve.read(queryTexts, queries, options, executor), executor);
+        .thenComposeAsync(options -> serve.read(queries, options, executor), executor);
   }
 
   private static ErrorCode getErrorCode(CompletableFuture<Answer> answer) {

@@ -65,7 +65,7 @@ class ShardCheckpointsTest {
   private static Retention createRetention(long oldestSnapshotId, long... pinnedIds) {
     return new Retention(
         oldestSnapshotId,
-        LongStream.of(pinnedIds).mapToObj(id -> new Hold("pin", id, 0, 0, 0, 0)).toList(),
+        LongStream.of(pinnedIds).mapToObj(id -> new Hold("pin", id, 0, 0, 0, 0, null)).toList(),
         List.of());
   }
 }

@@ -12,6 +12,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.StoreGate;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -275,13 +276,15 @@ class HttpServerTest {
     try (ServerSocket probe = new ServerSocket(0, 1, address)) {
       port = probe.getLocalPort();
     }
-    String host = address.getHostAddress();
+
     server =
         new HttpServer(
             new ApiRouter(
                 node.getNode(),
-                new NodeMetrics(node.getNode(), Path.of(""), new PrometheusRegistry())),
-            new NodeOptions("", "node", Path.of(""), host, host, port, List.of()),
+                new NodeMetrics(node.getNode(), Path.of(""), new PrometheusRegistry()),
+                new SameOriginAuthenticator("localhost")),
+            new InetSocketAddress(address, port),
+            null,
             node.getNode().getCluster().environment(),
             serverBudget,
             stallTimeout);

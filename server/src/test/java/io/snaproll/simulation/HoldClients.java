@@ -3,6 +3,7 @@ package io.snaproll.simulation;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
+import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
@@ -110,7 +111,7 @@ final class HoldClients {
     propose(
         isTag
             ? new Command.CreateTag(name, snapshotId)
-            : new Command.CreatePin(name, snapshotId, ttlMillis),
+            : new Command.CreatePin(name, snapshotId, ttlMillis, Caller.LOCAL.getPrincipal()),
         outcome -> {
           if (outcome instanceof Outcome.Held(var hold, _)) {
             scheduler.check(
@@ -137,7 +138,8 @@ final class HoldClients {
   private void renew(Grant grant) {
     long sendMicros = scheduler.getNowMicros();
     propose(
-        new Command.RenewPin(grant.name, grant.ttlMicros / MILLISECOND + 1),
+        new Command.RenewPin(
+            grant.name, grant.ttlMicros / MILLISECOND + 1, Caller.LOCAL.getPrincipal()),
         outcome -> {
           if (outcome instanceof Outcome.Held && !grant.deleted) {
             grant.endMicros = Math.max(grant.endMicros, sendMicros + grant.ttlMicros);
@@ -155,7 +157,9 @@ final class HoldClients {
     grant.deleted = true;
     grant.endMicros = Math.min(grant.endMicros, scheduler.getNowMicros());
     propose(
-        grant.isTag ? new Command.DeleteTag(grant.name) : new Command.DeletePin(grant.name),
+        grant.isTag
+            ? new Command.DeleteTag(grant.name)
+            : new Command.DeletePin(grant.name, Caller.LOCAL.getPrincipal()),
         _ -> {});
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.snaproll.access.Caller;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.query.Query;
@@ -132,10 +133,11 @@ final class ReadClients {
   }
 
   private CompletableFuture<Answer> read(ServeService serve, Request request, HedgeCounter loop) {
-    List<String> queryTexts = request.formatQueries();
-    List<Query> queries = queryTexts.stream().map(serve::parse).toList();
+
+    List<Query> queries =
+        request.formatQueries().stream().map(text -> serve.parse(Caller.LOCAL, text)).toList();
     return CompletableFuture.completedFuture(queries.getFirst().options())
-        .thenComposeAsync(options -> serve.read(queryTexts, queries, options, loop), loop);
+        .thenComposeAsync(options -> serve.read(queries, options, loop), loop);
   }
 
   private void checkAnswer(String nodeId, Request request, long sendMicros, Answer answer) {

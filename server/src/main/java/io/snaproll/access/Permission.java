@@ -1,0 +1,18 @@
+package io.snaproll.access;
+
+/** An operation that an {@link AccessRole} may be granted. */
+public enum Permission {
+  QUERY("query views"),
+  PIN("pin snapshots"),
+  WRITE_EVENTS("write events"),
+  LIST_TAGS("list tags"),
+  READ_STATUS("read the cluster's status"),
+  READ_METRICS("read metrics"),
+  ADMINISTER("administer the lake");
+
+  final String description;
+
+  Permission(String description) {
+    this.description = description;
+  }
+}
