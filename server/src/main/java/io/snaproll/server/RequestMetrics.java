@@ -3,7 +3,6 @@ package io.snaproll.server;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Counter;
-import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.common.ErrorCode;
 import java.util.List;
@@ -11,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The latency of answered queries and commits, and the count of refusals. Thread-safe. */
 final class RequestMetrics {
-  private final Histogram queryDuration;
-  private final Histogram commitDuration;
+  private final LatencyHistogram queryDuration = new LatencyHistogram("snaproll_query_duration_seconds", "Time to answer a query");
+  private final LatencyHistogram commitDuration = new LatencyHistogram("snaproll_commit_duration_seconds", "Time to acknowledge events");
   private final Counter refusals;
 
   RequestMetrics(PrometheusRegistry registry) {
-    queryDuration = registerHistogram(registry, "query", "Time to answer a query");
-    commitDuration = registerHistogram(registry, "commit", "Time to acknowledge events");
+    registry.register(queryDuration);
+    registry.register(commitDuration);
     refusals =
         Counter.builder()
             .name("snaproll_refusals_total")
@@ -38,9 +37,9 @@ final class RequestMetrics {
     if (status.code() >= HttpResponseStatus.BAD_REQUEST.code()) {
       recordRefusal(request, status.code());
     } else if (ApiRouter.isQuery(request)) {
-      queryDuration.observe((System.nanoTime() - startNanos) / 1e9);
+      queryDuration.recordNanos(System.nanoTime() - startNanos);
     } else if (ApiRouter.hasEvents(request)) {
-      commitDuration.observe((System.nanoTime() - startNanos) / 1e9);
+      commitDuration.recordNanos(System.nanoTime() - startNanos);
     }
   }
 
@@ -59,15 +58,5 @@ final class RequestMetrics {
       return "other";
     }
     return ApiRouter.isQuery(request) ? "query" : ApiRouter.hasEvents(request) ? "events" : "other";
-  }
-
-  private static Histogram registerHistogram(
-      PrometheusRegistry registry, String name, String help) {
-    return Histogram.builder()
-        .name("snaproll_" + name + "_duration_seconds")
-        .help(help)
-        .classicOnly()
-        .withoutExemplars()
-        .register(registry);
   }
 }
