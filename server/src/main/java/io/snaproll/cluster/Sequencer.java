@@ -122,7 +122,10 @@ final class Sequencer {
               return;
             }
           } catch (IOException e) {
-            LOG.warn("Cannot append log entry {}: {}", entry.snapshotId(), e.toString());
+            LOG.atWarn()
+                .addKeyValue("snapshot_id", entry.snapshotId())
+                .addKeyValue("error", e)
+                .log("Cannot append a log entry");
           }
           // The proposers send again whatever the log turns out not to hold.
           follower.sync(_ -> environment.schedule(RETRY_DELAY_MILLIS, logExecutor, this::resume));

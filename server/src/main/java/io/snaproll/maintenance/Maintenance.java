@@ -119,6 +119,9 @@ public final class Maintenance {
             .findFirst()
             .orElseThrow(() -> new IllegalStateException("job " + jobName + " failed", failure));
     failureCount.increment();
-    LOG.warn("Maintenance job {} failed and will run again: {}", jobName, cause.toString());
+    LOG.atWarn()
+        .addKeyValue("job", jobName)
+        .addKeyValue("error", cause)
+        .log("A maintenance job failed and will run again");
   }
 }

@@ -114,7 +114,10 @@ final class Bucket {
           return () -> {
             checkingGap = false;
             if (isMissing && !checked.isStopped()) {
-              LOG.warn("Rewinding bucket {} to regenerate snapshot {}", bucketId, snapshotId);
+              LOG.atWarn()
+                  .addKeyValue("bucket_id", bucketId)
+                  .addKeyValue("snapshot_id", snapshotId)
+                  .log("Rewinding a bucket to regenerate its changes");
               checked.stop();
               maxRestoreSnapshotId = snapshotId - 1;
             }
@@ -145,7 +148,10 @@ final class Bucket {
 
   private void handleIndexFailure(@Nullable IOException failure) {
     if (failure != null) {
-      LOG.warn("The index of bucket {} failed: {}", bucketId, failure.toString());
+      LOG.atWarn()
+          .addKeyValue("bucket_id", bucketId)
+          .addKeyValue("error", failure)
+          .log("The key index failed");
       nextAttemptMillis = context.getNowMillis() + IoTask.RETRY_DELAY_MILLIS;
       if (failure instanceof CorruptDataException && maxRestoreSnapshotId == NO_RESTORE) {
         maxRestoreSnapshotId = context.getLatestSnapshotId();
@@ -162,7 +168,10 @@ final class Bucket {
           KeyIndex index =
               maxSnapshotId == NO_RESTORE ? openNewestIndex() : replaceIndex(maxSnapshotId);
           return () -> {
-            LOG.debug("Opened bucket {} at snapshot {}", bucketId, index.getSnapshotId());
+            LOG.atDebug()
+                .addKeyValue("bucket_id", bucketId)
+                .addKeyValue("snapshot_id", index.getSnapshotId())
+                .log("Opened a bucket");
             callingFactory = false;
             maxRestoreSnapshotId = NO_RESTORE;
             replica = new BucketReplica(context, bucketId, index);

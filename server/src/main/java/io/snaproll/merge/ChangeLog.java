@@ -87,7 +87,7 @@ public final class ChangeLog {
             return decode(segment, object);
           }
         } catch (CorruptDataException e) {
-          LOG.warn("Deleting a change log segment: {}", e.getMessage());
+          LOG.atWarn().addKeyValue("error", e.getMessage()).log("Deleting a change log segment");
           lake.store().delete(segment.key());
         }
       }

@@ -53,7 +53,10 @@ final class MergePipeline {
     long snapshotId = prefetcher.getTakenSnapshotId();
     if (!live && context.isCaughtUp(snapshotId)) {
       live = true;
-      LOG.debug("{} buckets have caught up at snapshot {}", replicas.size(), snapshotId);
+      LOG.atDebug()
+          .addKeyValue("bucket_count", replicas.size())
+          .addKeyValue("snapshot_id", snapshotId)
+          .log("Buckets have caught up");
     }
     for (MergePipeline other :
         pipelines.subList(0, live ? pipelines.indexOf(this) : pipelines.size())) {

@@ -19,7 +19,7 @@ public final class FailureLog {
   public synchronized void report(String operation, IOException failure) {
     if (environment.monotonicMillis() >= nextReportMillis) {
       nextReportMillis = environment.monotonicMillis() + INTERVAL_MILLIS;
-      LOG.warn("Cannot {}: {}", operation, failure.toString());
+      LOG.atWarn().addKeyValue("error", failure).log("Cannot {}", operation);
     }
   }
 }

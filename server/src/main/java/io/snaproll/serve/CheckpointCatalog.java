@@ -55,7 +55,11 @@ final class CheckpointCatalog {
     try {
       return checkpoints.load(shardId, snapshotId);
     } catch (IOException e) {
-      LOG.warn("Cannot load shard {} at snapshot {}: {}", shardId, snapshotId, e.toString());
+      LOG.atWarn()
+          .addKeyValue("shard_id", shardId)
+          .addKeyValue("snapshot_id", snapshotId)
+          .addKeyValue("error", e)
+          .log("Cannot load a shard");
       return null;
     }
   }

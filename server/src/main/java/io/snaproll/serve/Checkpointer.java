@@ -72,7 +72,7 @@ final class Checkpointer {
         }
       }
     } catch (IOException e) {
-      LOG.warn("Cannot checkpoint the shards: {}", e.toString());
+      LOG.atWarn().addKeyValue("error", e).log("Cannot checkpoint the shards");
     }
   }
 

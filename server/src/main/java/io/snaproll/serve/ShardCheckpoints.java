@@ -55,7 +55,10 @@ public final class ShardCheckpoints {
       byte[] payload = Zstd.decompress(FORMAT.unwrap(key, object));
       return Shard.restore(lake.schema(), shardId, snapshotId, payload);
     } catch (CorruptDataException | IllegalArgumentException e) {
-      LOG.warn("Deleting the corrupt checkpoint {}: {}", key, e.getMessage());
+      LOG.atWarn()
+          .addKeyValue("key", key)
+          .addKeyValue("error", e.getMessage())
+          .log("Deleting a corrupt shard checkpoint");
       lake.store().delete(key);
       return null;
     }

@@ -195,7 +195,7 @@ final class ShardReplay {
             ShardCheckpoints.Listing listing = catalog.refresh();
             executor.execute(() -> resolveGap(gapSnapshotId, listing));
           } catch (IOException e) {
-            LOG.warn("Cannot list the shard checkpoints: {}", e.toString());
+            LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
           }
           executor.execute(
               () ->
@@ -210,7 +210,9 @@ final class ShardReplay {
     }
     Retention retention = cluster.state().getRetention();
     if (shardIds.stream().allMatch(id -> listing.chooseRestorePoint(id, retention) > snapshotId)) {
-      LOG.info("The changes after snapshot {} have expired; restoring checkpoints", snapshotId);
+      LOG.atInfo()
+          .addKeyValue("snapshot_id", snapshotId)
+          .log("The next changes have expired; restoring checkpoints");
       listener.onSuperseded(this);
     } else {
       subscription.requestRegeneration();

@@ -48,7 +48,7 @@ final class ShardRestorer {
                 shardId -> listing.chooseRestorePoint(shardId, retention),
                 shards -> executor.execute(() -> replay(shards, callback)));
           } catch (IOException e) {
-            LOG.warn("Cannot list the shard checkpoints: {}", e.toString());
+            LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
             callback.accept(List.of());
           }
         });
@@ -71,7 +71,10 @@ final class ShardRestorer {
           @Override
           public void onProgress(ShardReplay current) {
             if (isCaughtUp.test(current.getSnapshotId())) {
-              LOG.info("Restored {} shards to snapshot {}", shards.size(), current.getSnapshotId());
+              LOG.atInfo()
+                  .addKeyValue("shard_count", shards.size())
+                  .addKeyValue("snapshot_id", current.getSnapshotId())
+                  .log("Restored shards");
               finish(current, shards);
             }
           }

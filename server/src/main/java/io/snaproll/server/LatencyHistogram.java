@@ -17,8 +17,21 @@ import java.util.stream.Stream;
 final class LatencyHistogram implements Collector {
   private static final long[] UPPER_BOUND_NANOS =
       LongStream.of(
-              25, 100, 250, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000,
-              1_000_000, 2_500_000, 10_000_000)
+              25,
+              100,
+              250,
+              1_000,
+              2_500,
+              5_000,
+              10_000,
+              25_000,
+              50_000,
+              100_000,
+              250_000,
+              500_000,
+              1_000_000,
+              2_500_000,
+              10_000_000)
           .map(micros -> micros * 1_000)
           .toArray();
 

@@ -12,6 +12,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeService;
 import io.snaproll.merge.index.FileKeyIndexFactory;
+import io.snaproll.runtime.Logging;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class NodeProcess {
 
   /** Blocks until SIGTERM or SIGINT, then finishes the requests in flight. */
   public static void run(NodeOptions options) throws IOException, InterruptedException {
+    Logging.configureForNode(options.nodeId());
     // Sampling buffers for leaks takes 2% of a tile's time. In-process tests keep it on.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     PrometheusRegistry registry = new PrometheusRegistry();
@@ -91,7 +93,11 @@ public final class NodeProcess {
       InetSocketAddress address = new InetSocketAddress(listener.address(), options.port());
       try (HttpServer server = new HttpServer(router, address, security.clientTls(), environment)) {
         node.start();
-        LOG.info("Node {} listens on {} as {}", self.nodeId(), self.formatUrl(), self.roles());
+        LOG.atInfo()
+            .addKeyValue("url", self.formatUrl())
+            .addKeyValue("roles", self.roles())
+            .addKeyValue("version", NodeProcess.class.getPackage().getImplementationVersion())
+            .log("Listening");
         awaitSignal(stopped);
         LOG.info("Shutting down");
         node.beginShutdown();

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The latency of answered queries and commits, and the count of refusals. Thread-safe. */
 final class RequestMetrics {
-  private final LatencyHistogram queryDuration = new LatencyHistogram("snaproll_query_duration_seconds", "Time to answer a query");
-  private final LatencyHistogram commitDuration = new LatencyHistogram("snaproll_commit_duration_seconds", "Time to acknowledge events");
+  private final LatencyHistogram queryDuration =
+      new LatencyHistogram("snaproll_query_duration_seconds", "Time to answer a query");
+  private final LatencyHistogram commitDuration =
+      new LatencyHistogram("snaproll_commit_duration_seconds", "Time to acknowledge events");
   private final Counter refusals;
 
   RequestMetrics(PrometheusRegistry registry) {

@@ -103,6 +103,18 @@ class LakeStateTest {
   }
 
   @Test
+  void keepsTheLastVerificationAndCountsMismatches() {
+    apply(new Command.RecordVerification(0, 3));
+    reloadFromManifest();
+    apply(new Command.RecordVerification(1, 0));
+    long reportTimeMillis = state.getLatest().commitTimeMillis();
+    assertThat(apply(new Command.RecordVerification(3, 5))).isInstanceOf(Outcome.Refused.class);
+    reloadFromManifest();
+
+    assertThat(state.getLastVerification()).isEqualTo(new Verification(1, 0, reportTimeMillis, 1));
+  }
+
+  @Test
   void refusesAFileFromBeforeTheOrphanBoundary() {
     append(List.of());
     apply(new Command.RaiseOrphanBoundary(1));

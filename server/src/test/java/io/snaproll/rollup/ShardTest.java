@@ -164,6 +164,11 @@ final class ShardTest {
       fixture.release(snapshotId - 1, 3);
     }
     assertThat(fixture.estimateSizeBytes()).isLessThan(2_000_000);
+    assertThat(
+            Arrays.stream(fixture.shards)
+                .mapToLong(shard -> shard.countGroups(fixture.schema.views().getFirst()))
+                .sum())
+        .isEqualTo(500);
     assertThat(fixture.readRows("daily?seller_id=1001", 3))
         .isEqualTo("[[1001,\"1970-03-22\",\"USD\",1,2]]");
     assertThat(fixture.readRows(TOTAL, snapshotId - 1)).isEqualTo("[[\"USD\",500,49000]]");
