@@ -24,7 +24,7 @@ import tools.jackson.core.JacksonException;
  *
  * <p>The queues are guarded by this object's lock; the model belongs to the checker's thread.
  */
-final class AnswerChecker implements AutoCloseable {
+final class AnswerChecker implements CommitListener, AutoCloseable {
   static final Duration MAX_ANSWER_AGE = Duration.ofSeconds(20);
 
   private static final int MAX_QUEUED_SAMPLES = 50_000;
@@ -70,13 +70,14 @@ final class AnswerChecker implements AutoCloseable {
     thread.start();
   }
 
-  /** Must be called before the request is sent. Returns the request's id. */
-  synchronized long registerRequest(long[] events) {
+  @Override
+  public synchronized long registerRequest(long[] events) {
     pendingRequests.put(sentRequestCount, new PendingRequest(events, observedSnapshotId));
     return sentRequestCount++;
   }
 
-  synchronized void acknowledgeRequest(long requestId, long snapshotId) {
+  @Override
+  public synchronized void acknowledgeRequest(long requestId, long snapshotId) {
     PendingRequest request = requireNonNull(pendingRequests.remove(requestId));
     if (snapshotId <= request.snapshotIdBeforeSend()) {
       throw new RunFailedException(
@@ -174,21 +175,25 @@ final class AnswerChecker implements AutoCloseable {
   }
 
   private void checkSample(Sample sample) {
-    Tile tile = sample.tile();
-    String query = tile.formatTarget() + " at snapshot " + sample.snapshotId();
+    requireCorrectAnswer(model, sample.tile(), sample.snapshotId(), sample.body());
+    requireNonNull(checkedCounts.get(sample.tile().type())).increment();
+  }
+
+  /** Fails the run unless {@code body} is the answer of the model, which is at that snapshot. */
+  static void requireCorrectAnswer(Model model, Tile tile, long snapshotId, byte[] body) {
+    String query = tile.formatTarget() + " at snapshot " + snapshotId;
     Map<?, ?> answer;
     try {
-      answer = ApiClient.JSON.readValue(sample.body(), Map.class);
+      answer = ApiClient.JSON.readValue(body, Map.class);
     } catch (JacksonException e) {
       throw new RunFailedException("invalid JSON for " + query + ": " + e.getOriginalMessage());
     }
-    requireEqual(query, "snapshot_id", sample.snapshotId(), answer.get("snapshot_id"));
+    requireEqual(query, "snapshot_id", snapshotId, answer.get("snapshot_id"));
     requireEqual(query, "columns", model.getColumnNames(tile), answer.get("columns"));
     if (!(answer.get("rows") instanceof List<?> rows)) {
       throw new RunFailedException("the answer to " + query + " has no rows array");
     }
     requireEqualRows(query, model.computeRows(tile), rows);
-    requireNonNull(checkedCounts.get(tile.type())).increment();
   }
 
   /** Fails the run with the first row that differs. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,6 +36,7 @@ final class ApiClient implements AutoCloseable {
   record Reply(long snapshotId, String body, int retryCount) {}
 
   private final List<URI> nodeUrls;
+  private final @Nullable String token;
   private final HttpClient httpClient =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -45,6 +47,11 @@ final class ApiClient implements AutoCloseable {
   private volatile List<URI> activeUrls;
 
   ApiClient(List<URI> nodeUrls) {
+    this(nodeUrls, null);
+  }
+
+  ApiClient(List<URI> nodeUrls, @Nullable String token) {
+    this.token = token;
     this.nodeUrls = nodeUrls;
     activeUrls = nodeUrls;
   }
@@ -73,10 +80,7 @@ final class ApiClient implements AutoCloseable {
 
   /** Whether one attempt on exactly this node gets 200. */
   boolean isAnswered(int nodeIndex, String target) {
-    HttpRequest request =
-        HttpRequest.newBuilder(nodeUrls.get(nodeIndex).resolve(target))
-            .timeout(ATTEMPT_TIMEOUT)
-            .build();
+    HttpRequest request = createRequest().uri(nodeUrls.get(nodeIndex).resolve(target)).build();
     return httpClient
         .sendAsync(request, HttpResponse.BodyHandlers.discarding())
         .handle((response, error) -> error == null && response.statusCode() == 200)
@@ -87,7 +91,7 @@ final class ApiClient implements AutoCloseable {
   JsonNode callJson(long nodeIndex, String method, String target, String body)
       throws InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder()
+        createRequest()
             .header("Content-Type", "application/json")
             .method(method, HttpRequest.BodyPublishers.ofString(body));
     return JSON.readTree(send(nodeIndex, target, request).body());
@@ -96,7 +100,7 @@ final class ApiClient implements AutoCloseable {
   /** Runs a query, first on node {@code nodeIndex} modulo the node count. */
   Reply query(long nodeIndex, String target, long minSnapshotId) throws InterruptedException {
     String sessionTarget = minSnapshotId < 0 ? target : target + "&min_snapshot=" + minSnapshotId;
-    Reply reply = send(nodeIndex, sessionTarget, HttpRequest.newBuilder());
+    Reply reply = send(nodeIndex, sessionTarget, createRequest());
     if (reply.snapshotId() < minSnapshotId) {
       throw new RunFailedException(
           "%s was answered at snapshot %d".formatted(sessionTarget, reply.snapshotId()));
@@ -110,8 +114,7 @@ final class ApiClient implements AutoCloseable {
     try {
       HttpResponse<InputStream> response =
           httpClient.send(
-              HttpRequest.newBuilder(url).timeout(ATTEMPT_TIMEOUT).build(),
-              HttpResponse.BodyHandlers.ofInputStream());
+              createRequest().uri(url).build(), HttpResponse.BodyHandlers.ofInputStream());
       try (InputStream body = response.body()) {
         if (response.statusCode() != 200) {
           throw new RunFailedException(url + " failed with status " + response.statusCode());
@@ -128,10 +131,15 @@ final class ApiClient implements AutoCloseable {
     return send(
         nodeIndex,
         "/v1/events",
-        HttpRequest.newBuilder()
+        createRequest()
             .header("Content-Type", "application/x-ndjson")
             .header("Idempotency-Key", idempotencyKey)
             .POST(HttpRequest.BodyPublishers.ofByteArray(body)));
+  }
+
+  private HttpRequest.Builder createRequest() {
+    HttpRequest.Builder request = HttpRequest.newBuilder().timeout(ATTEMPT_TIMEOUT);
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
   }
 
   private Reply send(long nodeIndex, String target, HttpRequest.Builder request)
@@ -144,9 +152,7 @@ final class ApiClient implements AutoCloseable {
       boolean isRetryable = true;
       try {
         HttpResponse<String> response =
-            httpClient.send(
-                request.uri(url).timeout(ATTEMPT_TIMEOUT).build(),
-                HttpResponse.BodyHandlers.ofString());
+            httpClient.send(request.uri(url).build(), HttpResponse.BodyHandlers.ofString());
         int status = response.statusCode();
         responseCountsByStatus.merge(status, 1L, Long::sum);
         if (status == 200 || status == 201) {

@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
  * @param lake null if unknown, which rules out {@code verify}
  * @param localNodes empty for a cluster that the benchmark did not start
  */
-record BenchCluster(List<URI> nodeUrls, @Nullable String lake, List<LocalNode> localNodes) {
+record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<LocalNode> localNodes) {
 
   /** Options of a cluster that the benchmark starts. */
   static final class Options {
@@ -86,6 +86,6 @@ record BenchCluster(List<URI> nodeUrls, @Nullable String lake, List<LocalNode> l
       nodes.add(new LocalNode(nodeId, index, dataDirectory, builder, processes));
     }
     pinning.pinGenerator(processes, out);
-    return new BenchCluster(nodeUrls, lake, nodes);
+    return new BenchCluster(new ClusterEndpoints(nodeUrls, nodeUrls, null), lake, nodes);
   }
 }

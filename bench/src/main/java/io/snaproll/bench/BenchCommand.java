@@ -1,5 +1,6 @@
 package io.snaproll.bench;
 
+import static io.snaproll.bench.EventRateOptions.MAX_EVENTS_PER_REQUEST;
 import static java.util.Objects.requireNonNullElse;
 
 import io.snaproll.bench.StepRunner.Mode;
@@ -8,8 +9,6 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,11 +16,9 @@ import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code snaproll bench}. The score is printed last, and only after every check has passed. */
@@ -31,17 +28,9 @@ import picocli.CommandLine.Spec;
         "Runs the standard workload, checks the answers and finds the highest query rate.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    sortOptions = false)
+    sortOptions = false,
+    subcommands = {EventsCommand.class, TilesCommand.class, ReportCommand.class})
 final class BenchCommand implements Callable<Integer> {
-  private static final int SESSION_COUNT = 43_000;
-  private static final int MAX_EVENT_LOOPS = 24;
-
-  /** A loop cannot borrow the idle connections of another. */
-  private static final int MIN_CONNECTIONS_PER_EVENT_LOOP = 6;
-
-  /** With their refund rows, these events stay just below the API's 1,000,000 rows. */
-  private static final int MAX_EVENTS_PER_REQUEST = 950_000;
-
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
@@ -61,23 +50,19 @@ final class BenchCommand implements Callable<Integer> {
   private List<URI> nodeUrls = new ArrayList<>();
 
   @Option(
+      names = "--ingest-url",
+      split = ",",
+      description = "With --url: the nodes that take events, if they are other nodes.")
+  private List<URI> ingestUrls = new ArrayList<>();
+
+  @Option(
       names = "--lake",
       description =
           "With --url: the cluster's lake, for verify. Otherwise: where to create the lake, which"
               + " is then kept.")
   private @Nullable String lake;
 
-  @Option(
-      names = "--seed",
-      description = "Seed of all random choices. Default: a new one.",
-      showDefaultValue = Visibility.NEVER)
-  private long seed = new SplittableRandom().nextLong(Long.MAX_VALUE);
-
-  @Option(names = "--sellers", description = "Sellers.", converter = Main.PositiveInt.class)
-  private int sellerCount = 60_000;
-
-  @Option(names = "--days", description = "Days of history.", converter = Main.PositiveInt.class)
-  private int dayCount = 400;
+  @Mixin private final MarketplaceOptions marketplaceOptions = new MarketplaceOptions();
 
   @Option(
       names = "--history-events",
@@ -88,14 +73,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--tiles", description = "The tile mix: ${COMPLETION-CANDIDATES}.")
   private TileMix tileMix = TileMix.STANDARD;
 
-  @Option(names = "--event-rate", description = "Events per second, or 0.")
-  private int eventRate = 87_000;
-
-  @Option(
-      names = "--request-rate",
-      description = "Event requests per second.",
-      converter = Main.PositiveInt.class)
-  private int requestRate = 50;
+  @Mixin private final EventRateOptions eventOptions = new EventRateOptions();
 
   @Option(
       names = "--query-rate",
@@ -167,11 +145,11 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
     PrintWriter out = spec.commandLine().getOut();
-    out.printf("seed %d: %s, %,d sellers, %,d days%n", seed, serverKind, sellerCount, dayCount);
+    Marketplace.Definition definition = marketplaceOptions.createDefinition(spec);
+    out.printf("%s, %s%n", definition, serverKind);
     RunMonitor monitor = new RunMonitor();
-    SplittableRandom random = new SplittableRandom(seed);
-    Marketplace marketplace =
-        new Marketplace(random.nextLong(), sellerCount, dayCount, LocalDate.now(ZoneOffset.UTC));
+    SplittableRandom random = new SplittableRandom(definition.seed()).split();
+    Marketplace marketplace = definition.createMarketplace();
     String summary;
     try (PartitionProxy proxy = new PartitionProxy();
         ProcessGroup processes = new ProcessGroup(monitor);
@@ -205,7 +183,8 @@ final class BenchCommand implements Callable<Integer> {
               tileMix,
               ingestRequestSizes.isEmpty());
       case PINOT ->
-          new PinotServer(clusterOptions, launcher.getPath(), processes, eventRate > 0, out);
+          new PinotServer(
+              clusterOptions, launcher.getPath(), processes, eventOptions.eventRate > 0, out);
       case NETTY -> new NettyServer(clusterOptions, processes, tileMix);
       case SNAPROLL -> {
         BenchCluster cluster =
@@ -217,22 +196,17 @@ final class BenchCommand implements Callable<Integer> {
                     launcher.getPath(),
                     processes,
                     out)
-                : new BenchCluster(nodeUrls, lake, List.of());
+                : new BenchCluster(
+                    ClusterEndpoints.createForRunningCluster(nodeUrls, ingestUrls),
+                    lake,
+                    List.of());
         yield new SnaprollServer(cluster, launcher, processes, marketplace);
       }
     };
   }
 
   private void validateOptions() throws IOException {
-    requireOption(
-        sellerCount >= TileType.TEN_SELLERS.sellerCount,
-        "--sellers=%d must be at least 10".formatted(sellerCount));
-    requireOption(dayCount <= 10_000, "--days=%d must be at most 10000".formatted(dayCount));
-    requireOption(
-        eventRate == 0
-            || (eventRate >= requestRate && eventRate / requestRate <= MAX_EVENTS_PER_REQUEST),
-        "--event-rate=%d and --request-rate=%d must give 1 to %d events per request"
-            .formatted(eventRate, requestRate, MAX_EVENTS_PER_REQUEST));
+    eventOptions.validateRates(spec);
     requireOption(
         ingestRequestSizes.stream().allMatch(size -> size <= MAX_EVENTS_PER_REQUEST),
         "--ingest=%s must be at most %d".formatted(ingestRequestSizes, MAX_EVENTS_PER_REQUEST));
@@ -255,17 +229,12 @@ final class BenchCommand implements Callable<Integer> {
             || (lake != null && LakeFaults.isOnSmallTmpfs(Path.of(lake))),
         "--drills=lake-full fills the file system of --lake=%s, which must be a tmpfs of at most %d GiB"
             .formatted(lake, LakeFaults.MAX_TMPFS_GIB));
-    for (URI url : nodeUrls) {
-      requireOption(
-          "http".equals(url.getScheme()) && url.getPort() > 0,
-          "--url=" + url + " must have the form http://HOST:PORT");
-    }
+    requireOption(
+        ingestUrls.isEmpty() || !nodeUrls.isEmpty(), "--ingest-url=" + ingestUrls + " needs --url");
   }
 
   private void requireOption(boolean isValid, String message) {
-    if (!isValid) {
-      throw new ParameterException(spec.commandLine(), message);
-    }
+    Main.requireOption(spec, isValid, message);
   }
 
   /** Returns the last line of the output. */
@@ -297,27 +266,23 @@ final class BenchCommand implements Callable<Integer> {
       SplittableRandom random,
       PrintWriter out)
       throws IOException, InterruptedException {
+    int eventRate = eventOptions.eventRate;
+    int requestRate = eventOptions.requestRate;
     int connections =
         requireNonNullElse(connectionCount, server.getDefaultConnectionCount(eventRate));
-    // One core stays free for the event stream, the checker and the collector.
-    int eventLoopCount =
-        Math.clamp(
-            Runtime.getRuntime().availableProcessors() - 1,
-            1,
-            Math.clamp(connections / MIN_CONNECTIONS_PER_EVENT_LOOP, 1, MAX_EVENT_LOOPS));
     var settings =
         new SessionGroup.Settings(
             server,
             workload.marketplace,
             tileMix,
-            eventLoopCount,
-            SESSION_COUNT,
+            SessionGroup.Routing.RANDOM,
+            SessionGroup.Sampling.DENSE,
             workload.checker::submitSample,
             workload.monitor);
     out.printf(
         "load: %s tiles over %,d connections, %,d events/s in %,d requests/s%n",
         tileMix, connections, eventRate, eventRate == 0 ? 0 : requestRate);
-    try (QueryLoad queryLoad = new QueryLoad(settings, connections, random)) {
+    try (QueryLoad queryLoad = new QueryLoad(settings, 1, connections, random)) {
       queryLoad.awaitConnections();
       if (eventRate > 0) {
         workload.events.start(eventRate, requestRate);

@@ -6,15 +6,22 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +46,7 @@ final class ConnectionPool {
   }
 
   private final Bootstrap bootstrap;
+  private final URI nodeUrl;
   private final RunMonitor monitor;
   private final int size;
   private final Supplier<TileCodec> codecFactory;
@@ -57,6 +65,7 @@ final class ConnectionPool {
         bootstrap
             .clone()
             .remoteAddress(new InetSocketAddress(nodeUrl.getHost(), nodeUrl.getPort()));
+    this.nodeUrl = nodeUrl;
     this.monitor = monitor;
     this.size = size;
     this.codecFactory = codecFactory;
@@ -68,6 +77,11 @@ final class ConnectionPool {
 
   boolean isFullyConnected() {
     return activeCount == size;
+  }
+
+  /** The requests that wait for a connection or for their response. */
+  int getOpenRequestCount() {
+    return waitingRequests.size() + activeCount - idleConnections.size();
   }
 
   void submit(Request request) {
@@ -94,9 +108,33 @@ final class ConnectionPool {
     int targetCount = Math.min(size, activeCount + (isReachable() ? 32 : 1));
     while (connections.size() < targetCount) {
       Connection connection = new Connection();
-      connection.channel = bootstrap.clone().handler(connection).connect().channel();
+      connection.channel =
+          bootstrap.clone().handler(createInitializer(connection)).connect().channel();
       connections.add(connection);
     }
+  }
+
+  private ChannelInitializer<Channel> createInitializer(Connection connection) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
+        if (nodeUrl.getScheme().equals("https")) {
+          channel.pipeline().addLast(new SslHandler(createTlsEngine()));
+        }
+        channel.pipeline().addLast(connection);
+      }
+    };
+  }
+
+  /** Trusts what the JVM's trust store does, and checks the host name. */
+  private SSLEngine createTlsEngine() throws NoSuchAlgorithmException {
+    SSLEngine engine =
+        SSLContext.getDefault().createSSLEngine(nodeUrl.getHost(), nodeUrl.getPort());
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    engine.setUseClientMode(true);
+    return engine;
   }
 
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -135,7 +173,9 @@ final class ConnectionPool {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (!(cause instanceof IOException)) {
+      if (cause.getCause() instanceof SSLException failure) {
+        monitor.reportFailure("TLS with " + nodeUrl + " failed: " + failure.getMessage());
+      } else if (!(cause instanceof IOException)) {
         monitor.reportFailure(
             cause instanceof RuntimeException failure ? failure : new IllegalStateException(cause));
       }

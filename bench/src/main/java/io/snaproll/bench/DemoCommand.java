@@ -33,7 +33,6 @@ final class DemoCommand implements Callable<Integer> {
   private static final int HISTORY_ORDER_COUNT = 50_000;
   private static final int EVENT_RATE = 200;
   private static final int REQUEST_RATE = 4;
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration TILE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration FIRST_VERIFY_DELAY = Duration.ofSeconds(10);
   private static final Duration VERIFY_INTERVAL = Duration.ofSeconds(30);
@@ -69,14 +68,10 @@ final class DemoCommand implements Callable<Integer> {
     // A fixed ranking of sellers keeps the printed commands the same in every run.
     var marketplace = new Marketplace(0, SELLER_COUNT, DAY_COUNT, LocalDate.now(ZoneOffset.UTC));
     try (ProcessGroup processes = new ProcessGroup(monitor);
-        ApiClient client = new ApiClient(nodeUrls);
+        ClusterClient client =
+            new ClusterClient(new ClusterEndpoints(nodeUrls, nodeUrls, null), marketplace);
         Workload workload =
-            new Workload(
-                new HttpEventSink(client, marketplace),
-                marketplace,
-                HISTORY_ORDER_COUNT,
-                random,
-                monitor)) {
+            new Workload(client, marketplace, HISTORY_ORDER_COUNT, random, monitor)) {
       Path clusterDirectory = directory == null ? processes.getDirectory() : directory;
       out.printf("Starting %d nodes in %s...%n", NODE_COUNT, clusterDirectory);
       processes.startServer(
@@ -87,14 +82,19 @@ final class DemoCommand implements Callable<Integer> {
               "--dir=" + clusterDirectory,
               "--port=" + firstPort,
               "--schema=" + processes.writeSchemaFile()));
-      monitor.requireWithin(READY_TIMEOUT, nodeUrls + " are ready", client::areAllNodesReady);
+      client.awaitReadiness(monitor);
       out.printf(
           "Loading %,d orders of %d sellers over %d days...%n",
           HISTORY_ORDER_COUNT, SELLER_COUNT, DAY_COUNT);
       workload.loadHistory(NODE_COUNT);
       workload.events.start(EVENT_RATE, REQUEST_RATE);
       printExamples(marketplace, nodeUrls, out);
-      watchCluster(workload, client, processes, clusterDirectory.resolve("lake").toString(), out);
+      watchCluster(
+          workload,
+          client.servingClient,
+          processes,
+          clusterDirectory.resolve("lake").toString(),
+          out);
     }
     out.println("Stopped.");
     return 0;

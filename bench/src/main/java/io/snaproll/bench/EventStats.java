@@ -1,13 +1,13 @@
 package io.snaproll.bench;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.Set;
 
 /** What the event stream did in one interval. Not thread-safe. */
 final class EventStats {
   final Latencies acknowledgement = new Latencies();
   final Latencies visibility = new Latencies();
-  final LongSet snapshotIds = new LongOpenHashSet();
+  final Set<Long> snapshotIds = new HashSet<>();
   long acknowledgedEventCount;
   long retryCount;
 

@@ -23,7 +23,7 @@ final class EventStream implements AutoCloseable {
   private final EventSink sink;
   private final Orders orders;
   private final EventGenerator generator;
-  private final AnswerChecker checker;
+  private final CommitListener listener;
   private final RunMonitor monitor;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("events-", 0).daemon().factory());
@@ -40,23 +40,27 @@ final class EventStream implements AutoCloseable {
       EventSink sink,
       Orders orders,
       EventGenerator generator,
-      AnswerChecker checker,
+      CommitListener listener,
       RunMonitor monitor) {
     this.sink = sink;
     this.orders = orders;
     this.generator = generator;
-    this.checker = checker;
+    this.listener = listener;
     this.monitor = monitor;
   }
 
-  /** Sends {@code orderCount} new orders and returns once they are visible. */
-  void loadHistory(int orderCount, int maxUnfinished) throws InterruptedException {
+  /** Sends {@code orderCount} new orders, and returns a report once they are visible. */
+  String loadHistory(int orderCount, int maxUnfinished) throws InterruptedException {
+    long startNanos = System.nanoTime();
     for (int remaining = orderCount; remaining > 0; remaining -= HISTORY_EVENTS_PER_REQUEST) {
       awaitUnfinishedAtMost(maxUnfinished - 1);
       long[] events = generator.generateNewOrders(Math.min(remaining, HISTORY_EVENTS_PER_REQUEST));
       startRequest(events, System.nanoTime(), true);
     }
     awaitUnfinishedAtMost(0);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    return "history: %,d events loaded in %.1f s (%,.0f events/s)"
+        .formatted(orderCount, seconds, orderCount / seconds);
   }
 
   void start(int eventRate, int requestRate) {
@@ -177,7 +181,7 @@ final class EventStream implements AutoCloseable {
   }
 
   private long registerRequest(long[] events, long dueNanos) {
-    long requestId = checker.registerRequest(events);
+    long requestId = listener.registerRequest(events);
     dueNanosByUnfinishedRequest.put(requestId, dueNanos);
     return requestId;
   }
@@ -186,7 +190,7 @@ final class EventStream implements AutoCloseable {
       long requestId, long[] events, EventSink.Request request, long dueNanos, boolean isProbed)
       throws InterruptedException {
     EventSink.Commit commit = request.commitEvents(requestId);
-    checker.acknowledgeRequest(requestId, commit.snapshotId());
+    listener.acknowledgeRequest(requestId, commit.snapshotId());
     updateStats(
         current -> {
           current.acknowledgement.recordNanos(System.nanoTime() - dueNanos);

@@ -25,8 +25,8 @@ final class FinalStateCheck {
 
   private FinalStateCheck() {}
 
-  /** Returns the number of groups compared. The model must be at rest at {@code snapshotId}. */
-  static long compareViews(Exporter exporter, Model model, int sellerCount, long snapshotId)
+  /** Returns a report. The model must be at rest at {@code snapshotId}. */
+  static String compareViews(Exporter exporter, Model model, int sellerCount, long snapshotId)
       throws InterruptedException {
     int sliceCount = Math.ceilDiv(sellerCount, SELLERS_PER_SLICE);
     long groupCount = 0;
@@ -35,7 +35,8 @@ final class FinalStateCheck {
         groupCount += compareSlice(exporter, view, sliceIndex, sliceCount, snapshotId);
       }
     }
-    return groupCount;
+    return "final state: all %,d groups at snapshot %d equal the model"
+        .formatted(groupCount, snapshotId);
   }
 
   static List<String> formatCsvLines(ViewModel view, List<List<@Nullable Object>> rows) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import java.net.URI;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tiles over HTTP/1.1. It frames responses without allocating, and reads only the status, {@code
@@ -21,8 +22,9 @@ final class HttpTileCodec implements TileCodec {
   private long contentLength = -1;
   private long snapshotId = -1;
 
-  HttpTileCodec(URI nodeUrl) {
-    requestSuffix = " HTTP/1.1\r\nHost: " + nodeUrl.getAuthority() + "\r\n\r\n";
+  HttpTileCodec(URI nodeUrl, @Nullable String token) {
+    String authorization = token == null ? "" : "\r\nAuthorization: Bearer " + token;
+    requestSuffix = " HTTP/1.1\r\nHost: " + nodeUrl.getAuthority() + authorization + "\r\n\r\n";
   }
 
   @Override

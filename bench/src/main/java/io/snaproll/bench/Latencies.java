@@ -1,7 +1,12 @@
 package io.snaproll.bench;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** A latency distribution in which a failure counts as infinitely slow. Not thread-safe. */
@@ -9,6 +14,20 @@ final class Latencies {
   private static final long INFINITE_MICROS = 1L << 32;
 
   private final Histogram histogram = new Histogram(3);
+
+  @JsonCreator
+  static Latencies decodeHistogram(byte[] bytes) throws DataFormatException {
+    Latencies latencies = new Latencies();
+    latencies.histogram.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(bytes), 0));
+    return latencies;
+  }
+
+  @JsonValue
+  byte[] encodeHistogram() {
+    ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
+    int length = histogram.encodeIntoCompressedByteBuffer(buffer);
+    return Arrays.copyOf(buffer.array(), length);
+  }
 
   void recordNanos(long nanos) {
     histogram.recordValue(Math.max(0, nanos / 1000));

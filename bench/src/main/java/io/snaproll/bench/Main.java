@@ -1,6 +1,7 @@
 package io.snaproll.bench;
 
 import io.netty.util.ResourceLeakDetector;
+import java.net.URI;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
@@ -10,6 +11,8 @@ import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.TypeConversionException;
 
@@ -46,6 +49,7 @@ public final class Main {
   static CommandLine createCommandLine() {
     return new CommandLine(new Main())
         .registerConverter(Duration.class, Main::parseDuration)
+        .registerConverter(URI.class, Main::parseNodeUrl)
         .registerConverter(Drill.class, Drill::parseLabel)
         .setExecutionExceptionHandler(Main::reportFailure);
   }
@@ -53,6 +57,20 @@ public final class Main {
   /** The spelling of an enum constant on the command line. */
   static String formatLabel(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  static void requireOption(CommandSpec spec, boolean isValid, String message) {
+    if (!isValid) {
+      throw new ParameterException(spec.commandLine(), message);
+    }
+  }
+
+  private static URI parseNodeUrl(String text) {
+    URI url = URI.create(text);
+    if (!text.matches("https?://.*") || url.getPort() <= 0) {
+      throw new TypeConversionException("'" + text + "' must have the form http[s]://HOST:PORT");
+    }
+    return url;
   }
 
   private static Duration parseDuration(String text) {

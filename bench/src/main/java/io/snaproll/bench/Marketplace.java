@@ -17,6 +17,19 @@ final class Marketplace {
   private static final double MAIN_CURRENCY_SHARE = 0.95;
   private static final double HOT_SELLER_PAGE_SHARE = 0.30;
 
+  /** What all processes of one run must agree on. */
+  record Definition(long seed, int sellerCount, int dayCount, LocalDate today) {
+    Marketplace createMarketplace() {
+      return new Marketplace(new SplittableRandom(seed).nextLong(), sellerCount, dayCount, today);
+    }
+
+    @Override
+    public String toString() {
+      return "seed %d: %,d sellers, %,d days until %s"
+          .formatted(seed, sellerCount, dayCount, today);
+    }
+  }
+
   private final int dayCount;
   private final int lastDay;
   private final int[] sellerIdByRank;

@@ -24,16 +24,28 @@ final class Model {
 
   private final Orders orders;
   private final BytePerOrder appliedVersions = new BytePerOrder();
-  private final ViewModel revenue =
-      new ViewModel(Tile.VIEW_NAME, List.of(SELLER, DAY, CURRENCY), REVENUE_MEASURES);
-  private final ViewModel refunds =
-      new ViewModel(
-          "seller_daily_refunds",
-          List.of(SELLER, DAY, CURRENCY, REASON),
-          List.of("refund_count", "refund_cents"));
+  private final ViewModel revenue;
+  private final ViewModel refunds;
 
   Model(Orders orders) {
+    this(
+        orders,
+        new ViewModel(Tile.VIEW_NAME, List.of(SELLER, DAY, CURRENCY), REVENUE_MEASURES),
+        new ViewModel(
+            "seller_daily_refunds",
+            List.of(SELLER, DAY, CURRENCY, REASON),
+            List.of("refund_count", "refund_cents")));
+  }
+
+  private Model(Orders orders, ViewModel revenue, ViewModel refunds) {
     this.orders = orders;
+    this.revenue = revenue;
+    this.refunds = refunds;
+  }
+
+  /** Returns a model that applies the events of {@code otherOrders} to the same views. */
+  Model shareViews(Orders otherOrders) {
+    return new Model(otherOrders, revenue, refunds);
   }
 
   /** Encodes a reference's rows of the revenue view as the HTTP API would. */

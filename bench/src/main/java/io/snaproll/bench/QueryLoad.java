@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -11,6 +12,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.IntSupplier;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,30 +33,45 @@ final class QueryLoad implements AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int MAX_EVENT_LOOPS = 24;
+
+  /** A loop cannot borrow the idle connections of another. */
+  private static final int MIN_CONNECTIONS_PER_EVENT_LOOP = 6;
+
   private static final long POLL_INTERVAL_NANOS = 100_000;
 
   private final EventLoopGroup eventLoops;
   private final List<SessionGroup> groups = new ArrayList<>();
   private final RunMonitor monitor;
 
-  QueryLoad(SessionGroup.Settings settings, int connectionCount, SplittableRandom random) {
+  /** Connections and rates are those of all {@code generatorCount} processes together. */
+  QueryLoad(
+      SessionGroup.Settings settings,
+      int generatorCount,
+      int connectionCount,
+      SplittableRandom random) {
     monitor = settings.monitor();
-    Server server = settings.server();
+    // One core stays free for the event stream, the checker and the collector.
+    int loopCount =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() - 1,
+            1,
+            Math.clamp(
+                connectionCount / generatorCount / MIN_CONNECTIONS_PER_EVENT_LOOP,
+                1,
+                MAX_EVENT_LOOPS));
+    int groupCount = loopCount * generatorCount;
+    TileServer server = settings.server();
     List<URI> nodeUrls = server.getTileUrls();
-    boolean hasEpoll = Epoll.isAvailable();
     eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            settings.groupCount(),
-            hasEpoll
-                ? EpollIoHandler.newFactory(0, () -> QueryLoad::pollSockets)
-                : NioIoHandler.newFactory());
-    int poolSize = Math.max(1, connectionCount / settings.groupCount() / nodeUrls.size());
-    for (int index = 0; index < settings.groupCount(); index++) {
+        new MultiThreadIoEventLoopGroup(loopCount, createIoHandlerFactory(nodeUrls.getFirst()));
+    int poolSize = Math.max(1, connectionCount / groupCount / nodeUrls.size());
+    for (int index = 0; index < loopCount; index++) {
       EventLoop eventLoop = eventLoops.next();
       Bootstrap bootstrap =
           new Bootstrap()
               .group(eventLoop)
-              .channel(hasEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
+              .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 2000);
       List<ConnectionPool> pools =
           nodeUrls.stream()
@@ -62,8 +80,18 @@ final class QueryLoad implements AutoCloseable {
                       new ConnectionPool(
                           bootstrap, url, poolSize, () -> server.createCodec(url), monitor))
               .toList();
-      groups.add(new SessionGroup(settings, eventLoop, pools, random.split()));
+      groups.add(new SessionGroup(settings, groupCount, eventLoop, pools, random.split()));
     }
+  }
+
+  private static IoHandlerFactory createIoHandlerFactory(URI nodeUrl) {
+    if (!Epoll.isAvailable()) {
+      return NioIoHandler.newFactory();
+    }
+    InetAddress address = new InetSocketAddress(nodeUrl.getHost(), nodeUrl.getPort()).getAddress();
+    return address != null && address.isLoopbackAddress()
+        ? EpollIoHandler.newFactory(0, () -> QueryLoad::pollSockets)
+        : EpollIoHandler.newFactory();
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.snaproll.bench;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ final class RunMonitor {
       throw new RunFailedException(
           "timed out after %d s waiting until %s".formatted(timeout.toSeconds(), expectation));
     }
+  }
+
+  void sleepUntil(Instant time) throws InterruptedException {
+    sleep(Duration.between(Instant.now(), time));
   }
 
   void sleep(Duration duration) throws InterruptedException {

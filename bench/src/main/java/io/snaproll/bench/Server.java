@@ -2,15 +2,13 @@ package io.snaproll.bench;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URI;
-import java.util.List;
 import java.util.Map;
 
 /**
  * The server under test: snaproll or one of its references. All of them get the same events, pages
- * and checks from the same generator. Used by the main thread, except where noted.
+ * and checks from the same generator. Used by the main thread.
  */
-interface Server extends AutoCloseable {
+interface Server extends TileServer, AutoCloseable {
   /** The values of {@code --server}. */
   enum Kind {
     SNAPROLL,
@@ -28,21 +26,6 @@ interface Server extends AutoCloseable {
 
   /** Loads the history of {@code workload} and returns once tiles can be served. */
   void loadHistory(Workload workload, PrintWriter out) throws IOException, InterruptedException;
-
-  List<URI> getTileUrls();
-
-  /** Called on the event loops. */
-  TileCodec createCodec(URI tileUrl);
-
-  /** Returns the tile that this server is asked in place of {@code tile}. Called on the loops. */
-  default Tile substituteTile(Tile tile) {
-    return tile;
-  }
-
-  /** Whether each answer holds the state at a known snapshot, to compare with the model. */
-  default boolean hasCheckableAnswers() {
-    return true;
-  }
 
   /** The connection count for tiles unless {@code --connections} is given. */
   default int getDefaultConnectionCount(int eventRate) {

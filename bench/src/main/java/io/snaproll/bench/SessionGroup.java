@@ -1,6 +1,7 @@
 package io.snaproll.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
@@ -25,9 +26,41 @@ final class SessionGroup {
   private static final int MAX_PAGES_PER_TASK = 64;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
 
-  // Over all event loops. The model scans many groups for a tile over all sellers.
-  private static final Duration SELLER_SAMPLE_INTERVAL = Duration.ofMillis(10);
-  private static final Duration MARKETPLACE_SAMPLE_INTERVAL = Duration.ofMillis(250);
+  private static final int SESSION_COUNT = 43_000;
+
+  /** How a tile's node is chosen. */
+  enum Routing {
+    RANDOM,
+    /** Of two random nodes, the one with fewer open requests, as in a load balancer. */
+    LEAST_REQUESTS;
+
+    @Override
+    public String toString() {
+      return Main.formatLabel(this);
+    }
+  }
+
+  /**
+   * The time between two samples of one tile type, over all groups. The model scans many groups for
+   * a tile over all sellers.
+   */
+  enum Sampling {
+    DENSE(Duration.ofMillis(10), Duration.ofMillis(250)),
+    /** For samples that are stored, and checked after the run. */
+    SPARSE(Duration.ofMillis(100), Duration.ofSeconds(2));
+
+    private final Duration sellerInterval;
+    private final Duration marketplaceInterval;
+
+    Sampling(Duration sellerInterval, Duration marketplaceInterval) {
+      this.sellerInterval = sellerInterval;
+      this.marketplaceInterval = marketplaceInterval;
+    }
+
+    long getIntervalNanos(TileType type) {
+      return (type.sellerCount > 0 ? sellerInterval : marketplaceInterval).toNanos();
+    }
+  }
 
   /** Receives sampled answers on the event loop. */
   interface SampleSink {
@@ -36,15 +69,16 @@ final class SessionGroup {
 
   /** What all groups share. */
   record Settings(
-      Server server,
+      TileServer server,
       Marketplace marketplace,
       TileMix tileMix,
-      int groupCount,
-      int sessionCount,
+      Routing routing,
+      Sampling sampling,
       SampleSink sampleSink,
       RunMonitor monitor) {}
 
   private final Settings settings;
+  private final int groupCount;
   private final EventLoop eventLoop;
   private final List<ConnectionPool> pools;
   private final SplittableRandom random;
@@ -59,14 +93,20 @@ final class SessionGroup {
   private boolean isScheduling;
   private int openPageCount;
 
+  /** This is one of {@code groupCount} groups, in all generator processes. */
   SessionGroup(
-      Settings settings, EventLoop eventLoop, List<ConnectionPool> pools, SplittableRandom random) {
+      Settings settings,
+      int groupCount,
+      EventLoop eventLoop,
+      List<ConnectionPool> pools,
+      SplittableRandom random) {
     this.settings = settings;
+    this.groupCount = groupCount;
     this.eventLoop = eventLoop;
     this.pools = pools;
     activePools = pools;
     this.random = random;
-    sessionTokens = new long[Math.ceilDiv(settings.sessionCount(), settings.groupCount())];
+    sessionTokens = new long[Math.ceilDiv(SESSION_COUNT, groupCount)];
     startDuePagesTask = settings.monitor().supervise(this::startDuePages);
     eventLoop.scheduleWithFixedDelay(
         settings.monitor().supervise(() -> pools.forEach(pool -> pool.maintain(System.nanoTime()))),
@@ -91,9 +131,12 @@ final class SessionGroup {
   /** Offers this group's share of {@code queryRate}. The group must be idle. */
   void start(int queryRate, Duration duration, long minSnapshotId) {
     Arrays.setAll(sessionTokens, index -> Math.max(sessionTokens[index], minSnapshotId));
-    nextSampleNanos.clear();
     setQueryRate(queryRate);
     long nowNanos = System.nanoTime();
+    // A random phase keeps the groups from sampling at the same time.
+    for (TileType type : TileType.ALL) {
+      nextSampleNanos.put(type, nowNanos + random.nextLong(getSampleIntervalNanos(type)));
+    }
     stopNanos = nowNanos + duration.toNanos();
     nextPageNanos = nowNanos + drawPageGapNanos();
     isScheduling = true;
@@ -101,7 +144,7 @@ final class SessionGroup {
   }
 
   void setQueryRate(int queryRate) {
-    meanPageGapNanos = 1e9 * MEAN_TILES_PER_PAGE * settings.groupCount() / queryRate;
+    meanPageGapNanos = 1e9 * MEAN_TILES_PER_PAGE * groupCount / queryRate;
   }
 
   void setActiveNodes(List<Integer> nodeIndexes) {
@@ -146,8 +189,17 @@ final class SessionGroup {
     int sellerId = settings.marketplace().drawPageSellerId(random);
     for (int index = 0; index < tileCount; index++) {
       Tile tile = settings.tileMix().drawTile(settings.marketplace(), random, sellerId);
-      drawPool().submit(new TileRequest(page, settings.server().substituteTile(tile)));
+      choosePool().submit(new TileRequest(page, settings.server().substituteTile(tile)));
     }
+  }
+
+  private ConnectionPool choosePool() {
+    ConnectionPool first = drawPool();
+    if (settings.routing() == Routing.RANDOM) {
+      return first;
+    }
+    ConnectionPool second = drawPool();
+    return second.getOpenRequestCount() < first.getOpenRequestCount() ? second : first;
   }
 
   /** Draws a node, and redraws like a load balancer while it accepts no connections. */
@@ -160,13 +212,15 @@ final class SessionGroup {
   }
 
   private boolean claimSample(TileType type, long nowNanos) {
-    Long dueNanos = nextSampleNanos.get(type);
-    if (dueNanos != null && nowNanos - dueNanos < 0) {
+    if (nowNanos - requireNonNull(nextSampleNanos.get(type)) < 0) {
       return false;
     }
-    Duration interval = type.sellerCount > 0 ? SELLER_SAMPLE_INTERVAL : MARKETPLACE_SAMPLE_INTERVAL;
-    nextSampleNanos.put(type, nowNanos + interval.toNanos() * settings.groupCount());
+    nextSampleNanos.put(type, nowNanos + getSampleIntervalNanos(type));
     return true;
+  }
+
+  private long getSampleIntervalNanos(TileType type) {
+    return settings.sampling().getIntervalNanos(type) * groupCount;
   }
 
   private static final class Page {

@@ -32,21 +32,14 @@ final class Workload implements AutoCloseable {
 
   /** Loads the history with {@code requestCount} requests in flight, and returns a report. */
   String loadHistory(int requestCount) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    events.loadHistory(historyOrderCount, requestCount);
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    return "history: %,d events loaded in %.1f s (%,.0f events/s)"
-        .formatted(historyOrderCount, seconds, historyOrderCount / seconds);
+    return events.loadHistory(historyOrderCount, requestCount);
   }
 
   /** Stops the events, compares every group of both views with the model, and returns a report. */
   String checkFinalState(FinalStateCheck.Exporter exporter) throws InterruptedException {
     events.stop();
-    long snapshotId = checker.catchUp();
-    long groupCount =
-        FinalStateCheck.compareViews(exporter, model, marketplace.getSellerCount(), snapshotId);
-    return "final state: all %,d groups at snapshot %d equal the model"
-        .formatted(groupCount, snapshotId);
+    return FinalStateCheck.compareViews(
+        exporter, model, marketplace.getSellerCount(), checker.catchUp());
   }
 
   @Override

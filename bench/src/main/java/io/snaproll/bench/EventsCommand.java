@@ -1,0 +1,144 @@
+package io.snaproll.bench;
+
+import java.io.PrintWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code snaproll bench events}. Each process has orders of its own, so any number of them can
+ * write to one cluster. It keeps no model, and only records where its requests were committed.
+ */
+@Command(
+    name = "events",
+    description = "Sends and records the events of a distributed run.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false)
+final class EventsCommand implements Callable<Integer> {
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec spec;
+
+  @Mixin private final GeneratorOptions options = new GeneratorOptions();
+
+  @Option(
+      names = "--ingest-url",
+      split = ",",
+      description = "The nodes that take events, if they are not the serving nodes.")
+  private List<URI> ingestUrls = new ArrayList<>();
+
+  @Option(
+      names = "--history-events",
+      description = "Orders to load first. Default: none.",
+      converter = Main.PositiveInt.class)
+  private int historyEventCount;
+
+  @Mixin private final EventRateOptions eventOptions = new EventRateOptions();
+
+  @Option(
+      names = "--duration",
+      defaultValue = "1h",
+      description = "How long to send live events. SIGTERM ends them early.")
+  private Duration duration = Duration.ZERO;
+
+  private volatile boolean isStopRequested;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    eventOptions.validateRates(spec);
+    Marketplace.Definition definition = options.createDefinition(spec);
+    Marketplace marketplace = definition.createMarketplace();
+    var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, ingestUrls);
+    var source = new Recording.EventSource(new SplittableRandom().nextLong(), historyEventCount);
+    PrintWriter out = spec.commandLine().getOut();
+    RunMonitor monitor = new RunMonitor();
+    CompletableFuture<?> completion = new CompletableFuture<>();
+    try (Recording recording = options.createRecording(definition);
+        ClusterClient client = new ClusterClient(endpoints, marketplace);
+        EventStream events =
+            new EventStream(
+                client,
+                source.createOrders(marketplace),
+                source.createGenerator(),
+                new CommitRecorder(recording),
+                monitor)) {
+      recording.appendEntry(source);
+      client.awaitReadiness(monitor);
+      if (historyEventCount > 0) {
+        out.println(events.loadHistory(historyEventCount, client.getHistoryRequestCount()));
+      }
+      if (eventOptions.eventRate > 0) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndWait(completion)));
+        sendLiveEvents(events, recording, monitor, out);
+      }
+    } finally {
+      completion.complete(null);
+    }
+    return 0;
+  }
+
+  private void stopAndWait(CompletableFuture<?> completion) {
+    isStopRequested = true;
+    completion.join();
+  }
+
+  /** Statistics cover whole seconds of the wall clock, which the report matches with the steps. */
+  private void sendLiveEvents(
+      EventStream events, Recording recording, RunMonitor monitor, PrintWriter out)
+      throws InterruptedException {
+    Instant second = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+    Instant end = second.plus(duration);
+    monitor.sleepUntil(second);
+    events.takeStats();
+    events.start(eventOptions.eventRate, eventOptions.requestRate);
+    for (; second.isBefore(end) && !isStopRequested; second = second.plusSeconds(1)) {
+      monitor.sleepUntil(second.plusSeconds(1));
+      EventStats stats = events.takeStats();
+      recording.appendEntry(new Recording.EventSecond(second, eventOptions.eventRate, stats));
+      out.printf(
+          "%s  %,9d events/s  acknowledged p99 %7s ms  visible p99 %7s ms  commit gap %4d ms"
+              + "  %,d retries  %,d skipped%n",
+          second,
+          stats.acknowledgedEventCount,
+          stats.acknowledgement.formatPercentile(99),
+          stats.visibility.formatPercentile(99),
+          stats.longestCommitGapNanos / 1_000_000,
+          stats.retryCount,
+          stats.skippedRequestCount);
+    }
+    events.stop();
+  }
+
+  /** One thread generates and registers all requests, so their ids give the generator's order. */
+  private static final class CommitRecorder implements CommitListener {
+    private final Recording recording;
+    private long requestCount;
+
+    CommitRecorder(Recording recording) {
+      this.recording = recording;
+    }
+
+    @Override
+    public synchronized long registerRequest(long[] events) {
+      recording.appendEntry(new Recording.Request(requestCount, events.length));
+      return requestCount++;
+    }
+
+    @Override
+    public void acknowledgeRequest(long requestId, long snapshotId) {
+      recording.appendEntry(new Recording.Acknowledgement(requestId, snapshotId));
+    }
+  }
+}

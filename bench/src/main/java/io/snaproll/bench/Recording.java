@@ -1,0 +1,104 @@
+package io.snaproll.bench;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * What one generator process did, as gzipped JSON Lines that start with a {@link Header}. The gzip
+ * trailer is the checksum, and also tells a finished recording from an interrupted one.
+ * Thread-safe.
+ */
+final class Recording implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .changeDefaultVisibility(
+              rules ->
+                  rules.withFieldVisibility(Visibility.ANY).withGetterVisibility(Visibility.NONE))
+          .enable(MapperFeature.ALLOW_FINAL_FIELDS_AS_MUTATORS)
+          .build();
+
+  /** One line. */
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  sealed interface Entry {}
+
+  record Header(int formatVersion, Marketplace.Definition marketplace) implements Entry {}
+
+  /** Determines the events of a process, together with the sizes of its requests. */
+  record EventSource(long seed, int historyOrderCount) implements Entry {
+    Orders createOrders(Marketplace marketplace) {
+      return new Orders(seed, marketplace, historyOrderCount);
+    }
+
+    EventGenerator createGenerator() {
+      return new EventGenerator(new SplittableRandom(seed));
+    }
+  }
+
+  record Request(long requestId, int eventCount) implements Entry {}
+
+  record Acknowledgement(long requestId, long snapshotId) implements Entry {}
+
+  /** The events of the second that begins at {@code start}. */
+  record EventSecond(Instant start, int eventRate, EventStats stats) implements Entry {}
+
+  /** A step as every generator of it was told to run it; {@code queryRate} is their sum. */
+  record Step(Instant start, Duration duration, int queryRate, int generatorCount) {}
+
+  record StepShare(Step step, QueryStats stats, long cpuNanos) implements Entry {}
+
+  record Sample(Step step, Tile tile, long snapshotId, String body) implements Entry {}
+
+  private final SequenceWriter writer;
+
+  Recording(Path file, Marketplace.Definition marketplace) {
+    try {
+      OutputStream output = new GZIPOutputStream(Files.newOutputStream(file, CREATE_NEW));
+      writer = MAPPER.writerFor(Entry.class).withRootValueSeparator("\n").writeValues(output);
+    } catch (IOException e) {
+      throw new RunFailedException("--output=%s cannot be created: %s".formatted(file, e));
+    }
+    appendEntry(new Header(FORMAT_VERSION, marketplace));
+  }
+
+  synchronized void appendEntry(Entry entry) {
+    writer.write(entry);
+  }
+
+  /** Returns the entries, of which the first is the header. */
+  static List<Entry> readEntries(Path file) {
+    try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+      List<Entry> entries = MAPPER.readerFor(Entry.class).<Entry>readValues(input).readAll();
+      if (entries.isEmpty()
+          || !(entries.getFirst() instanceof Header header)
+          || header.formatVersion() != FORMAT_VERSION) {
+        throw new RunFailedException(file + " is not a recording of version " + FORMAT_VERSION);
+      }
+      return entries;
+    } catch (IOException | JacksonException e) {
+      throw new RunFailedException(file + " is not a finished recording: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    writer.close();
+  }
+}

@@ -1,0 +1,21 @@
+package io.snaproll.bench;
+
+import java.net.URI;
+import java.util.List;
+
+/** The read path of the server under test. Called on the event loops. */
+interface TileServer {
+  List<URI> getTileUrls();
+
+  TileCodec createCodec(URI tileUrl);
+
+  /** Returns the tile that this server is asked in place of {@code tile}. */
+  default Tile substituteTile(Tile tile) {
+    return tile;
+  }
+
+  /** Whether each answer holds the state at a known snapshot, to compare with the model. */
+  default boolean hasCheckableAnswers() {
+    return true;
+  }
+}

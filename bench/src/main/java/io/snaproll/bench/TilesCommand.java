@@ -1,0 +1,144 @@
+package io.snaproll.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code snaproll bench tiles}. All generators of a run get the same options, and follow the same
+ * schedule by their own wall clocks; they never communicate.
+ */
+@Command(
+    name = "tiles",
+    description = "Sends and records one share of the tiles of a distributed run.",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false)
+final class TilesCommand implements Callable<Integer> {
+  /** Longer than a tile waits for a connection, so that an overloaded step ends in time. */
+  private static final Duration PAUSE_BETWEEN_STEPS = Duration.ofSeconds(3);
+
+  private static final Duration MAX_START_DELAY = Duration.ofMillis(200);
+
+  @Spec
+  @SuppressWarnings("NullAway.Init")
+  private CommandSpec spec;
+
+  @Mixin private final GeneratorOptions options = new GeneratorOptions();
+
+  @Option(
+      names = "--generators",
+      description = "Processes that share the rates and connections equally.",
+      converter = Main.PositiveInt.class)
+  private int generatorCount = 1;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "TIME",
+      required = true,
+      description = "When the first step begins, such as 2027-01-05T10:15:00Z.")
+  private Instant startTime = Instant.EPOCH;
+
+  @Option(
+      names = "--query-rate",
+      split = ",",
+      required = true,
+      description = "Queries per second of each step.",
+      converter = Main.PositiveInt.class)
+  private List<Integer> queryRates = new ArrayList<>();
+
+  @Option(names = "--duration", defaultValue = "15s", description = "Length of each step.")
+  private Duration stepDuration = Duration.ZERO;
+
+  @Option(
+      names = "--connections",
+      description = "Keep-alive connections, over all nodes.",
+      converter = Main.PositiveInt.class)
+  private int connectionCount = 6000;
+
+  @Option(names = "--tiles", description = "The tile mix: ${COMPLETION-CANDIDATES}.")
+  private TileMix tileMix = TileMix.STANDARD;
+
+  @Option(names = "--routing", description = "Choice of a tile's node: ${COMPLETION-CANDIDATES}.")
+  private SessionGroup.Routing routing = SessionGroup.Routing.RANDOM;
+
+  private volatile Recording.@Nullable Step currentStep;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Main.requireOption(
+        spec,
+        startTime.toEpochMilli() % 1000 == 0 && stepDuration.toMillis() % 1000 == 0,
+        "--start-at=%s and --duration=%dms must be whole seconds"
+            .formatted(startTime, stepDuration.toMillis()));
+    Main.requireOption(
+        spec, startTime.isAfter(Instant.now()), "--start-at=" + startTime + " is in the past");
+    Marketplace.Definition definition = options.createDefinition(spec);
+    RunMonitor monitor = new RunMonitor();
+    try (Recording recording = options.createRecording(definition)) {
+      var settings =
+          new SessionGroup.Settings(
+              ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of()),
+              definition.createMarketplace(),
+              tileMix,
+              routing,
+              SessionGroup.Sampling.SPARSE,
+              (tile, snapshotId, body) ->
+                  recording.appendEntry(
+                      new Recording.Sample(
+                          requireNonNull(currentStep), tile, snapshotId, new String(body, UTF_8))),
+              monitor);
+      try (QueryLoad load =
+          new QueryLoad(settings, generatorCount, connectionCount, new SplittableRandom())) {
+        load.awaitConnections();
+        Instant stepStart = startTime;
+        for (int queryRate : queryRates) {
+          var step = new Recording.Step(stepStart, stepDuration, queryRate, generatorCount);
+          runStep(step, load, recording, monitor);
+          stepStart = stepStart.plus(stepDuration).plus(PAUSE_BETWEEN_STEPS);
+        }
+      }
+    }
+    return 0;
+  }
+
+  private void runStep(Recording.Step step, QueryLoad load, Recording recording, RunMonitor monitor)
+      throws InterruptedException {
+    PrintWriter out = spec.commandLine().getOut();
+    if (Instant.now().isAfter(step.start().plus(MAX_START_DELAY))) {
+      out.printf("%s  skipped, because this generator was late%n", step.start());
+      return;
+    }
+    monitor.sleepUntil(step.start());
+    currentStep = step;
+    long initialCpuNanos = CpuUsage.readCpuNanos(ProcessHandle.current());
+    load.start(step.queryRate(), step.duration(), 0);
+    monitor.sleep(step.duration());
+    long cpuNanos = CpuUsage.readCpuNanos(ProcessHandle.current()) - initialCpuNanos;
+    load.awaitIdle();
+    QueryStats stats = load.takeStats();
+    recording.appendEntry(new Recording.StepShare(step, stats, cpuNanos));
+    out.printf(
+        "%s  %,9d of %,9d queries/s  page p99 %7s ms  lag p99 %7s ms  %,d refused  %,d failed%n",
+        step.start(),
+        stats.answeredCount / step.duration().toSeconds(),
+        step.queryRate(),
+        stats.pages.formatPercentile(99),
+        stats.generatorLag.formatPercentile(99),
+        stats.refusedCount,
+        stats.failedCount);
+  }
+}
