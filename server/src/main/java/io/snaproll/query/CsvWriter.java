@@ -14,12 +14,16 @@ public final class CsvWriter extends RowFormatter {
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
   private static final String QUOTED_CHARACTERS = ",\"\r\n";
 
+  private final Rows rows;
   private final int[] order;
   private int writtenRowCount;
 
-  CsvWriter(ResultColumn[] columns, Rows rows, int[] order) {
-    super(columns, rows, false, new byte[256]);
+  CsvWriter(RowLayout layout, Rows rows, int[] order) {
+    super(false);
+    this.rows = rows;
     this.order = order;
+    startResult(layout, rows.keyValues());
+    ResultColumn[] columns = layout.columns();
     for (int i = 0; i < columns.length; i++) {
       appendText(columns[i].nameBytes());
       appendByte(i + 1 < columns.length ? ',' : '\n');
@@ -33,7 +37,7 @@ public final class CsvWriter extends RowFormatter {
    */
   public boolean writeChunk(ByteBuf target) {
     while (writtenRowCount < order.length && bufferedByteCount() < CHUNK_BYTE_COUNT) {
-      appendRow(order[writtenRowCount++], '\n');
+      rows.formatRow(order[writtenRowCount++], this);
     }
     flush(target);
     return writtenRowCount < order.length;

@@ -15,19 +15,20 @@ final class IntegerText {
   private static final long WORD_LIMIT = 100_000_000;
   private static final long ASCII_ZEROS = 0x3030303030303030L;
 
+  private static final long LAST_DIGIT_BIT = 1L << 56;
+
   private IntegerText() {}
 
   /** Writes {@code value} and returns its end; 20 bytes from {@code offset} may be overwritten. */
   static int format(long value, byte[] target, int offset) {
+    return value >= 0 && value < WORD_LIMIT
+        ? formatLeadingWord(value, target, offset)
+        : formatLongValue(value, target, offset);
+  }
+
+  private static int formatLongValue(long value, byte[] target, int offset) {
     if (value < 0 || value >= WORD_LIMIT * WORD_LIMIT) {
       return NumberOutput.outputLong(value, target, offset);
-    }
-    if (value < 10) {
-      target[offset] = (byte) ('0' + value);
-      return offset + 1;
-    }
-    if (value < WORD_LIMIT) {
-      return formatLeadingWord(value, target, offset);
     }
     int end = formatLeadingWord(value / WORD_LIMIT, target, offset);
     WORDS.set(target, end, splitDigits(value % WORD_LIMIT) | ASCII_ZEROS);
@@ -36,7 +37,7 @@ final class IntegerText {
 
   private static int formatLeadingWord(long value, byte[] target, int offset) {
     long digits = splitDigits(value);
-    int zeroCount = Long.numberOfTrailingZeros(digits) >>> 3;
+    int zeroCount = Long.numberOfTrailingZeros(digits | LAST_DIGIT_BIT) >>> 3;
     WORDS.set(target, offset, (digits | ASCII_ZEROS) >>> (zeroCount * Byte.SIZE));
     return offset + Long.BYTES - zeroCount;
   }

@@ -4,20 +4,29 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.snaproll.change.DimensionValue;
 import java.util.List;
 import tools.jackson.core.io.JsonStringEncoder;
 
-/** Writes the {@code columns} and {@code rows} members of a JSON answer. */
+/**
+ * Writes the {@code columns} and {@code rows} members of a JSON answer. Each thread reuses one
+ * instance, and does not block between the start and the end of a result.
+ */
 final class JsonWriter extends RowFormatter {
   static final int FLUSH_BYTE_COUNT = 7 * 1024;
   private static final byte[] NULL = "null".getBytes(US_ASCII);
 
-  /** A writer uses its thread's buffer only during {@link #write}, which does not block. */
-  private static final ThreadLocal<byte[]> BUFFERS =
-      ThreadLocal.withInitial(() -> new byte[FLUSH_BYTE_COUNT + 1024]);
+  private static final FastThreadLocal<JsonWriter> WRITERS =
+      new FastThreadLocal<>() {
+        @Override
+        protected JsonWriter initialValue() {
+          return new JsonWriter();
+        }
+      };
 
-  private JsonWriter(ResultColumn[] columns, Rows rows) {
-    super(columns, rows, true, BUFFERS.get());
+  private JsonWriter() {
+    super(true);
   }
 
   static byte[] formatHeader(List<ResultColumn> columns) {
@@ -30,21 +39,33 @@ final class JsonWriter extends RowFormatter {
     return header.append("],\"rows\":[").toString().getBytes(UTF_8);
   }
 
-  static void write(ResultShape shape, Rows rows, int[] order, ByteBuf target) {
-    JsonWriter writer = new JsonWriter(shape.resultColumns(), rows);
+  /** Returns this thread's writer, positioned at the first row. */
+  static JsonWriter startJson(ResultShape shape, DimensionValue[] keyValues) {
+    JsonWriter writer = WRITERS.get();
+    writer.startResult(shape.layout(), keyValues);
     writer.appendBytes(shape.jsonHeader());
-    for (int i = 0; i < order.length; i++) {
-      if (i > 0) {
-        writer.appendByte(',');
-      }
-      writer.appendByte('[');
-      writer.appendRow(order[i], ']');
+    return writer;
+  }
+
+  static void write(ResultShape shape, Rows rows, int[] order, ByteBuf target) {
+    JsonWriter writer = startJson(shape, rows.keyValues());
+    for (int row : order) {
       if (writer.bufferedByteCount() >= FLUSH_BYTE_COUNT) {
         writer.flush(target);
       }
+      rows.formatRow(row, writer);
     }
-    writer.appendByte(']');
+    writer.endRows();
     writer.flush(target);
+    writer.releaseResult();
+  }
+
+  /** Returns all that was written since {@link #startJson}. */
+  byte[] finishJson() {
+    endRows();
+    byte[] json = copyBufferedBytes();
+    releaseResult();
+    return json;
   }
 
   @Override
@@ -60,6 +81,11 @@ final class JsonWriter extends RowFormatter {
             ? JsonStringEncoder.getInstance().quoteAsUTF8(new String(text, UTF_8))
             : text);
     appendByte('"');
+  }
+
+  private void endRows() {
+    removeTrailingComma();
+    appendByte(']');
   }
 
   private static boolean needsEscaping(byte[] text) {

@@ -2,7 +2,7 @@ package io.snaproll.query;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.DimensionFilter;
-import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.TimeRanges;
 import io.snaproll.schema.View;
 import java.util.BitSet;
@@ -71,14 +71,16 @@ public final class Query {
     return shardIds;
   }
 
-  /** Returns false only if the query is expected to take at most about 100 microseconds. */
+  /**
+   * Returns false only if the text suggests at most about 100 microseconds. For local shards,
+   * {@link PointQuery} has a better estimate.
+   */
   public boolean isScan() {
     return QueryCost.isScan(this);
   }
 
-  /** Like {@link #isScan()}, for a query that {@link #readsTotals} from {@code combinedTotals}. */
-  public boolean isScan(Shard combinedTotals) {
-    return QueryCost.isScanOfTotals(this, combinedTotals.countTotalsSeries(view));
+  SeriesFilter createSeriesFilter() {
+    return new SeriesFilter(view, readsTotals(), filters, timeRanges);
   }
 
   @Nullable DimensionFilter[] filters() {
@@ -117,7 +119,7 @@ public final class Query {
   }
 
   /** Returns whether the shards' totals over the shard dimension can answer the query. */
-  public boolean readsTotals() {
+  boolean readsTotals() {
     int shardIndex = view.shardDimensionIndex();
     return filters[shardIndex] == null && getKeyPosition(shardIndex) < 0;
   }

@@ -5,41 +5,26 @@ import io.snaproll.rollup.TimeRanges;
 import io.snaproll.schema.View;
 
 /**
- * Estimates the time of a query from its text; docs/rollup-engine.md has the measurements. A query
- * is a scan if it reads every shard, or leaves the number of its series or time buckets open. Only
- * the number of units is assumed to be small. In the combined totals of all shards, the number of
- * series is known.
+ * Estimates the time of a query; docs/rollup-engine.md has the measurements. A query is a scan if
+ * it reads every shard, or has too many series or time buckets.
  */
 final class QueryCost {
   private static final double MAX_INLINE_NANOS = 100_000;
   private static final int ASSUMED_UNIT_COUNT = 2;
-  private static final double SERIES_NANOS = 1_000;
-  private static final double SUMMED_BUCKET_NANOS = 10;
-  private static final double OUTPUT_BUCKET_NANOS = 120;
+  private static final double SERIES_NANOS = 500;
+  private static final double SUMMED_BUCKET_NANOS = 5;
+  private static final double OUTPUT_BUCKET_NANOS = 60;
 
   private QueryCost() {}
 
+  /** Judges by the text alone, which does not tell the number of units. */
   static boolean isScan(Query query) {
-    return isScan(query, estimateSeriesCount(query));
+    return query.options().csv() || estimateSeriesCount(query) > computeMaxSeriesCount(query);
   }
 
-  /** The estimate for a query that reads one table of totals with {@code tableSeriesCount}. */
-  static boolean isScanOfTotals(Query query, int tableSeriesCount) {
-    View view = query.view();
-    double seriesCount = 1;
-    for (int i = 0; i < view.dimensions().size(); i++) {
-      if (i != view.shardDimensionIndex() && i != view.timeDimensionIndex()) {
-        seriesCount *=
-            query.filters()[i] instanceof DimensionFilter.ValueList list
-                ? Math.max(1, list.values().length)
-                : Double.POSITIVE_INFINITY;
-      }
-    }
-    return isScan(query, Math.min(seriesCount, tableSeriesCount));
-  }
-
-  private static boolean isScan(Query query, double seriesCount) {
-    return query.options().csv() || seriesCount * estimateSeriesNanos(query) > MAX_INLINE_NANOS;
+  /** Returns the number of series up to which a query is not a scan. */
+  static int computeMaxSeriesCount(Query query) {
+    return (int) (MAX_INLINE_NANOS / estimateSeriesNanos(query));
   }
 
   private static double estimateSeriesCount(Query query) {

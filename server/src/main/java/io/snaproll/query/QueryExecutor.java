@@ -25,7 +25,7 @@ public final class QueryExecutor {
 
   private QueryExecutor(Query query) {
     this.query = query;
-    filter = new SeriesFilter(query.view(), query.filters());
+    filter = query.createSeriesFilter();
     rows = new Rows(query);
     seriesLocal = query.hasSeriesLocalRows();
   }
@@ -37,14 +37,7 @@ public final class QueryExecutor {
    */
   public static PartialResult execute(Query query, List<Shard> shards, long snapshotId) {
     QueryExecutor executor = new QueryExecutor(query);
-    TableReader[] readers =
-        TableReader.openAll(
-            shards,
-            query.view(),
-            query.readsTotals(),
-            query.timeRanges(),
-            executor.filter,
-            snapshotId);
+    TableReader[] readers = TableReader.openAll(shards, executor.filter, snapshotId);
     RowOrder.Key measure = query.order().findLeadingMeasure();
     if (!query.hasShardLocalRows() && readers.length == 1) {
       executor.addRows(readers[0], readers[0].selectSeries(executor.filter));
@@ -178,7 +171,7 @@ public final class QueryExecutor {
   /** Adds one row for each series. */
   private void addTotalRows(TableReader reader, int[] series) {
     int firstKeyIndex = rows.addKeys(reader, series);
-    reader.prepareScan(series, false);
+
     int firstRow = rows.size();
     rows.reserve(series.length);
     for (int position = 0; position < series.length; position++) {
@@ -195,7 +188,7 @@ public final class QueryExecutor {
   /** Adds one row for each cell. */
   private void addCellRows(TableReader reader, int[] series) {
     int firstKeyIndex = rows.addKeys(reader, series);
-    rows.reserve(reader.prepareScan(series, true));
+
     reader.scan(
         series,
         true,
@@ -206,7 +199,7 @@ public final class QueryExecutor {
   private void aggregateSeries(TableReader reader, int[] series, Aggregator aggregator) {
     int[] keyIndexes = findKeys(reader, series, aggregator);
     boolean byTime = query.isByTime();
-    reader.prepareScan(series, byTime);
+
     reader.scan(
         series,
         byTime,

@@ -8,21 +8,29 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The ordered and limited rows of a query. Immutable. */
+/** The ordered and limited rows of a query, or only their JSON. Immutable. */
 public final class QueryResult {
   private static final int MAX_JSON_ROW_COUNT = 1_000_000;
 
-  private final Query query;
-  private final Rows rows;
-  private final int[] order;
+  private record OrderedRows(ResultShape shape, Rows rows, int[] order) {}
+
+  private final int rowCount;
+  private final @Nullable OrderedRows orderedRows;
   private volatile byte @Nullable [] retainedJson;
 
   private QueryResult(Query query, Rows rows) {
-    this.query = query;
-    this.rows = rows;
-    order = query.order().sort(rows, query.limit());
+    orderedRows = new OrderedRows(query.shape(), rows, query.order().sort(rows, query.limit()));
+    rowCount = orderedRows.order.length;
+  }
+
+  /** Creates the result of a query whose format is JSON. */
+  QueryResult(byte[] json, int rowCount) {
+    this.rowCount = rowCount;
+    orderedRows = null;
+    retainedJson = json;
   }
 
   /**
@@ -42,7 +50,7 @@ public final class QueryResult {
   }
 
   public int rowCount() {
-    return order.length;
+    return rowCount;
   }
 
   /** Writes {@code "columns":[...],"rows":[...]}, without enclosing braces. */
@@ -51,12 +59,16 @@ public final class QueryResult {
     if (json != null) {
       target.writeBytes(json);
     } else {
-      JsonWriter.write(query.shape(), rows, order, target);
+      OrderedRows source = Objects.requireNonNull(orderedRows);
+      JsonWriter.write(source.shape, source.rows, source.order, target);
     }
   }
 
   /** Formats the JSON once, for a result that will be written many times. */
   public void retainJson() {
+    if (retainedJson != null) {
+      return;
+    }
     ByteBuf json = ByteBufAllocator.DEFAULT.ioBuffer(JsonWriter.FLUSH_BYTE_COUNT);
     try {
       writeJson(json);
@@ -66,9 +78,10 @@ public final class QueryResult {
     }
   }
 
-  /** Returns a writer that is positioned before the header row. */
+  /** Returns a writer that is positioned before the header row, for a query with format=csv. */
   public CsvWriter createCsvWriter() {
-    return new CsvWriter(query.shape().resultColumns(), rows, order);
+    OrderedRows source = Objects.requireNonNull(orderedRows);
+    return new CsvWriter(source.shape.layout(), source.rows, source.order);
   }
 
   static boolean exceedsJsonLimit(Query query, int rowCount) {

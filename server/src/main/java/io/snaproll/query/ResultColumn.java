@@ -28,6 +28,11 @@ record ResultColumn(
     return kind == Kind.MEASURE && nonNullCountIndex < 0 && type.scale() == 0;
   }
 
+  /** Returns whether this measure is NULL in the row whose sums start at {@code firstSumIndex}. */
+  boolean isNull(Sums sums, int firstSumIndex) {
+    return nonNullCountIndex >= 0 && sums.getValue(firstSumIndex + nonNullCountIndex) == 0;
+  }
+
   static String joinNames(List<ResultColumn> columns) {
     return String.join(",", columns.stream().map(ResultColumn::name).toList());
   }

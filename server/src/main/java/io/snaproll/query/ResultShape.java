@@ -10,14 +10,13 @@ import org.jspecify.annotations.Nullable;
  * All that follows from a query's {@code group_by} and {@code order_by}. Immutable, and shared by
  * the queries that have the same two texts.
  *
- * @param resultColumns the {@code group_by} columns, then the measures
  * @param keyDimensions the {@code group_by} dimensions other than the time, which form a row's key
  * @param keyPositions for each dimension of the view, its index in {@code keyDimensions} or -1
  * @param jsonHeader the JSON that precedes the first row
  */
 record ResultShape(
     List<ResultColumn> groupBy,
-    ResultColumn[] resultColumns,
+    RowLayout layout,
     int[] keyDimensions,
     int[] keyPositions,
     RowOrder order,
@@ -30,8 +29,7 @@ record ResultShape(
   static ResultShape parse(ViewColumns columns, @Nullable String groupByText, String orderByText) {
     List<ResultColumn> groupBy =
         groupByText == null ? columns.dimensions() : parseGroupBy(columns, groupByText);
-    List<ResultColumn> resultColumns = new ArrayList<>(groupBy);
-    resultColumns.addAll(columns.measures());
+    RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
     int[] keyDimensions =
         groupBy.stream()
             .filter(column -> column.kind() == ResultColumn.Kind.KEY)
@@ -44,11 +42,11 @@ record ResultShape(
     }
     return new ResultShape(
         groupBy,
-        resultColumns.toArray(ResultColumn[]::new),
+        layout,
         keyDimensions,
         keyPositions,
         new RowOrder(parseOrderBy(columns, groupBy, orderByText), groupBy),
-        JsonWriter.formatHeader(resultColumns));
+        JsonWriter.formatHeader(List.of(layout.columns())));
   }
 
   private static List<ResultColumn> parseGroupBy(ViewColumns columns, String text) {

@@ -5,84 +5,99 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
 import io.snaproll.change.DimensionValue;
-import io.snaproll.query.ResultColumn.Kind;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.EnumMap;
+import java.util.Map;
 
 /**
- * Formats comma-separated rows; a subclass supplies its format's text and NULL syntax. Output
- * collects in an array, because a ByteBuf checks its state and bounds on each write.
+ * Formats comma-separated rows; a subclass supplies its format's text and NULL syntax. The text of
+ * keys and times, which many rows share, is cached. Output collects in an array, because a ByteBuf
+ * checks its state and bounds on each write. One thread at a time uses it.
  */
 abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
   /** A value with its quotes and its separator. */
   private static final int MAX_CELL_LENGTH = ValueText.MAX_LENGTH + 3;
 
-  private static final int CACHED_DATE_COUNT = 1024;
-  private static final int CACHED_KEY_COUNT = 8;
+  private static final int BUFFER_LENGTH = 64 * 1024;
+  private static final int CACHED_TIME_COUNT = 1_024;
+  private static final int CACHED_KEY_COUNT = 64;
+  private static final DimensionValue[] NO_VALUES = {};
 
-  /** Direct-mapped caches. Threads share them without synchronization: entries are immutable. */
-  private static final @Nullable CellText[] QUOTED_DATES = new CellText[CACHED_DATE_COUNT];
-
-  private static final @Nullable CellText[] UNQUOTED_DATES = new CellText[CACHED_DATE_COUNT];
-
-  private final ResultColumn[] columns;
-  private final Rows rows;
-  private final boolean quotesTimes;
-
-  /** For each column, the accumulator index of a plain integer measure, or -1. */
-  private final int[] integerIndexes;
-
-  /** For each column, a direct-mapped cache by date or by key index, or null. */
-  private final @Nullable CellText[] @Nullable [] caches;
-
-  private byte[] buffer;
+  private final boolean isJson;
+  private final TextCache keyTexts = new TextCache(2 * CACHED_KEY_COUNT);
+  private final Map<ColumnType.Kind, TextCache> timeTextsByKind =
+      new EnumMap<>(ColumnType.Kind.class);
+  private final byte[] initialBuffer = new byte[BUFFER_LENGTH];
+  private byte[] buffer = initialBuffer;
   private int length;
+  private TextCache timeTexts = keyTexts;
+  private DimensionValue[] keyValues = NO_VALUES;
 
-  RowFormatter(ResultColumn[] columns, Rows rows, boolean quotesTimes, byte[] buffer) {
-    this.columns = columns;
-    this.rows = rows;
-    this.quotesTimes = quotesTimes;
-    this.buffer = buffer;
-    integerIndexes = new int[columns.length];
-    caches = new CellText[columns.length][];
-    for (int i = 0; i < columns.length; i++) {
-      ResultColumn column = columns[i];
-      integerIndexes[i] =
-          column.isPlainInteger() && !rows.sums().hasCarries() ? column.index() : -1;
-      if (column.kind() == Kind.TIME && column.type().kind() == ColumnType.Kind.DATE) {
-        caches[i] = quotesTimes ? QUOTED_DATES : UNQUOTED_DATES;
-      } else if (column.kind() == Kind.KEY && rows.size() > rows.keyCount()) {
-        caches[i] = new CellText[CACHED_KEY_COUNT];
-      }
-    }
+  /** Distinguishes the cached keys of this result from those of earlier ones. */
+  private long firstKeyTag;
+
+  RowFormatter(boolean isJson) {
+    this.isJson = isJson;
   }
 
   abstract void appendNull();
 
   abstract void appendText(byte[] text);
 
-  /** Appends the cells of {@code row}, and {@code terminator} after the last. */
-  final void appendRow(int row, char terminator) {
-    int maxRowLength = columns.length * MAX_CELL_LENGTH;
-    reserve(maxRowLength);
-    Sums sums = rows.sums();
-    int firstSumIndex = rows.getSumIndex(row, 0);
-    byte[] target = buffer;
-    int end = length;
-    for (int i = 0; i < integerIndexes.length; i++) {
-      if (integerIndexes[i] >= 0) {
-        end = IntegerText.format(sums.getValue(firstSumIndex + integerIndexes[i]), target, end);
-      } else {
-        end = writeCell(row, i, end, maxRowLength);
-        target = buffer;
-      }
-      target[end++] = ',';
+  /** Empties the buffer for a result whose keys are consecutive tuples in {@code newKeyValues}. */
+  final void startResult(RowLayout layout, DimensionValue[] newKeyValues) {
+    length = 0;
+    keyValues = newKeyValues;
+    firstKeyTag += 1L << Integer.SIZE;
+    ColumnType timeType = layout.timeType();
+    if (timeType != null) {
+      timeTexts =
+          timeTextsByKind.computeIfAbsent(timeType.kind(), _ -> new TextCache(CACHED_TIME_COUNT));
     }
-    target[end - 1] = (byte) terminator;
-    length = end;
+  }
+
+  /** Drops what a large result would leave behind in a formatter that is reused. */
+  final void releaseResult() {
+    keyValues = NO_VALUES;
+    buffer = initialBuffer;
+  }
+
+  /** Appends a line, or a JSON array and a comma. The row's sums start at {@code sumIndex}. */
+  final void appendRow(RowLayout layout, int keyIndex, long time, Sums sums, int sumIndex) {
+    int maxRowLength = layout.columns().length * MAX_CELL_LENGTH + TextCache.ACCESSED_LENGTH;
+    reserve(maxRowLength);
+    buffer[length] = '[';
+    int end = length + (isJson ? 1 : 0);
+    int leadingKeyCount = layout.leadingKeyCount();
+    if (leadingKeyCount > 0) {
+      end = writeKeys(layout, keyIndex, false, end, maxRowLength);
+    }
+    ColumnType timeType = layout.timeType();
+    if (timeType != null) {
+      int slot = (int) (time >> layout.timeShift());
+      int start = end;
+      end = timeTexts.tryWrite(slot, time, buffer, start);
+      end = end > start ? end : formatTime(timeType, slot, time, start);
+    }
+    if (leadingKeyCount < layout.keyTypes().length) {
+      end = writeKeys(layout, keyIndex, true, end, maxRowLength);
+    }
+    int[] integerIndexes = layout.integerIndexes();
+    if (integerIndexes.length > 0 && !sums.hasCarries()) {
+      byte[] target = buffer;
+      for (int index : integerIndexes) {
+        end = IntegerText.format(sums.getValue(sumIndex + index), target, end);
+        target[end++] = ',';
+      }
+    } else {
+      end = formatMeasures(layout, sums, sumIndex, end);
+    }
+    buffer[end - 1] = (byte) (isJson ? ']' : '\n');
+    buffer[end] = ',';
+    length = end + (isJson ? 1 : 0);
   }
 
   final void appendByte(int value) {
@@ -96,6 +111,11 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
     length += bytes.length;
   }
 
+  /** Removes the last buffered byte if it is a comma. */
+  final void removeTrailingComma() {
+    length -= buffer[length - 1] == ',' ? 1 : 0;
+  }
+
   final int bufferedByteCount() {
     return length;
   }
@@ -105,33 +125,59 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
     length = 0;
   }
 
-  /** Returns the end of the cell; the buffer keeps room for the rest of the row. */
-  private int writeCell(int row, int columnIndex, int start, int maxRowLength) {
-    @Nullable CellText[] cache = caches[columnIndex];
-    long tag = columns[columnIndex].kind() == Kind.TIME ? rows.getTime(row) : rows.getKeyIndex(row);
-    CellText text = cache == null ? null : cache[(int) tag & (cache.length - 1)];
-    if (text != null && text.tag() == tag) {
-      return text.write(buffer, start);
+  final byte[] copyBufferedBytes() {
+    return Arrays.copyOf(buffer, length);
+  }
+
+  /** Writes the keys on one side of the time, and returns their end. */
+  private int writeKeys(
+      RowLayout layout, int keyIndex, boolean trailing, int start, int maxRowLength) {
+    int slot = 2 * keyIndex + (trailing ? 1 : 0);
+    long tag = firstKeyTag + Integer.toUnsignedLong(slot);
+    int end = keyTexts.tryWrite(slot, tag, buffer, start);
+    if (end > start) {
+      return end;
     }
     length = start;
-    appendCell(row, columns[columnIndex]);
-    reserve(maxRowLength);
-    if (cache != null && length - start <= CellText.MAX_LENGTH) {
-      cache[(int) tag & (cache.length - 1)] = CellText.read(tag, buffer, start, length - start);
-    }
+    formatKeys(layout, keyIndex, trailing, maxRowLength);
+    keyTexts.store(slot, tag, buffer, start, length);
     return length;
   }
 
-  private void appendCell(int row, ResultColumn column) {
-    if (column.kind() == Kind.KEY) {
-      appendValue(column.type(), rows.getValue(row, column));
-    } else if (column.kind() == Kind.TIME && rows.getTime(row) != NULL_TIME) {
-      appendTime(column.type(), rows.getTime(row));
-    } else if (rows.isNull(row, column)) {
-      appendNull();
-    } else {
-      appendSum(column.type(), rows.getSumIndex(row, column.index()));
+  /** The buffer keeps room for the rest of the row. */
+  private void formatKeys(RowLayout layout, int keyIndex, boolean trailing, int maxRowLength) {
+    ColumnType[] types = layout.keyTypes();
+    int to = trailing ? types.length : layout.leadingKeyCount();
+    for (int i = trailing ? layout.leadingKeyCount() : 0; i < to; i++) {
+      appendValue(types[i], keyValues[keyIndex * types.length + i]);
+      appendByte(',');
+      reserve(maxRowLength);
     }
+  }
+
+  private int formatTime(ColumnType type, int slot, long time, int start) {
+    length = start;
+    appendValue(type, time == NULL_TIME ? DimensionValue.NULL : DimensionValue.ofNumber(time));
+    appendByte(',');
+    timeTexts.store(slot, time, buffer, start, length);
+    return length;
+  }
+
+  private int formatMeasures(RowLayout layout, Sums sums, int firstSumIndex, int start) {
+    length = start;
+    for (ResultColumn measure : layout.measures()) {
+      int sumIndex = firstSumIndex + measure.index();
+      if (measure.isNull(sums, firstSumIndex)) {
+        appendNull();
+      } else if (sums.getCarry(sumIndex) == 0) {
+        length = ValueText.format(measure.type(), sums.getValue(sumIndex), buffer, length);
+      } else {
+        BigDecimal sum = new BigDecimal(sums.toBigInteger(sumIndex), measure.type().scale());
+        appendBytes(sum.toPlainString().getBytes(US_ASCII));
+      }
+      appendByte(',');
+    }
+    return length;
   }
 
   private void appendValue(ColumnType type, DimensionValue value) {
@@ -139,30 +185,12 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
       appendNull();
     } else if (type.isVarchar()) {
       appendText(value.text());
-    } else if (type.isTemporal()) {
-      appendTime(type, value.number());
+    } else if (isJson && type.isTemporal()) {
+      buffer[length] = '"';
+      length = ValueText.format(type, value.number(), buffer, length + 1);
+      buffer[length++] = '"';
     } else {
       length = ValueText.format(type, value.number(), buffer, length);
-    }
-  }
-
-  private void appendSum(ColumnType type, int sumIndex) {
-    Sums sums = rows.sums();
-    if (sums.getCarry(sumIndex) == 0) {
-      length = ValueText.format(type, sums.getValue(sumIndex), buffer, length);
-    } else {
-      BigDecimal sum = new BigDecimal(sums.toBigInteger(sumIndex), type.scale());
-      appendBytes(sum.toPlainString().getBytes(US_ASCII));
-    }
-  }
-
-  private void appendTime(ColumnType type, long time) {
-    if (quotesTimes) {
-      buffer[length++] = '"';
-    }
-    length = ValueText.format(type, time, buffer, length);
-    if (quotesTimes) {
-      buffer[length++] = '"';
     }
   }
 

@@ -20,6 +20,10 @@ final class RowOrder {
 
   private final Key[] keys;
   private final Key[] keysWithoutTime;
+
+  /** Unless the order has a measure, the position of each of {@code keysWithoutTime} in a key. */
+  private final int[] keyPositions;
+
   private final boolean hasMeasure;
 
   /** The index of the time in {@code keys}, or their number if it is absent. */
@@ -35,8 +39,27 @@ final class RowOrder {
     keys = all.toArray(Key[]::new);
     keysWithoutTime =
         all.stream().filter(key -> key.column.kind() != Kind.TIME).toArray(Key[]::new);
+    List<ResultColumn> keyColumns =
+        groupBy.stream().filter(column -> column.kind() == Kind.KEY).toList();
+    keyPositions =
+        Arrays.stream(keysWithoutTime).mapToInt(key -> keyColumns.indexOf(key.column)).toArray();
     hasMeasure = all.stream().anyMatch(key -> key.column.kind() == Kind.MEASURE);
     timePosition = (int) all.stream().takeWhile(key -> key.column.kind() != Kind.TIME).count();
+  }
+
+  /** Returns whether rows are ordered by their keys and by ascending time alone. */
+  boolean followsKeysAndTime() {
+    return !hasMeasure && (timePosition == keys.length || !keys[timePosition].descending);
+  }
+
+  /** Compares two of the keys that {@code keyValues} holds as consecutive tuples. */
+  int compareKeys(DimensionValue[] keyValues, int leftKeyIndex, int rightKeyIndex) {
+    return compareKeys(keyValues, 0, keysWithoutTime.length, leftKeyIndex, rightKeyIndex);
+  }
+
+  /** Like {@link #compareKeys}, for the columns that take precedence over the time. */
+  int compareLeadingKeys(DimensionValue[] keyValues, int leftKeyIndex, int rightKeyIndex) {
+    return compareKeys(keyValues, 0, timePosition, leftKeyIndex, rightKeyIndex);
   }
 
   @Nullable Key findLeadingMeasure() {
@@ -111,7 +134,8 @@ final class RowOrder {
         keyIndexes[count++] = rows.getKeyIndex(row);
       }
     }
-    IntComparator comparator = (left, right) -> compareKeys(rows, from, to, left, right);
+    IntComparator comparator =
+        (left, right) -> compareKeys(rows.keyValues(), from, to, left, right);
     IntArrays.mergeSort(keyIndexes, 0, count, comparator);
     int rank = 0;
     for (int i = 0; i < count; i++) {
@@ -124,11 +148,12 @@ final class RowOrder {
     }
   }
 
-  private int compareKeys(Rows rows, int from, int to, int leftKeyIndex, int rightKeyIndex) {
+  private int compareKeys(
+      DimensionValue[] keyValues, int from, int to, int leftKeyIndex, int rightKeyIndex) {
     for (int i = from; i < to; i++) {
       Key key = keysWithoutTime[i];
-      DimensionValue left = rows.getKeyValue(leftKeyIndex, key.column);
-      DimensionValue right = rows.getKeyValue(rightKeyIndex, key.column);
+      DimensionValue left = keyValues[leftKeyIndex * keyPositions.length + keyPositions[i]];
+      DimensionValue right = keyValues[rightKeyIndex * keyPositions.length + keyPositions[i]];
       int order = left.compareTo(right);
       if (order != 0) {
         return key.descending && !left.isNull() && !right.isNull() ? -Integer.signum(order) : order;

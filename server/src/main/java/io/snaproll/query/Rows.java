@@ -149,8 +149,15 @@ final class Rows {
     return keyValues[keyIndex * keyWidth + keyPosition];
   }
 
-  DimensionValue getKeyValue(int keyIndex, ResultColumn column) {
-    return getKeyValue(keyIndex, query.getKeyPosition(column.index()));
+  /** Returns the values of all keys, tuple by tuple. */
+  DimensionValue[] keyValues() {
+    return keyValues;
+  }
+
+  /** Appends a row to a formatter that was started with {@link #keyValues}. */
+  void formatRow(int row, RowFormatter formatter) {
+    formatter.appendRow(
+        query.shape().layout(), keyIndexes[row], times[row], sums, getSumIndex(row, 0));
   }
 
   long getTime(int row) {
@@ -159,7 +166,7 @@ final class Rows {
 
   /** Returns the value of a column of kind KEY. */
   DimensionValue getValue(int row, ResultColumn column) {
-    return getKeyValue(keyIndexes[row], column);
+    return getKeyValue(keyIndexes[row], query.getKeyPosition(column.index()));
   }
 
   int getSumIndex(int row, int accumulatorIndex) {
@@ -174,9 +181,7 @@ final class Rows {
     return switch (column.kind()) {
       case KEY -> getValue(row, column).isNull();
       case TIME -> times[row] == NULL_TIME;
-      case MEASURE ->
-          column.nonNullCountIndex() >= 0
-              && sums.getValue(getSumIndex(row, column.nonNullCountIndex())) == 0;
+      case MEASURE -> column.isNull(sums, getSumIndex(row, 0));
     };
   }
 

@@ -21,6 +21,13 @@ final class Sums {
     }
   }
 
+  /** Ensures a capacity, and keeps the sums. */
+  void reserve(int capacity) {
+    if (values.length < capacity) {
+      resize(Math.max(capacity, 2 * values.length));
+    }
+  }
+
   long getValue(int index) {
     return values[index];
   }
@@ -48,7 +55,7 @@ final class Sums {
     }
   }
 
-  /** Sets {@code count} sums from {@code index} on, which are 0. */
+  /** Sets {@code count} sums from {@code index} on, which have no carries. */
   void setAll(int index, long[] source, int count) {
     System.arraycopy(source, 0, values, index, count);
   }

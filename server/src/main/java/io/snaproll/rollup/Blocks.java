@@ -53,7 +53,9 @@ final class Blocks {
   }
 
   /** Sets the start of {@code result} to the total of the rows, of which there is at least one. */
-  static void sumRows(long[] slab, int offset, int width, int fromRow, int toRow, long[] result) {
+  static void sumRows(
+      long[] slab, long location, int width, int fromRow, int toRow, long[] result) {
+    int offset = getOffset(location);
     int last = offset + (toRow - 1) * width;
     int previous = fromRow == 0 ? last : offset + (fromRow - 1) * width;
     long previousMask = fromRow == 0 ? 0 : -1;
@@ -63,9 +65,10 @@ final class Blocks {
   }
 
   /** Sets the start of {@code result} to the cells of the rows, of which there is at least one. */
-  static void readCells(long[] slab, int offset, int width, int fromRow, int toRow, long[] result) {
-    sumRows(slab, offset, width, fromRow, fromRow + 1, result);
-    int start = offset + fromRow * width;
+  static void readCells(
+      long[] slab, long location, int width, int fromRow, int toRow, long[] result) {
+    sumRows(slab, location, width, fromRow, fromRow + 1, result);
+    int start = getOffset(location) + fromRow * width;
     for (int i = width; i < (toRow - fromRow) * width; i++) {
       result[i] = slab[start + i] - slab[start + i - width];
     }

@@ -54,15 +54,17 @@ final class Cells {
       deltaPages[number] = page;
       bits |= page == null ? 0 : page.prefetchEntry(deltas.getSeriesIndex(number));
     }
-    BlockPrefetcher prefetcher = new BlockPrefetcher(layout.accumulatorCount(), 2 * deltas.size());
+
     for (int number = 0; number < deltaPages.length; number++) {
       Page page = deltaPages[number];
       if (page != null) {
         int slot = layout.computeSlot(deltas.getTime(number));
-        prefetcher.addTotal(page, page.findLocation(deltas.getSeriesIndex(number)), slot, slot + 1);
+        bits |=
+            page.prefetchRows(
+                page.findLocation(deltas.getSeriesIndex(number)), slot, slot + 1, false);
       }
     }
-    prefetchedBits = bits | prefetcher.loadElements();
+    prefetchedBits = bits;
   }
 
   /** Sets {@code cell} to the newest accumulators, which are zeros if the cell does not exist. */

@@ -50,8 +50,8 @@ public final class LeaderSelector {
     this.accumulatorIndex = accumulatorIndex;
     TableLayout layout = reader.table().layout();
     boolean oneUnit =
-        filter.valueCount() == 1 && filter.indexedDimension() == layout.findUnitDimension();
-    fromPartition = oneUnit ? layout.units().getPartition(filter.getValue(0)) : 0;
+        filter.values().length == 1 && filter.indexedDimension() == layout.findUnitDimension();
+    fromPartition = oneUnit ? layout.units().getPartition(filter.values()[0]) : 0;
     toPartition = oneUnit ? fromPartition + 1 : layout.units().countPartitions();
   }
 

@@ -31,6 +31,7 @@ final class Page {
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final CoarseColumns[] NO_COLUMNS = {};
   private static final int ENTRY_LENGTH = 2;
+  private static final int CACHE_LINE_LENGTH = 8;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
   private static final int OBJECT_BYTES = 160;
 
@@ -134,6 +135,24 @@ final class Page {
     return directory[computeHomeEntry(seriesIndex) * ENTRY_LENGTH];
   }
 
+  /** Loads the cache lines of a block for the total of a range of slots, or for all its cells. */
+  long prefetchRows(long location, int fromSlot, int toSlot, boolean allCells) {
+    int toRow = countRowsBefore(getSlotMask(location), toSlot);
+    if (toRow == 0) {
+      return 0;
+    }
+    int fromRow = countRowsBefore(getSlotMask(location), fromSlot);
+    int first = getOffset(location) + Math.max(0, fromRow - 1) * width;
+    int last = getOffset(location) + toRow * width - 1;
+    long bits = slab[last] | slab[fromRow > 0 || allCells ? first : last];
+    for (int index = first + CACHE_LINE_LENGTH;
+        allCells && index < last;
+        index += CACHE_LINE_LENGTH) {
+      bits |= slab[index];
+    }
+    return bits;
+  }
+
   /** Returns the location of a series' block, which is 0 if it has none. */
   long findLocation(int seriesIndex) {
     int entry = findEntry(seriesIndex);
@@ -167,7 +186,7 @@ final class Page {
       int fromRow = countRowsBefore(getSlotMask(location), fromSlot);
       int toRow = countRowsBefore(getSlotMask(location), toSlot);
       if (fromRow < toRow) {
-        Blocks.readCells(slab, getOffset(location), width, fromRow, toRow, cells);
+        Blocks.readCells(slab, location, width, fromRow, toRow, cells);
       }
       VarHandle.acquireFence();
       if (freedBlockCount == expectedCount) {
@@ -183,7 +202,7 @@ final class Page {
       Arrays.fill(cell, 0);
     } else {
       int row = countRowsBefore(getSlotMask(location), slot);
-      Blocks.sumRows(slab, getOffset(location), width, row, row + 1, cell);
+      Blocks.sumRows(slab, location, width, row, row + 1, cell);
     }
   }
 

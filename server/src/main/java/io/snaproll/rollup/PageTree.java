@@ -12,11 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys for each child, the start time of its first page
  * @param children pages in a leaf, and subtrees otherwise
+ * @param keyStep the distance between the keys if it is constant, which spares a search; else 0
  */
-record PageTree(long[] keys, Object[] children) {
+record PageTree(long[] keys, Object[] children, long firstKey, long keyStep) {
   static final PageTree EMPTY = new PageTree(new long[0], new Object[0]);
 
   private static final int MAX_CHILD_COUNT = 64;
+
+  private PageTree(long[] keys, Object[] children) {
+    this(keys, children, keys.length == 0 ? 0 : keys[0], findKeyStep(keys));
+  }
 
   /** Loads the cache lines of this node's last two children that start by {@code time}. */
   long prefetchPages(long time) {
@@ -29,7 +34,7 @@ record PageTree(long[] keys, Object[] children) {
   }
 
   boolean isEmpty() {
-    return keys.length == 0;
+    return children.length == 0;
   }
 
   @Nullable Page find(long startTime) {
@@ -40,17 +45,17 @@ record PageTree(long[] keys, Object[] children) {
     if (children[index] instanceof PageTree subtree) {
       return subtree.find(startTime);
     }
-    return keys[index] == startTime ? (Page) children[index] : null;
+    return getKey(index) == startTime ? (Page) children[index] : null;
   }
 
   /** Visits, in order, the pages whose start time is in the closed interval. */
   void forEach(long firstStartTime, long lastStartTime, Consumer<Page> action) {
     for (int i = Math.max(0, findFloorIndex(firstStartTime));
-        i < keys.length && keys[i] <= lastStartTime;
+        i < children.length && getKey(i) <= lastStartTime;
         i++) {
       if (children[i] instanceof PageTree subtree) {
         subtree.forEach(firstStartTime, lastStartTime, action);
-      } else if (keys[i] >= firstStartTime) {
+      } else if (getKey(i) >= firstStartTime) {
         action.accept((Page) children[i]);
       }
     }
@@ -106,7 +111,26 @@ record PageTree(long[] keys, Object[] children) {
     return new PageTree(newKeys, newChildren);
   }
 
+  private static long findKeyStep(long[] keys) {
+    for (int i = 2; i < keys.length; i++) {
+      if (keys[i] - keys[i - 1] != keys[1] - keys[0]) {
+        return 0;
+      }
+    }
+    return keys.length < 2 ? 0 : Math.max(0, keys[1] - keys[0]);
+  }
+
+  private long getKey(int index) {
+    return keyStep > 0 ? firstKey + index * keyStep : keys[index];
+  }
+
   private int findFloorIndex(long startTime) {
+    if (keyStep > 0) {
+      if (startTime >= getKey(children.length - 1)) {
+        return children.length - 1;
+      }
+      return startTime < firstKey ? -1 : (int) Long.divideUnsigned(startTime - firstKey, keyStep);
+    }
     int index = Arrays.binarySearch(keys, startTime);
     return index >= 0 ? index : -index - 2;
   }

@@ -52,17 +52,26 @@ final class SeriesCatalog {
     return series;
   }
 
-  /** Loads the cache lines that {@link #selectSeries} reads for a list of the shard dimension. */
-  long prefetchSeries(SeriesFilter filter) {
-    long bits = 0;
-    if (filter.listsShardValues()) {
-      DimensionColumn column = columns[filter.indexedDimension()];
-      int to = filter.countValuesBelow(maxHashPrefix + 1L);
-      for (int rank = filter.countValuesBelow(minHashPrefix); rank < to; rank++) {
-        bits |= column.prefetchList((int) filter.getValue(rank).computeShardHash());
-      }
+  /** Loads the cache lines that {@link #findSeries} reads. */
+  long prefetchList(int dimension, DimensionValue value) {
+    return columns[dimension].prefetchList((int) value.computeShardHash());
+  }
+
+  /**
+   * Returns the series that have {@code value}, or null if there are more than {@code maxCount}.
+   */
+  int @Nullable [] findSeries(int dimension, DimensionValue value, int maxCount) {
+    DimensionColumn column = columns[dimension];
+    int list = column.findList(value);
+    int count = list == DimensionColumn.NO_LIST ? 0 : column.countSeries(list, seriesCount);
+    if (count > maxCount) {
+      return null;
     }
-    return bits;
+    int[] series = new int[count];
+    if (count > 0) {
+      column.copySeries(list, count, series, 0);
+    }
+    return series;
   }
 
   int[] selectSeries(SeriesFilter filter) {
@@ -128,15 +137,14 @@ final class SeriesCatalog {
   /** A shard has one range of hashes, which spares it the lookups of other shards' values. */
   private int[] readLists(SeriesFilter filter) {
     DimensionColumn column = columns[filter.indexedDimension()];
-    int from = filter.listsShardValues() ? filter.countValuesBelow(minHashPrefix) : 0;
-    int to =
+    DimensionValue[] values =
         filter.listsShardValues()
-            ? filter.countValuesBelow(maxHashPrefix + 1L)
-            : filter.valueCount();
+            ? filter.findValues(minHashPrefix, maxHashPrefix)
+            : filter.values();
     int[] series = IntArrays.EMPTY_ARRAY;
     int length = 0;
-    for (int rank = from; rank < to; rank++) {
-      int list = column.findList(filter.getValue(rank));
+    for (DimensionValue value : values) {
+      int list = column.findList(value);
       if (list != DimensionColumn.NO_LIST) {
         int count = column.countSeries(list, seriesCount);
         if (length + count > series.length) {

@@ -2,27 +2,38 @@ package io.snaproll.rollup;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.View;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The filters of a query, prepared once for all its shards. One list of values, preferably of the
- * shard dimension, is looked up in the index; its values are ranked by hash. Immutable.
+ * What a query selects from the table of each shard. One list of values, preferably of the shard
+ * dimension, is looked up in the index. One thread at a time uses it.
  */
 public final class SeriesFilter {
   private static final DimensionValue[] NO_VALUES = {};
 
+  private final View view;
+  private final boolean totals;
   private final @Nullable DimensionFilter[] filters;
+  private final TimeRanges timeRanges;
   private final int indexedDimension;
-  private final boolean listsShardValues;
   private final DimensionValue[] values;
 
-  /** The hash prefix and the index of each of {@code values}, in ascending order. */
-  private final long[] rankedValues;
+  /** The hash prefix and the index of each of {@code values}, ascending; empty until it is used. */
+  private long[] rankedValues = LongArrays.EMPTY_ARRAY;
 
-  /** {@code filters} has a filter or null for each dimension of the view. */
-  public SeriesFilter(View view, @Nullable DimensionFilter[] filters) {
+  /**
+   * Creates a filter for the view's groups, or for its {@code totals} over the shard dimension.
+   *
+   * @param filters has a filter or null for each dimension of the view
+   */
+  public SeriesFilter(
+      View view, boolean totals, @Nullable DimensionFilter[] filters, TimeRanges timeRanges) {
+    this.view = view;
+    this.totals = totals;
     this.filters = filters;
+    this.timeRanges = timeRanges;
     int dimension = -1;
     DimensionValue[] listedValues = NO_VALUES;
     for (int i = 0; i < filters.length; i++) {
@@ -34,15 +45,21 @@ public final class SeriesFilter {
       }
     }
     indexedDimension = dimension;
-    listsShardValues = dimension == view.shardDimensionIndex();
     values = listedValues;
-    rankedValues = new long[values.length];
-    for (int i = 0; i < values.length; i++) {
-      rankedValues[i] = ((long) computeHashPrefix(values[i]) << Integer.SIZE) | i;
-    }
-    if (values.length > 1) {
-      Arrays.sort(rankedValues);
-    }
+  }
+
+  /** Returns -1 if no dimension has a list. */
+  public int indexedDimension() {
+    return indexedDimension;
+  }
+
+  /** Returns the list of the {@link #indexedDimension}, in ascending order. */
+  public DimensionValue[] values() {
+    return values;
+  }
+
+  public boolean listsShardValues() {
+    return indexedDimension == view.shardDimensionIndex();
   }
 
   /** Returns the high 31 bits of the hash. */
@@ -50,38 +67,38 @@ public final class SeriesFilter {
     return (int) (value.computeShardHash() >>> (Integer.SIZE + 1));
   }
 
+  View view() {
+    return view;
+  }
+
+  boolean totals() {
+    return totals;
+  }
+
   @Nullable DimensionFilter[] filters() {
     return filters;
   }
 
-  /** Returns -1 if no dimension has a list. */
-  int indexedDimension() {
-    return indexedDimension;
+  TimeRanges timeRanges() {
+    return timeRanges;
   }
 
-  boolean listsShardValues() {
-    return listsShardValues;
-  }
-
-  int valueCount() {
-    return values.length;
-  }
-
-  DimensionValue getValue(int rank) {
-    return values[(int) rankedValues[rank]];
-  }
-
-  int countValuesBelow(long hashPrefix) {
-    int low = 0;
-    int high = rankedValues.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (rankedValues[middle] >>> Integer.SIZE < hashPrefix) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+  /** Returns the listed values whose hash prefix is in the closed interval. */
+  DimensionValue[] findValues(int minHashPrefix, int maxHashPrefix) {
+    if (rankedValues.length < values.length) {
+      rankedValues = new long[values.length];
+      Arrays.setAll(rankedValues, i -> ((long) computeHashPrefix(values[i]) << Integer.SIZE) | i);
+      Arrays.sort(rankedValues);
     }
-    return low;
+    int from = countValuesBelow(minHashPrefix);
+    DimensionValue[] found =
+        new DimensionValue[Math.max(0, countValuesBelow(maxHashPrefix + 1L) - from)];
+    Arrays.setAll(found, i -> values[(int) rankedValues[from + i]]);
+    return found;
+  }
+
+  private int countValuesBelow(long hashPrefix) {
+    int index = Arrays.binarySearch(rankedValues, (hashPrefix << Integer.SIZE) - 1);
+    return -index - 1;
   }
 }

@@ -216,11 +216,6 @@ public final class Shard {
     return writer.toByteArray();
   }
 
-  /** Returns an upper bound of the number of series in the totals of {@code view}. */
-  public int countTotalsSeries(View view) {
-    return state.tables[getTableIndex(view, true)].dictionary().catalog().seriesCount();
-  }
-
   /** Counts the groups of {@code view}; during an apply, some of its changes may be included. */
   public long countGroups(View view) {
     return getTable(view, false).cells().pages().listPages().stream()

@@ -1,15 +1,16 @@
 package io.snaproll.serve;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.common.RequestException;
+import io.snaproll.query.PointQuery;
 import io.snaproll.query.Query;
-import io.snaproll.query.QueryExecutor;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
-import io.snaproll.rollup.Shard;
+import io.snaproll.query.ShardSet;
 import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.serve.SnapshotSelector.Selection;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,57 +30,56 @@ final class InlineReader {
 
   @Nullable Answer tryRead(List<Query> queries, ReadOptions options) {
     ServedShards served = replicator.getServed();
-    long snapshotId = options.snapshot().orElse(served.snapshotId());
     if (served.snapshotId() < options.minSnapshot()
-        || !served.isRecent(snapshotId)
-        || options.tag().isPresent()
         || queries.size() > ScanPool.MAX_INLINE_QUERY_COUNT) {
       return null;
     }
-    long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
-    OptionalLong commitTimeMillis =
-        options.snapshot().isPresent()
-            ? cluster.state().findQueryableCommitTime(snapshotId)
-            : OptionalLong.of(served.commitTimeMillis());
-    if (commitTimeMillis.isEmpty()
-        || stalenessMillis > options.maxStalenessMillis().orElse(Long.MAX_VALUE)
-        || !ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)) {
+    try {
+      // A selection takes the lock of the lake's state, which the newest snapshot does not need.
+      Selection selection =
+          options.fixesSnapshot()
+              ? SnapshotSelector.select(cluster, options, served.snapshotId())
+              : new Selection(served.snapshotId(), served.commitTimeMillis());
+      long snapshotId = selection.snapshotId();
+      long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, selection);
+      List<QueryResult> results =
+          served.isRecent(snapshotId)
+                  && ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)
+              ? tryGetResults(queries, served.toShardSet(), snapshotId)
+              : null;
+      return results == null
+          ? null
+          : new Answer(snapshotId, selection.commitTimeMillis(), stalenessMillis, results);
+    } catch (RequestException | SnapshotUnavailableException e) {
       return null;
     }
-    QueryResult[] results = new QueryResult[queries.size()];
-    for (int i = 0; i < results.length; i++) {
-      QueryResult result = tryGetResult(queries.get(i), served, snapshotId);
-      if (result == null) {
-        return null;
-      }
-      results[i] = result;
-    }
-    return new Answer(
-        snapshotId, commitTimeMillis.getAsLong(), stalenessMillis, Arrays.asList(results));
   }
 
-  private @Nullable QueryResult tryGetResult(Query query, ServedShards served, long snapshotId) {
-    Shard combinedTotals = served.findCombinedTotals(query, snapshotId);
-    if (combinedTotals == null ? query.isScan() : query.isScan(combinedTotals)) {
-      return null;
+  /** Executes no query unless all are cheap. */
+  private @Nullable List<QueryResult> tryGetResults(
+      List<Query> queries, ShardSet shards, long snapshotId) {
+    QueryResult[] results = new QueryResult[queries.size()];
+    @Nullable PointQuery[] plans = new PointQuery[results.length];
+    for (int i = 0; i < results.length; i++) {
+      QueryResult cached = resultCache.find(queries.get(i), snapshotId);
+      if (cached != null) {
+        results[i] = cached;
+      } else {
+        PointQuery plan = PointQuery.plan(queries.get(i), shards, snapshotId);
+        if (plan == null || !plan.isComplete()) {
+          return null;
+        }
+        plans[i] = plan;
+      }
     }
-    QueryResult result = resultCache.find(query, snapshotId);
-    if (result != null) {
-      return result;
+    for (int i = 0; i < results.length; i++) {
+      PointQuery plan = plans[i];
+      if (plan != null) {
+        QueryResult result = plan.execute();
+        resultCache.offer(queries.get(i), snapshotId, result);
+        results[i] = result;
+      }
     }
-    List<Shard> shards =
-        combinedTotals == null
-            ? served.findShards(query.shardIds(cluster.lake().config().shardCount()))
-            : List.of(combinedTotals);
-    if (shards == null) {
-      return null;
-    }
-    try {
-      result = QueryResult.merge(query, List.of(QueryExecutor.execute(query, shards, snapshotId)));
-    } catch (SnapshotUnavailableException e) {
-      return null;
-    }
-    resultCache.offer(query, snapshotId, result);
-    return result;
+    return Arrays.asList(results);
   }
 }

@@ -4,8 +4,9 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.PartialResult;
+import io.snaproll.query.PointQuery;
 import io.snaproll.query.Query;
-import io.snaproll.query.QueryExecutor;
+import io.snaproll.query.ShardSet;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import java.util.ArrayList;
@@ -64,9 +65,8 @@ final class LocalReader {
 
   /** Returns whether a read would need neither a newer snapshot nor the lake. */
   boolean hasInMemory(BitSet shardIds, long snapshotId) {
-    ServedShards served = replicator.getServed();
-    List<Shard> shards = served.findShards(shardIds);
-    return shards != null && served.snapshotId() >= snapshotId && canRead(shards, snapshotId);
+    List<Shard> shards = replicator.getServed().findAppliedShards(shardIds, snapshotId);
+    return shards != null && canRead(shards, snapshotId);
   }
 
   private static boolean canRead(List<Shard> shards, long snapshotId) {
@@ -76,14 +76,15 @@ final class LocalReader {
   private CompletableFuture<List<PartialResult>> readApplied(
       List<Query> queries, BitSet shardIds, long snapshotId) {
     ServedShards served = replicator.getServed();
-    List<Shard> shards = served.findShards(shardIds);
-    if (shards == null || served.snapshotId() < snapshotId) {
+    List<Shard> shards = served.findAppliedShards(shardIds, snapshotId);
+    if (shards == null) {
       return CompletableFuture.failedFuture(refuse(snapshotId));
     }
     if (canRead(shards, snapshotId)) {
+      ShardSet selected = served.toShardSet(shards);
       return scanPool.run(
-          ScanPool.isScan(queries) || !served.isRecent(snapshotId),
-          () -> execute(queries, served, shards, snapshotId));
+          !served.isRecent(snapshotId) || isScan(queries, selected, snapshotId),
+          () -> execute(queries, selected, snapshotId));
     }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
     for (Shard shard : shards) {
@@ -104,25 +105,27 @@ final class LocalReader {
                 }
                 loaded.add(shard);
               }
-              return scanPool.run(true, () -> execute(queries, served, loaded, snapshotId));
+              return scanPool.run(
+                  true, () -> execute(queries, served.toShardSet(loaded), snapshotId));
             });
   }
 
-  private List<PartialResult> execute(
-      List<Query> queries, ServedShards served, List<Shard> shards, long snapshotId) {
+  private static boolean isScan(List<Query> queries, ShardSet shards, long snapshotId) {
+    try {
+      return queries.size() > ScanPool.MAX_INLINE_QUERY_COUNT
+          || queries.stream().anyMatch(query -> PointQuery.plan(query, shards, snapshotId) == null);
+    } catch (SnapshotUnavailableException e) {
+      return false; // The execution refuses it at once.
+    }
+  }
+
+  private List<PartialResult> execute(List<Query> queries, ShardSet shards, long snapshotId) {
     List<PartialResult> results = new ArrayList<>(queries.size());
-    int shardCount = cluster.lake().config().shardCount();
+
     long rowCount = 0;
     try {
       for (Query query : queries) {
-        BitSet neededIds = query.shardIds(shardCount);
-        Shard combinedTotals =
-            shards.size() == shardCount ? served.findCombinedTotals(query, snapshotId) : null;
-        List<Shard> needed =
-            combinedTotals != null
-                ? List.of(combinedTotals)
-                : shards.stream().filter(shard -> neededIds.get(shard.shardId())).toList();
-        results.add(QueryExecutor.execute(query, needed, snapshotId));
+        results.add(shards.execute(query, snapshotId));
         rowCount += results.getLast().rowCount();
         if (queries.size() > 1 && rowCount > MAX_PAGE_ROW_COUNT) {
           throw new RequestException(

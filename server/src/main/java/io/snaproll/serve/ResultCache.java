@@ -16,18 +16,21 @@ final class ResultCache {
   private static final int MAX_ROW_COUNT = 512;
   private static final int MAX_KEY_LENGTH = 1_024;
 
-  private record Entry(int keyHash, long snapshotId, String key, QueryResult result) {}
+  private record Entry(long snapshotId, String key, QueryResult result) {}
 
   private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
-  private final int[] missedKeyHashes = new int[SLOT_COUNT];
+
+  /**
+   * For each slot, the hash of the key that missed it last, and then a tag of its entry, so that a
+   * miss loads no other cache line.
+   */
+  private final int[] hashes = new int[2 * SLOT_COUNT];
 
   @Nullable QueryResult find(Query query, long snapshotId) {
     String key = query.cacheKey();
-    Entry entry = entries[getSlot(key)];
-    return entry != null
-            && entry.snapshotId() == snapshotId
-            && entry.keyHash() == key.hashCode()
-            && entry.key().equals(key)
+    int slot = getSlot(key);
+    Entry entry = hashes[2 * slot + 1] == computeTag(key, snapshotId) ? entries[slot] : null;
+    return entry != null && entry.snapshotId() == snapshotId && entry.key().equals(key)
         ? entry.result()
         : null;
   }
@@ -36,12 +39,17 @@ final class ResultCache {
   void offer(Query query, long snapshotId, QueryResult result) {
     String key = query.cacheKey();
     int slot = getSlot(key);
-    if (missedKeyHashes[slot] != key.hashCode()) {
-      missedKeyHashes[slot] = key.hashCode();
+    if (hashes[2 * slot] != key.hashCode()) {
+      hashes[2 * slot] = key.hashCode();
     } else if (result.rowCount() <= MAX_ROW_COUNT && key.length() <= MAX_KEY_LENGTH) {
       result.retainJson();
-      entries[slot] = new Entry(key.hashCode(), snapshotId, key, result);
+      entries[slot] = new Entry(snapshotId, key, result);
+      hashes[2 * slot + 1] = computeTag(key, snapshotId);
     }
+  }
+
+  private static int computeTag(String key, long snapshotId) {
+    return key.hashCode() + (int) snapshotId;
   }
 
   private static int getSlot(String key) {

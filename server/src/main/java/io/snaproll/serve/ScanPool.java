@@ -25,6 +25,7 @@ final class ScanPool {
     executor = environment.createExecutor("scan", Math.max(2, environment.processorCount()));
   }
 
+  /** Judges by the texts, for a read whose shards may be on other nodes. */
   static boolean isScan(List<Query> queries) {
     return queries.size() > MAX_INLINE_QUERY_COUNT || queries.stream().anyMatch(Query::isScan);
   }

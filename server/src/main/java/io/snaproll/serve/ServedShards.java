@@ -1,6 +1,6 @@
 package io.snaproll.serve;
 
-import io.snaproll.query.Query;
+import io.snaproll.query.ShardSet;
 import io.snaproll.rollup.Shard;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,11 +38,20 @@ record ServedShards(
     return shardIds.stream().mapToObj(this::getShard).toList();
   }
 
-  /** Returns the combined totals if they alone answer {@code query} at {@code readId}, or null. */
-  @Nullable Shard findCombinedTotals(Query query, long readId) {
-    return combinedTotals != null && query.readsTotals() && combinedTotals.canRead(readId)
-        ? combinedTotals
-        : null;
+  ShardSet toShardSet() {
+    return new ShardSet(shardsById, combinedTotals);
+  }
+
+  /** Returns a set of {@code shards} alone, which are among these or their archived versions. */
+  ShardSet toShardSet(List<Shard> shards) {
+    @Nullable Shard[] selected = new Shard[shardsById.length];
+    shards.forEach(shard -> selected[shard.shardId()] = shard);
+    return new ShardSet(selected, shards.size() == selected.length ? combinedTotals : null);
+  }
+
+  /** Like {@link #findShards}, but null too unless {@code readId} has been applied. */
+  @Nullable List<Shard> findAppliedShards(BitSet ids, long readId) {
+    return readId <= snapshotId ? findShards(ids) : null;
   }
 
   /** Returns the shards with {@code ids}, or null unless this node serves them all. */

@@ -34,6 +34,9 @@ final class QueryModelTest {
       FROM t GROUP BY 1, 2, 3, 4;
       CREATE MATERIALIZED VIEW instants WITH (shard_column = 'unit') AS
       SELECT unit, sold_at, SUM(fee) AS fees FROM t GROUP BY 1, 2;
+      CREATE MATERIALIZED VIEW hourly WITH (shard_column = 'seller') AS
+      SELECT label, date_trunc('hour', sold_at) AS hour_start, seller, SUM(amount) AS total,
+             COUNT(*) AS n FROM t GROUP BY 1, 2, 3;
       CREATE MATERIALIZED VIEW sellers WITH (shard_column = 'seller') AS
       SELECT seller, SUM(amount) AS total, COUNT(*) AS n FROM t GROUP BY 1;
       CREATE MATERIALIZED VIEW days WITH (shard_column = 'day', unit_column = 'label') AS
@@ -45,7 +48,7 @@ final class QueryModelTest {
   private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
   private static final String[] UNITS = {"USD", "USD", "USD", "EUR", "", null};
   private static final String[] LABELS = {
-    "a", "a,b", "q\"\\\n", "é", "\uFFFD", "😀", "1+1 &=%", null
+    "a", "a,b", "q\"\\\n", "é", "\uFFFD", "😀", "1+1 &=%", "longer than a cached text", null
   };
   private static final long[] EXTREME_AMOUNTS = {
     Long.MAX_VALUE, Long.MIN_VALUE, -Long.MAX_VALUE, 1L << 56, -(1L << 56), (1L << 56) - 1
@@ -56,6 +59,7 @@ final class QueryModelTest {
   private int sellerCount;
   private boolean extremeAmounts;
   private int combinedReadCount;
+  private int formattedRowCount;
   private final List<Object[]> liveRows = new ArrayList<>();
   private final NavigableMap<Long, List<Object[]>> readableSnapshots = new TreeMap<>();
   private final List<Long> heldIds = new ArrayList<>();
@@ -92,6 +96,7 @@ final class QueryModelTest {
       }
     }
     assertThat(combinedReadCount).isPositive();
+    assertThat(formattedRowCount).as("rows formatted straight from cells").isGreaterThan(50);
   }
 
   private void applyRandomChanges(long snapshotId) {
@@ -174,20 +179,27 @@ final class QueryModelTest {
       }
       List<Fact> samples = new ArrayList<>(facts);
       samples.add(Fact.of(view, fixture.evaluateRow(view, drawRow())));
-      for (int i = view.id() == 0 ? 12 : 3; i > 0; i--) {
-        RollupModel model = new RollupModel(view, samples, random);
+      for (int i = view.id() == 0 ? 24 : 6; i > 0; i--) {
+        RollupModel model = new RollupModel(view, samples, random, i % 2 == 0);
         String expected = model.computeJson(facts);
         assertThat(runDistributed(model.getText(), snapshotId))
             .as("%s at snapshot %d", model.getText(), snapshotId)
             .isEqualTo(expected);
-        if (fixture.canReadCombinedTotals(fixture.parser.parse(model.getText()), snapshotId)) {
-          combinedReadCount++;
-          assertThat(RollupFixture.formatJson(fixture.runQuery(model.getText(), snapshotId)))
-              .as("%s at snapshot %d of the combined totals", model.getText(), snapshotId)
-              .isEqualTo(expected);
-        }
+        Query query = fixture.parser.parse(model.getText());
+        assertThat(RollupFixture.formatJson(fixture.runQuery(query, snapshotId)))
+            .as("%s at snapshot %d of one node", model.getText(), snapshotId)
+            .isEqualTo(expected);
+        countPaths(query, snapshotId);
       }
     }
+  }
+
+  private void countPaths(Query query, long snapshotId) {
+    combinedReadCount +=
+        fixture.getShardSet().findCombinedTotals(query, snapshotId) == null ? 0 : 1;
+    PointQuery plan = PointQuery.plan(query, fixture.getShardSet(), snapshotId);
+    QueryResult formatted = plan == null ? null : plan.tryFormat();
+    formattedRowCount += formatted == null ? 0 : formatted.rowCount();
   }
 
   private String runDistributed(String text, long snapshotId) {

@@ -103,16 +103,20 @@ final class QueryParserTest {
           4 | group_by=day,currency | true
           200 | day.gte=2027-01-01&day.lte=2027-03-31&group_by=day,currency | true
           200 | currency=C1&day.gte=2027-01-01&day.lte=2027-03-31&group_by=day | false
+          4 | seller_id=0&day.gte=2027-01-01&day.lte=2027-01-30 | false
+          150 | seller_id=0&day.gte=2027-01-01&day.lte=2027-01-30 | true
+          150 | seller_id=0&currency=C1&day.gte=2027-01-01&day.lte=2027-01-30 | false
+          150 | seller_id=1&day.gte=2027-01-01&day.lte=2027-01-30 | false
+          2000 | seller_id=0&currency=C1&day=2027-01-01 | true
           """)
-  void scanOfCombinedTotalsDependsOnTheirSeriesCount(
-      int currencyCount, String parameters, boolean expected) {
+  void localScanDependsOnTheSeriesCount(int currencyCount, String parameters, boolean expected) {
     RollupFixture fixture = new RollupFixture(RollupFixture.SALES_DDL, 4);
     for (int i = 0; i < currencyCount; i++) {
-      fixture.addRow(i, 0, "C" + i, 1);
+      fixture.addRow(0, 0, "C" + i, 1);
     }
-    fixture.commitSnapshot();
+    long id = fixture.commitSnapshot();
     fixture.combineTotals();
-    assertThat(fixture.parser.parse("daily?" + parameters).isScan(fixture.combinedTotals))
-        .isEqualTo(expected);
+    Query query = fixture.parser.parse("daily?" + parameters);
+    assertThat(PointQuery.plan(query, fixture.getShardSet(), id) == null).isEqualTo(expected);
   }
 }

@@ -37,7 +37,8 @@ final class QueryResultTest {
       fixture.addRow(1, 0, currency, -5);
     }
     ByteBuf buffer = Unpooled.buffer();
-    QueryResult result = fixture.runQuery("daily?group_by=currency", fixture.commitSnapshot());
+    QueryResult result =
+        fixture.runQuery("daily?group_by=currency&format=csv", fixture.commitSnapshot());
     assertThat(result.createCsvWriter().writeChunk(buffer)).isFalse();
     assertThat(buffer.toString(UTF_8))
         .isEqualTo(

@@ -83,8 +83,8 @@ public final class RollupFixture {
     combinedTotals = Shard.combineTotals(schema, List.of(shards));
   }
 
-  boolean canReadCombinedTotals(Query query, long readSnapshotId) {
-    return combinedTotals != null && query.readsTotals() && combinedTotals.canRead(readSnapshotId);
+  ShardSet getShardSet() {
+    return new ShardSet(shards, combinedTotals);
   }
 
   public long estimateSizeBytes() {
@@ -95,12 +95,12 @@ public final class RollupFixture {
     return runQuery(parser.parse(text), readSnapshotId);
   }
 
+  /** Takes the path that a node with all shards takes. */
   QueryResult runQuery(Query query, long readSnapshotId) {
-    List<Shard> sources =
-        canReadCombinedTotals(query, readSnapshotId)
-            ? List.of(combinedTotals)
-            : selectShards(query);
-    return QueryResult.merge(query, List.of(QueryExecutor.execute(query, sources, readSnapshotId)));
+    PointQuery plan = PointQuery.plan(query, getShardSet(), readSnapshotId);
+    return plan != null
+        ? plan.execute()
+        : QueryResult.merge(query, List.of(getShardSet().execute(query, readSnapshotId)));
   }
 
   /** Returns the JSON array of the result's rows. */

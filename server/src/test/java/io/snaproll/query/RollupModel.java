@@ -50,14 +50,20 @@ final class RollupModel {
   private Comparator<List<Object>> order = (_, _) -> 0;
   private int limit = Integer.MAX_VALUE;
 
-  /** Draws a query whose filter values come from {@code samples}, which are facts of the view. */
-  RollupModel(View view, List<Fact> samples, Random random) {
+  /**
+   * Draws a query whose filter values come from {@code samples}, which are facts of the view. With
+   * {@code narrow} it is probably a point query.
+   */
+  RollupModel(View view, List<Fact> samples, Random random, boolean narrow) {
     this.view = view;
     this.random = random;
     filter = fact -> fact.view().equals(view);
     for (int i = 0; i < view.dimensions().size(); i++) {
-      boolean singleValue = drawFilter(i, samples);
-      if (random.nextBoolean() || (i == view.unitDimensionIndex() && !singleValue)) {
+      boolean singleValue =
+          narrow ? drawNarrowFilter(i, samples) : drawFilter(i, samples, random.nextInt(8));
+      if (random.nextBoolean()
+          || (narrow && random.nextBoolean())
+          || (i == view.unitDimensionIndex() && !singleValue)) {
         groupBy.add(i);
       }
     }
@@ -71,8 +77,8 @@ final class RollupModel {
       columnNames.add(measure.name());
       columnTypes.add(measure.type());
     }
-    drawOrder();
-    if (random.nextBoolean()) {
+    drawOrder(narrow && random.nextBoolean() ? 0 : random.nextInt(3));
+    if (random.nextInt(narrow ? 4 : 2) == 0) {
       limit = random.nextInt(random.nextBoolean() ? 4 : 30);
       parameters.add("limit=" + limit);
     }
@@ -111,10 +117,38 @@ final class RollupModel {
                 ",", rows.stream().sorted(order).limit(limit).map(this::formatRow).toList()));
   }
 
-  /** Returns whether the filter selects exactly one value. */
-  private boolean drawFilter(int dimension, List<Fact> samples) {
+  /** Lists shard values or leaves them open, and bounds the time. */
+  private boolean drawNarrowFilter(int dimension, List<Fact> samples) {
+    if (dimension == view.timeDimensionIndex()
+        && random.nextInt(4) > 0
+        && drawValue(dimension, samples) instanceof Long time
+        && Math.abs(time / view.timeBucketWidth()) < 100_000) {
+      long first = time - random.nextInt(50) * view.timeBucketWidth();
+      long last = time + random.nextInt(50) * view.timeBucketWidth();
+      String name = view.dimensions().get(dimension).name();
+      parameters.add(name + ".gte" + encode(dimension, first));
+      parameters.add(name + ".lte" + encode(dimension, last));
+      filter =
+          filter.and(
+              fact ->
+                  fact.dimensions().get(dimension) instanceof Long value
+                      && value >= first
+                      && value <= last);
+      return false;
+    }
+    boolean listed =
+        dimension == view.timeDimensionIndex()
+            || random.nextInt(4) < (dimension == view.shardDimensionIndex() ? 3 : 1);
+    return listed && drawFilter(dimension, samples, 1 + random.nextInt(2));
+  }
+
+  /**
+   * Draws one value ({@code kind} 0 or 1), a list (2), a range (3) or no filter, and returns
+   * whether it selects exactly one value.
+   */
+  private boolean drawFilter(int dimension, List<Fact> samples, int kind) {
     String name = view.dimensions().get(dimension).name();
-    int kind = random.nextInt(8);
+
     List<Object> values = new ArrayList<>();
     int valueCount = kind == 0 || kind == 1 ? 1 : kind == 2 ? 2 + random.nextInt(6) : 0;
     for (int i = 0; i < valueCount; i++) {
@@ -159,12 +193,12 @@ final class RollupModel {
     return "=" + URLEncoder.encode(text, UTF_8);
   }
 
-  private void drawOrder() {
+  private void drawOrder(int columnCount) {
     List<Integer> columns =
         new ArrayList<>(IntStream.range(0, columnNames.size()).boxed().toList());
     Collections.shuffle(columns, random);
     StringJoiner orderBy = new StringJoiner(",", "order_by=", "");
-    for (int column : columns.subList(0, Math.min(columns.size(), random.nextInt(3)))) {
+    for (int column : columns.subList(0, Math.min(columns.size(), columnCount))) {
       boolean descending = random.nextBoolean();
       orderBy.add((descending ? "-" : "") + columnNames.get(column));
       addOrder(column, descending);

@@ -1,0 +1,44 @@
+package io.snaproll.query;
+
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.View;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns of a result, as {@link RowFormatter} needs them. Immutable.
+ *
+ * @param keyTypes the types of the {@code group_by} columns other than the time
+ * @param timeType null unless the time is a {@code group_by} column
+ * @param leadingKeyCount the number of keys that precede the time, or of all keys
+ * @param timeShift the number of low bits that consecutive times have in common
+ * @param integerIndexes the accumulator of each measure if all are plain integers; else empty
+ */
+record RowLayout(
+    ResultColumn[] columns,
+    ColumnType[] keyTypes,
+    @Nullable ColumnType timeType,
+    int leadingKeyCount,
+    int timeShift,
+    ResultColumn[] measures,
+    int[] integerIndexes) {
+
+  static RowLayout of(View view, List<ResultColumn> groupBy, List<ResultColumn> measures) {
+    int timePosition =
+        (int) groupBy.stream().takeWhile(column -> column.kind() == ResultColumn.Kind.KEY).count();
+    return new RowLayout(
+        Stream.concat(groupBy.stream(), measures.stream()).toArray(ResultColumn[]::new),
+        groupBy.stream()
+            .filter(column -> column.kind() == ResultColumn.Kind.KEY)
+            .map(ResultColumn::type)
+            .toArray(ColumnType[]::new),
+        timePosition < groupBy.size() ? groupBy.get(timePosition).type() : null,
+        timePosition,
+        Long.numberOfTrailingZeros(view.timeBucketWidth()),
+        measures.toArray(ResultColumn[]::new),
+        measures.stream().allMatch(ResultColumn::isPlainInteger)
+            ? measures.stream().mapToInt(ResultColumn::index).toArray()
+            : new int[0]);
+  }
+}

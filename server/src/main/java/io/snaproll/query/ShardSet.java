@@ -1,0 +1,43 @@
+package io.snaproll.query;
+
+import io.snaproll.rollup.Shard;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards that a node reads for a request. The array does not change.
+ *
+ * @param shardsById has one element for each shard of the lake, null for a shard that is left out
+ * @param combinedTotals the totals over all shards; null unless none is left out
+ */
+public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTotals) {
+  /**
+   * Returns the part of the result that these shards hold.
+   *
+   * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId}
+   */
+  public PartialResult execute(Query query, long snapshotId) {
+    Shard totals = findCombinedTotals(query, snapshotId);
+    if (totals != null) {
+      return QueryExecutor.execute(query, List.of(totals), snapshotId);
+    }
+    List<Shard> shards = new ArrayList<>();
+    BitSet ids = query.shardIds(shardsById.length);
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      Shard shard = shardsById[id];
+      if (shard != null) {
+        shards.add(shard);
+      }
+    }
+    return QueryExecutor.execute(query, shards, snapshotId);
+  }
+
+  /** Returns the combined totals if they alone answer {@code query} at a snapshot, or null. */
+  @Nullable Shard findCombinedTotals(Query query, long snapshotId) {
+    return combinedTotals != null && query.readsTotals() && combinedTotals.canRead(snapshotId)
+        ? combinedTotals
+        : null;
+  }
+}

@@ -1,0 +1,215 @@
+package io.snaproll.rollup;
+
+import static io.snaproll.rollup.Blocks.countRowsBefore;
+
+import io.snaproll.rollup.PageSlices.Slice;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the blocks of some series at one snapshot, while the writer modifies them. A block is read
+ * first and validated afterwards, as {@link Page} describes, so a scan takes no lock and never
+ * waits. One thread owns it.
+ *
+ * <p>A cache miss that waits for another costs as much as 30 that overlap, and Java has no prefetch
+ * instruction. Blocks are therefore read in batches, with one short loop for each level of
+ * indirection.
+ */
+public final class CellScanner {
+  private static final int MAX_BATCH_SIZE = 128;
+
+  /** A directory that has fewer entries than 1/4 of a scan's series is traversed, not probed. */
+  private static final int TRAVERSAL_RATIO = 4;
+
+  private final SeriesSelection[] selections;
+  private final boolean byTime;
+  private final long[] terms;
+  private final CellConsumer consumer;
+  private final int shift;
+  private final int width;
+  private final long snapshotId;
+  private final Slice[] slices;
+  private final int[] positions;
+
+  /** For each block of the batch, its series index and later its directory entry. */
+  private final int[] entries;
+
+  private final long[] locations;
+  private int batchSize;
+  private boolean stampsAreAmbiguous;
+
+  /** By selection; empty until a block turns out to be modified. */
+  private @Nullable ModifiedBlocks[] modifiedBlocks = {};
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedBits;
+
+  private CellScanner(
+      SeriesSelection[] selections,
+      boolean byTime,
+      long[] terms,
+      CellConsumer consumer,
+      int shift,
+      int capacity) {
+    this.selections = selections;
+    this.byTime = byTime;
+    this.terms = terms;
+    this.consumer = consumer;
+    this.shift = shift;
+    width = selections[0].reader().table().layout().accumulatorCount();
+    snapshotId = selections[0].reader().snapshotId();
+    slices = new Slice[capacity];
+    positions = new int[capacity];
+    entries = new int[capacity];
+    locations = new long[capacity];
+  }
+
+  /** Returns the length of the buffer that {@link #scan} needs. */
+  public static int computeBufferLength(int accumulatorCount, boolean byTime) {
+    return byTime ? Blocks.SLOT_COUNT * accumulatorCount : accumulatorCount;
+  }
+
+  /**
+   * Passes the cells of {@code selections}, which are of one view and snapshot, to {@code
+   * consumer}. Positions count the series through all selections. Unless {@code byTime}, each call
+   * has one term, which may cover many cells and whose time has no meaning.
+   *
+   * @throws SnapshotUnavailableException if a reader has outlived the retention of both its
+   *     snapshot and the one that was the newest when it was opened
+   */
+  public static void scan(
+      SeriesSelection[] selections, boolean byTime, long[] buffer, CellConsumer consumer) {
+    for (int shift = 0; shift <= Blocks.CELL_BITS; shift += Blocks.CELL_BITS) {
+      long blockCount = 0;
+      for (SeriesSelection selection : selections) {
+        blockCount +=
+            (long) selection.series().length * selection.reader().getSlices(shift != 0).size();
+      }
+      if (blockCount > 0) {
+        int capacity = (int) Math.min(blockCount, MAX_BATCH_SIZE);
+        new CellScanner(selections, byTime, buffer, consumer, shift, capacity).scanSelections();
+      }
+    }
+  }
+
+  private void scanSelections() {
+    int firstPosition = 0;
+    for (SeriesSelection selection : selections) {
+      stampsAreAmbiguous |= selection.reader().hasAmbiguousStamps();
+      addBlocks(selection.reader().getSlices(shift != 0), selection.series(), firstPosition);
+      firstPosition += selection.series().length;
+    }
+    readBatch();
+    for (int i = 0; i < modifiedBlocks.length; i++) {
+      ModifiedBlocks blocks = modifiedBlocks[i];
+      if (blocks != null) {
+        selections[i].reader().undoChanges(blocks, shift != 0);
+        blocks.passCells(byTime, shift, consumer);
+      }
+    }
+  }
+
+  private void addBlocks(List<Slice> selectedSlices, int[] series, int firstPosition) {
+    Int2IntOpenHashMap seriesPositions = null;
+    for (int i = 0; i < selectedSlices.size(); i++) {
+      Slice slice = selectedSlices.get(i);
+      Page page = slice.page();
+      if (series.length <= MAX_BATCH_SIZE
+          || page.entryCapacity() >= series.length / TRAVERSAL_RATIO) {
+        for (int position = 0; position < series.length; position++) {
+          addBlock(slice, series[position], firstPosition + position);
+        }
+        continue;
+      }
+      seriesPositions = seriesPositions == null ? indexPositions(series) : seriesPositions;
+      for (int entry = 0; entry < page.entryCapacity(); entry++) {
+        int position = seriesPositions.getOrDefault(page.getSeriesIndex(entry), -1);
+        if (position >= 0) {
+          addBlock(slice, series[position], firstPosition + position);
+        }
+      }
+    }
+  }
+
+  private void addBlock(Slice slice, int seriesIndex, int position) {
+    if (batchSize == slices.length) {
+      readBatch();
+    }
+    slices[batchSize] = slice;
+    entries[batchSize] = seriesIndex;
+    positions[batchSize++] = position;
+  }
+
+  private void readBatch() {
+    int count = batchSize;
+    batchSize = 0;
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= slices[i].page().prefetchEntry(entries[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      Page page = slices[i].page();
+      int entry = page.findEntry(entries[i]);
+      entries[i] = entry;
+      locations[i] = entry == Page.ABSENT ? 0 : page.getLocation(entry);
+    }
+    for (int i = 0; i < count; i++) {
+      Slice slice = slices[i];
+      bits |= slice.page().prefetchRows(locations[i], slice.fromSlot(), slice.toSlot(), byTime);
+    }
+    prefetchedBits = bits;
+    for (int i = 0; i < count; i++) {
+      if (entries[i] != Page.ABSENT) {
+        readBlock(slices[i], entries[i], locations[i], positions[i]);
+      }
+    }
+  }
+
+  private void readBlock(Slice slice, int entry, long location, int position) {
+    Page page = slice.page();
+    int slotMask = Blocks.getSlotMask(location);
+    int fromRow = countRowsBefore(slotMask, slice.fromSlot());
+    int toRow = countRowsBefore(slotMask, slice.toSlot());
+    if (fromRow < toRow && byTime) {
+      Blocks.readCells(page.slab(), location, width, fromRow, toRow, terms);
+    } else if (fromRow < toRow) {
+      Blocks.sumRows(page.slab(), location, width, fromRow, toRow, terms);
+    }
+    if (page.isModifiedAfter(entry, snapshotId) || stampsAreAmbiguous) {
+      findModifiedBlocks(position).addBlock(position, slice, entry);
+    } else if (fromRow < toRow) {
+      int selectedSlots = slotMask & slice.getSlotMask();
+      consumer.accept(
+          position,
+          page.startTime(),
+          byTime ? selectedSlots : Integer.lowestOneBit(selectedSlots),
+          terms,
+          shift);
+    }
+  }
+
+  private ModifiedBlocks findModifiedBlocks(int position) {
+    int index = 0;
+    for (int end = selections[0].series().length; end <= position; ) {
+      end += selections[++index].series().length;
+    }
+    if (modifiedBlocks.length == 0) {
+      modifiedBlocks = new ModifiedBlocks[selections.length];
+    }
+    ModifiedBlocks blocks = modifiedBlocks[index];
+    if (blocks == null) {
+      blocks = new ModifiedBlocks(selections[index].reader().table().layout());
+      modifiedBlocks[index] = blocks;
+    }
+    return blocks;
+  }
+
+  private static Int2IntOpenHashMap indexPositions(int[] series) {
+    Int2IntOpenHashMap positions = new Int2IntOpenHashMap(series.length);
+    for (int position = 0; position < series.length; position++) {
+      positions.put(series[position], position);
+    }
+    return positions;
+  }
+}

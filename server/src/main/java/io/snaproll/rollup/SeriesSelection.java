@@ -1,0 +1,37 @@
+package io.snaproll.rollup;
+
+import io.snaproll.change.DimensionValue;
+import org.jspecify.annotations.Nullable;
+
+/** Some distinct series of the table that {@code reader} reads. */
+public record SeriesSelection(TableReader reader, int[] series) {
+  /**
+   * Selects the series of each of the filter's listed values, in their order, or else all matching
+   * series of the first shard. Returns null instead of examining more than {@code maxCount}.
+   *
+   * @param shards for each listed value, the shard that holds it
+   * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
+   */
+  public static SeriesSelection @Nullable [] selectByValue(
+      Shard[] shards, DimensionValue[] values, SeriesFilter filter, long snapshotId, int maxCount) {
+    TableReader[] readers = TableReader.openAll(shards, values, filter, snapshotId);
+    SeriesSelection[] selections = new SeriesSelection[readers.length];
+    int remainingCount = maxCount;
+    for (int i = 0; i < readers.length; i++) {
+      SeriesCatalog catalog = readers[i].catalog();
+      int dimension = filter.indexedDimension();
+      int[] series =
+          dimension >= 0
+              ? catalog.findSeries(dimension, values[i], remainingCount)
+              : catalog.seriesCount() <= remainingCount ? catalog.listSeries() : null;
+      if (series == null) {
+        return null;
+      }
+      remainingCount -= series.length;
+      selections[i] =
+          new SeriesSelection(
+              readers[i], catalog.retainMatches(series, filter.filters(), dimension));
+    }
+    return selections;
+  }
+}
