@@ -1,5 +1,6 @@
 package io.snaproll.server;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -40,7 +41,7 @@ final class RequestMetrics {
       recordRefusal(request, status.code());
     } else if (ApiRouter.isQuery(request)) {
       queryDuration.recordNanos(System.nanoTime() - startNanos);
-    } else if (ApiRouter.hasEvents(request)) {
+    } else if (isCommit(request)) {
       commitDuration.recordNanos(System.nanoTime() - startNanos);
     }
   }
@@ -59,6 +60,10 @@ final class RequestMetrics {
     if (request == null) {
       return "other";
     }
-    return ApiRouter.isQuery(request) ? "query" : ApiRouter.hasEvents(request) ? "events" : "other";
+    return ApiRouter.isQuery(request) ? "query" : isCommit(request) ? "events" : "other";
+  }
+
+  private static boolean isCommit(HttpRequest request) {
+    return request.method().equals(HttpMethod.POST) && ApiRouter.hasEvents(request);
   }
 }

@@ -78,7 +78,7 @@ public final class Launcher {
     return runToCompletion(command);
   }
 
-  private static Result runToCompletion(ProcessBuilder command) {
+  public static Result runToCompletion(ProcessBuilder command) {
     Process process = startProcess(command);
     CompletableFuture<String> standardOutput = readAsynchronously(process.getInputStream());
     CompletableFuture<String> standardError = readAsynchronously(process.getErrorStream());

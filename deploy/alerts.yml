@@ -1,0 +1,119 @@
+# Example Prometheus alert rules; see docs/monitoring.md. Each job is one cluster.
+groups:
+  - name: snaproll-correctness
+    rules:
+      - alert: SnaprollVerifyMismatch
+        # The counter catches a mismatch that another report replaced between two scrapes.
+        expr: |
+          min by (job) (snaproll_verify_last_success) == 0
+          or max by (job) (increase(snaproll_verify_mismatches_total[1h])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The rollups differed from a recompute. Tag the snapshot and keep the output of verify.
+      - alert: SnaprollVerifyOverdue
+        expr: |
+          max by (job) (snaproll_ready)
+          unless on (job) time() - snaproll_verify_last_timestamp_seconds < 86400
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: No verify has finished for two days, or none ever has.
+
+  - name: snaproll-availability
+    rules:
+      - alert: SnaprollNodeDown
+        expr: up{job=~"snaproll.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The node is down, or the scrape token has expired.
+      - alert: SnaprollNodeNotReady
+        expr: snaproll_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has not caught up. Its snaproll_lag_seconds shows the stage.
+      - alert: SnaprollNoLeader
+        expr: max by (job) (snaproll_has_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Nothing can be committed. Check that the nodes reach the lake.
+      - alert: SnaprollAnswersStale
+        expr: snaproll_lag_seconds{stage="visible"} > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Answers are over 10 s old. The first stage that lags (log, merge, serve) is the cause.
+      - alert: SnaprollRequestsRefused
+        expr: |
+          sum by (job, request) (
+            rate(snaproll_refusals_total{request!="other", code=~"overloaded|unavailable|internal"}[5m])
+          ) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over one valid request a second is refused.
+      - alert: SnaprollQueriesSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (rate(snaproll_query_duration_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Query p99 is over 100 ms. Check the processors of the serving nodes.
+      - alert: SnaprollCommitsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (rate(snaproll_commit_duration_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Commit p99 is over 1 s. Check the latency of the lake and the lag.
+
+  - name: snaproll-resources
+    rules:
+      - alert: SnaprollMergeLagging
+        expr: snaproll_lag_seconds{stage="merge"} > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A key bucket of this node lags, so only its other replica keeps answers fresh.
+      - alert: SnaprollStoreErrors
+        expr: sum by (job, instance) (rate(snaproll_store_errors_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Lake operations keep failing. The node's log has the error.
+      - alert: SnaprollMaintenanceFailing
+        expr: sum by (job) (increase(snaproll_maintenance_failures_total[15m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Packing or cleanup keeps failing, so the lake grows. The leader's log names the job.
+      - alert: SnaprollManyStaleEvents
+        # Each of up to two replicas counts a stale event.
+        expr: |
+          sum by (job) (rate(snaproll_stale_events_total[10m]))
+          / clamp_max(count by (job) (snaproll_stale_events_total), 2)
+          > 0.1 * max by (job) (rate(snaproll_events_total[10m]))
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 10% of the events lose to a stored version. A producer may have reset its versions.
+      - alert: SnaprollPinsNearLimit
+        expr: max by (job) (snaproll_pins) > 8000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A lake holds at most 10,000 pins.
+      - alert: SnaprollDiskFilling
+        expr: predict_linear(snaproll_data_directory_free_bytes[6h], 7 * 86400) < 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of the key index will be full within a week.
+      - alert: SnaprollHeapTooSmall
+        expr: snaproll_rollup_bytes > on (job, instance) 0.5 * jvm_memory_max_bytes{area="heap"}
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The rollups take over half of the heap. A node exits when its heap is full.

@@ -1,0 +1,16 @@
+# An example Prometheus configuration; see docs/monitoring.md.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  # One job for each cluster, with a name that starts with "snaproll".
+  - job_name: snaproll
+    # For nodes with --tls-cert, add "scheme: https" and tls_config.
+    authorization:
+      credentials_file: snaproll.token
+    static_configs:
+      - targets: [node1:8400, node2:8400, node3:8400]
