@@ -6,15 +6,20 @@ import io.snaproll.change.ChangeWriter;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.merge.ChangeRange.Frame;
 import io.snaproll.merge.SnapshotEvents.BucketEvents;
+import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +36,11 @@ final class BucketMerger {
   private final int shardCount;
   private final KeyIndex index;
   private final LongAdder staleEventCount;
-  private final RowCodec[] codecsByTableId;
+  private final List<Table> tables;
+  private final List<RowCodec> codecsByTableId = new ArrayList<>();
   private final View[][] viewsByTableId;
   private final Contribution[] contributionsByViewId;
+  private int diskReadCount;
   private Overlay overlay = new Overlay();
   private Overlay previousOverlay = new Overlay();
 
@@ -46,7 +53,7 @@ final class BucketMerger {
     this.staleEventCount = staleEventCount;
     shardCount = lake.config().shardCount();
     Schema schema = lake.schema();
-    codecsByTableId = schema.tables().stream().map(RowCodec::new).toArray(RowCodec[]::new);
+    tables = schema.tables();
     viewsByTableId =
         schema.tables().stream()
             .map(table -> schema.viewsOf(table).toArray(View[]::new))
@@ -55,16 +62,42 @@ final class BucketMerger {
         schema.views().stream().map(Contribution::new).toArray(Contribution[]::new);
   }
 
-  /** Merges the next snapshot and returns its changes. After an exception the merger is invalid. */
-  byte[] merge(SnapshotEvents snapshot) throws IOException {
-    ChangeWriter changes = new ChangeWriter(shardCount);
-    for (SnapshotEvents.PartitionedBatch batch : snapshot.batches()) {
-      BucketEvents events = batch.eventsByBucketId()[bucketId];
-      for (int i = 0; events != null && i < events.keys().size(); i += LOOKUP_BATCH_SIZE) {
-        merge(events, i, Math.min(LOOKUP_BATCH_SIZE, events.keys().size() - i), changes);
+  /**
+   * Merges the next snapshots and returns their changes. Their keys are looked up together, so that
+   * disk reads overlap however small the requests were. After an exception the merger is invalid.
+   */
+  ChangeRange merge(List<SnapshotEvents> snapshots) throws IOException {
+    while (codecsByTableId.size() < tables.size()) {
+      codecsByTableId.add(new RowCodec(tables.get(codecsByTableId.size()), index));
+    }
+    diskReadCount = 0;
+    KeyBatch keys = collectKeys(snapshots);
+    byte[] @Nullable [] earlierValues = {};
+    int keyIndex = 0;
+    List<Frame> frames = new ArrayList<>();
+    for (SnapshotEvents snapshot : snapshots) {
+      ChangeWriter changes = new ChangeWriter(shardCount);
+      for (SnapshotEvents.PartitionedBatch batch : snapshot.batches()) {
+        BucketEvents events = batch.eventsByBucketId()[bucketId];
+        for (int i = 0; events != null && i < events.keys().size(); i++, keyIndex++) {
+          if (keyIndex % LOOKUP_BATCH_SIZE == 0) {
+            earlierValues = lookUpValues(keys, keyIndex);
+          }
+          apply(events, i, earlierValues[keyIndex % LOOKUP_BATCH_SIZE], changes);
+        }
+      }
+      byte[] encoded = changes.finish();
+      if (encoded.length > 0) {
+        frames.add(new Frame(snapshot.snapshotId(), encoded));
       }
     }
-    return changes.finish();
+    return new ChangeRange(
+        bucketId, snapshots.getFirst().snapshotId(), snapshots.getLast().snapshotId(), frames);
+  }
+
+  /** Returns the number of disk reads of the last merge. */
+  int getDiskReadCount() {
+    return diskReadCount;
   }
 
   long getOverlayBytes() {
@@ -86,32 +119,44 @@ final class BucketMerger {
     sealedOverlay = null;
   }
 
-  private void merge(BucketEvents events, int firstIndex, int count, ChangeWriter changes)
-      throws IOException {
-    byte[] @Nullable [] earlierValues = new byte[count][];
-    overlay.getAll(events.keys(), firstIndex, earlierValues);
-    Overlay sealed = sealedOverlay;
-    if (sealed != null) {
-      sealed.getAll(events.keys(), firstIndex, earlierValues);
+  private KeyBatch collectKeys(List<SnapshotEvents> snapshots) {
+    List<KeyBatch> keys = new ArrayList<>();
+    for (SnapshotEvents snapshot : snapshots) {
+      for (SnapshotEvents.PartitionedBatch batch : snapshot.batches()) {
+        BucketEvents events = batch.eventsByBucketId()[bucketId];
+        if (events != null) {
+          keys.add(events.keys());
+        }
+      }
     }
-    index.getAll(events.keys(), firstIndex, earlierValues);
-    for (int i = 0; i < count; i++) {
-      byte[] recentValue = overlay.get(events.keys(), firstIndex + i);
-      apply(events, firstIndex + i, recentValue != null ? recentValue : earlierValues[i], changes);
-    }
+    return KeyBatch.concatenate(keys);
   }
 
+  private byte[] @Nullable [] lookUpValues(KeyBatch keys, int firstIndex) throws IOException {
+    byte[] @Nullable [] values = new byte[Math.min(LOOKUP_BATCH_SIZE, keys.size() - firstIndex)][];
+    overlay.getAll(keys, firstIndex, values);
+    Overlay sealed = sealedOverlay;
+    if (sealed != null) {
+      sealed.getAll(keys, firstIndex, values);
+    }
+    diskReadCount += index.getAll(keys, firstIndex, values);
+    return values;
+  }
+
+  /** An event that was applied after {@code earlierValue} was looked up has precedence. */
   private void apply(
-      BucketEvents events, int eventIndex, byte @Nullable [] oldValue, ChangeWriter changes) {
+      BucketEvents events, int eventIndex, byte @Nullable [] earlierValue, ChangeWriter changes) {
+    byte[] recentValue = overlay.get(events.keys(), eventIndex);
+    byte[] oldValue = recentValue != null ? recentValue : earlierValue;
     RowBatch rows = events.rows();
     int rowIndex = events.rowIndexes().getInt(eventIndex);
-    RowCodec codec = codecsByTableId[rows.table().id()];
-    ByteWriter newValue = codec.encode(rows, rowIndex);
+    if (oldValue != null && isStale(rows, rowIndex, oldValue)) {
+      staleEventCount.increment();
+      return;
+    }
+    RowCodec codec = codecsByTableId.get(rows.table().id());
+    ByteWriter newValue = codec.encode(rows, rowIndex, overlay);
     if (oldValue != null) {
-      if (isStale(rows, rowIndex, oldValue)) {
-        staleEventCount.increment();
-        return;
-      }
       if (Arrays.equals(oldValue, 0, oldValue.length, newValue.array(), 0, newValue.size())) {
         return;
       }

@@ -5,19 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Member;
-import io.snaproll.merge.ChangeRange.Frame;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An open index with its overlay and tail. A flush writes the change log segment before the rows,
  * so a replay from any index state regenerates every change that is not durable. The coordinator
- * thread owns it and runs at most one merge, one flush and one checkpoint at a time.
+ * thread owns it and runs at most one merge, flush, large compaction and checkpoint at a time.
  */
 final class BucketReplica {
   /** Bounds a bucket's overlay, its sealed overlay and the durable part of its tail, each. */
@@ -39,11 +38,17 @@ final class BucketReplica {
   private final ChangeLog changeLog;
   private final ChangeTail tail;
   private final long bufferBytes;
+
+  /** Whoever clears it ends the task: its thread, or a stop while it waits behind other buckets. */
+  private final AtomicBoolean isLargeCompactionQueued = new AtomicBoolean();
+
   private long durableSnapshotId;
   private long unsealedChangeBytes;
   private long nextFlushMillis;
   private long nextCheckpointMillis;
   private int pendingCompactionCount;
+  private boolean compactingLargeRuns;
+  private boolean diskBound;
   private boolean merging;
   private boolean flushing;
   private boolean checkpointing;
@@ -63,6 +68,8 @@ final class BucketReplica {
         Math.min(MAX_BUFFER_BYTES, NODE_BUFFER_BYTES / cluster.lake().config().bucketCount());
     nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
     nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
+    // An index loads its filters when it compacts.
+    startCompaction();
   }
 
   ChangeTail tail() {
@@ -83,9 +90,18 @@ final class BucketReplica {
     return flushing;
   }
 
-  /** Starts no further task. */
+  /** Returns whether the last merge waited for the disk. */
+  boolean isDiskBound() {
+    return diskBound;
+  }
+
+  /** Starts no further task, and ends the long ones. */
   void stop() {
     stopped = true;
+    index.cancelScans();
+    if (isLargeCompactionQueued.getAndSet(false)) {
+      compactingLargeRuns = false;
+    }
   }
 
   boolean isStopped() {
@@ -93,7 +109,11 @@ final class BucketReplica {
   }
 
   boolean hasRunningTask() {
-    return merging || flushing || checkpointing || pendingCompactionCount > 0;
+    return merging
+        || flushing
+        || checkpointing
+        || compactingLargeRuns
+        || pendingCompactionCount > 0;
   }
 
   /** Returns the failure of the local index that stopped this replica, if any. */
@@ -111,9 +131,10 @@ final class BucketReplica {
     List<SnapshotEvents> unmerged = snapshots.subList(firstIndex, snapshots.size());
     return () -> {
       try {
-        ChangeRange range = merge(unmerged);
+        ChangeRange range = merger.merge(unmerged);
         return () -> {
           merging = false;
+          diskBound = merger.getDiskReadCount() > 0;
           tail.append(range, context.getNowMillis());
           unsealedChangeBytes += range.estimateSizeBytes();
         };
@@ -148,18 +169,6 @@ final class BucketReplica {
         startCheckpoint();
       }
     }
-  }
-
-  private ChangeRange merge(List<SnapshotEvents> snapshots) throws IOException {
-    List<Frame> frames = new ArrayList<>();
-    for (SnapshotEvents snapshot : snapshots) {
-      byte[] changes = merger.merge(snapshot);
-      if (changes.length > 0) {
-        frames.add(new Frame(snapshot.snapshotId(), changes));
-      }
-    }
-    return new ChangeRange(
-        bucketId, snapshots.getFirst().snapshotId(), snapshots.getLast().snapshotId(), frames);
   }
 
   /** Each bucket has a phase of its own in the interval, which spreads the work over time. */
@@ -223,11 +232,35 @@ final class BucketReplica {
         context.compactionExecutor(),
         context.coordinator(),
         () -> {
-          index.compact();
-          return () -> pendingCompactionCount--;
+          index.compact(KeyIndex.Tier.SMALL);
+          return () -> {
+            pendingCompactionCount--;
+            startLargeCompaction();
+          };
         },
         failure -> {
           pendingCompactionCount--;
+          handleBackgroundFailure("compact", failure);
+        });
+  }
+
+  private void startLargeCompaction() {
+    if (stopped || compactingLargeRuns) {
+      return;
+    }
+    compactingLargeRuns = true;
+    isLargeCompactionQueued.set(true);
+    IoTask.submit(
+        context.largeCompactionExecutor(),
+        context.coordinator(),
+        () -> {
+          if (isLargeCompactionQueued.getAndSet(false)) {
+            index.compact(KeyIndex.Tier.LARGE);
+          }
+          return () -> compactingLargeRuns = false;
+        },
+        failure -> {
+          compactingLargeRuns = false;
           handleBackgroundFailure("compact", failure);
         });
   }
@@ -253,13 +286,13 @@ final class BucketReplica {
   private void handleBackgroundFailure(String verb, IOException failure) {
     if (failure instanceof CorruptDataException) {
       fail(failure);
-    } else {
+    } else if (!stopped) {
       context.failureLog().report(verb + " the index of bucket " + bucketId, failure);
     }
   }
 
   private void fail(IOException failure) {
-    stopped = true;
+    stop();
     if (!(indexFailure instanceof CorruptDataException)) {
       indexFailure = failure;
     }

@@ -11,7 +11,6 @@ import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ties an index to the history that it was built from. A lake that was copied, or restored from a
@@ -33,9 +32,7 @@ final class HistoryAnchor {
 
   /** Returns whether the log behind {@code state} has the anchor of {@code index}. */
   static boolean matches(KeyIndex index, Lake lake, LakeState state) throws IOException {
-    byte[] @Nullable [] values = new byte[1][];
-    index.getAll(KEY, 0, values);
-    byte[] value = values[0];
+    byte[] value = index.get(KEY);
     if (value == null) {
       return false;
     }

@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
  *
  * @param coordinator the single thread that owns all control state; it re-evaluates that state
  *     after each task, and blocks only on the local index, in a small step of the live pipeline
+ * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
     Cluster cluster,
@@ -25,6 +26,7 @@ record MergeContext(
     Workers replayWorkers,
     Executor flushExecutor,
     Executor compactionExecutor,
+    Executor largeCompactionExecutor,
     Executor restoreExecutor,
     Executor checkpointExecutor,
     long checkpointIntervalMillis,
@@ -54,6 +56,7 @@ record MergeContext(
             environment::createBackgroundExecutor, "merge-replay", environment.processorCount()),
         environment.createBackgroundExecutor("merge-flush", IO_THREAD_COUNT),
         environment.createBackgroundExecutor("index-compaction", COMPACTION_THREAD_COUNT),
+        environment.createBackgroundExecutor("index-large-compaction", 1),
         environment.createBackgroundExecutor("index-restore", IO_THREAD_COUNT),
         environment.createBackgroundExecutor("index-checkpoint", CHECKPOINT_THREAD_COUNT),
         checkpointIntervalMillis,

@@ -22,6 +22,9 @@ final class MergePipeline {
   /** A smaller step costs less than waking other threads and moving its rows to their caches. */
   private static final int MIN_ROWS_PER_TASK = 2_048;
 
+  /** A bucket waits for the disk once in a step, and only those of different tasks overlap. */
+  private static final int MIN_ROWS_PER_DISK_BOUND_TASK = 256;
+
   /** More rows would leave the cache before they are merged. */
   private static final int MAX_PREFETCH_ROW_COUNT = 65_536;
 
@@ -130,6 +133,9 @@ final class MergePipeline {
       rowCount += snapshot.rowCount();
     }
     int taskCount = Math.clamp(rowCount / MIN_ROWS_PER_TASK, 1, merges.size());
+    if (replicas.stream().anyMatch(BucketReplica::isDiskBound)) {
+      taskCount = Math.clamp(rowCount / MIN_ROWS_PER_DISK_BOUND_TASK, 1, merges.size());
+    }
     Executor executor = live && taskCount == 1 ? Runnable::run : workerExecutor;
     boolean prefetchesRows = rowCount <= MAX_PREFETCH_ROW_COUNT;
     for (var task : Lists.partition(merges, Math.ceilDiv(merges.size(), taskCount))) {

@@ -2,29 +2,66 @@ package io.snaproll.merge;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.Overlay;
+import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The index values of one table. A tombstone is the version alone. A row is the version, the number
- * of other non-key columns, and those columns in groups of eight: a byte of NULL flags, then the
- * values. A column that a stored row lacks reads as NULL. One thread at a time uses a codec.
+ * The index values of one table in one bucket. A tombstone is the version alone. A row is the
+ * version, then the other non-key columns in groups of eight: a byte of flags, then the values of
+ * the flagged columns. A column without a flag is NULL, or, if it is NOT NULL, has the code 0. So a
+ * nullable column can be appended to a table. One thread at a time uses a codec.
+ *
+ * <p>A value is an LEB128 code. That of a number is its zigzag encoding. That of a timestamp is the
+ * same for its count of the largest unit that divides it, above two bits for that unit. That of a
+ * text is its code in the {@link TextDictionary}, or announces a UUID or other bytes that follow.
  */
 final class RowCodec {
+  private static final int UUID_CODE = TextDictionary.MAX_SIZE;
+  private static final int EMPTY_TEXT_CODE = UUID_CODE + 1;
+  private static final int UNIT_BITS = 2;
+  private static final long[] UNIT_MICROS = {1, 1_000, 1_000_000};
+
+  /** Only a VARCHAR has a dictionary. */
+  private record Field(
+      int columnIndex,
+      boolean nullable,
+      boolean isTimestamp,
+      @Nullable TextDictionary dictionary) {}
+
   private final Table table;
-  private final int[] valueColumnIndexes;
+  private final Field[] fields;
   private final boolean[] varchars;
   private final ByteWriter writer = new ByteWriter();
+  private final byte[] packedUuid = new byte[UuidText.PACKED_BYTES];
   private final RowBatch decoded;
 
-  RowCodec(Table table) {
+  /** Creates a codec that continues the values of {@code index}. */
+  RowCodec(Table table, KeyIndex index) throws IOException {
     this.table = table;
-    valueColumnIndexes =
+    varchars = flagVarchars(table);
+    fields =
         IntStream.range(0, table.columns().size())
             .filter(i -> i != table.versionColumnIndex() && !table.keyColumnIndexes().contains(i))
-            .toArray();
-    varchars = flagVarchars(table);
+            .mapToObj(
+                i ->
+                    new Field(
+                        i,
+                        table.columns().get(i).nullable(),
+                        table.columns().get(i).type().equals(ColumnType.TIMESTAMPTZ),
+                        varchars[i] ? new TextDictionary(table.id(), i) : null))
+            .toArray(Field[]::new);
+    for (Field field : fields) {
+      if (field.dictionary() != null) {
+        field.dictionary().load(index);
+      }
+    }
     decoded = new RowBatch(table, 1);
     decoded.addRow();
   }
@@ -39,25 +76,23 @@ final class RowCodec {
     return !reader.hasRemaining();
   }
 
-  /** Returns a buffer with the value, which the next call overwrites. */
-  ByteWriter encode(RowBatch rows, int rowIndex) {
+  /**
+   * Returns a buffer with the value, which the next call overwrites. A dictionary that grows is
+   * saved in {@code overlay}.
+   */
+  ByteWriter encode(RowBatch rows, int rowIndex, Overlay overlay) {
     writer.clear();
     writer.writeSigned(rows.getLong(table.versionColumnIndex(), rowIndex));
     if (!rows.isDeleted(rowIndex)) {
-      writer.writeUnsigned(valueColumnIndexes.length);
-      int flagsOffset = 0;
-      for (int i = 0; i < valueColumnIndexes.length; i++) {
-        if (i % Byte.SIZE == 0) {
+      int flagsOffset = writer.size();
+      writer.writeByte(0);
+      for (int i = 0; i < fields.length; i++) {
+        if (i > 0 && i % Byte.SIZE == 0) {
           flagsOffset = writer.size();
           writer.writeByte(0);
         }
-        int columnIndex = valueColumnIndexes[i];
-        if (rows.isNull(columnIndex, rowIndex)) {
+        if (writeValue(fields[i], rows, rowIndex, overlay)) {
           writer.array()[flagsOffset] |= (byte) (1 << (i % Byte.SIZE));
-        } else if (varchars[columnIndex]) {
-          writer.writeBytes(rows.getBytes(columnIndex, rowIndex));
-        } else {
-          writer.writeSigned(rows.getLong(columnIndex, rowIndex));
         }
       }
     }
@@ -78,19 +113,16 @@ final class RowCodec {
     }
     ByteReader reader = new ByteReader(value);
     decoded.setLong(table.versionColumnIndex(), 0, reader.readSigned());
-    int storedCount = reader.readUnsignedInt();
-    int nullFlags = 0;
-    for (int i = 0; i < valueColumnIndexes.length; i++) {
-      if (i % Byte.SIZE == 0 && i < storedCount) {
-        nullFlags = reader.readByte();
+    int flags = 0;
+    for (int i = 0; i < fields.length; i++) {
+      if (i % Byte.SIZE == 0) {
+        flags = reader.hasRemaining() ? reader.readByte() : 0;
       }
-      int columnIndex = valueColumnIndexes[i];
-      if (i >= storedCount || (nullFlags & (1 << (i % Byte.SIZE))) != 0) {
-        decoded.setNull(columnIndex, 0);
-      } else if (varchars[columnIndex]) {
-        decoded.setBytes(columnIndex, 0, reader.readBytes());
+      boolean isFlagged = (flags & (1 << (i % Byte.SIZE))) != 0;
+      if (isFlagged || !fields[i].nullable()) {
+        readValue(fields[i], isFlagged ? reader.readUnsigned() : 0, reader);
       } else {
-        decoded.setLong(columnIndex, 0, reader.readSigned());
+        decoded.setNull(fields[i].columnIndex(), 0);
       }
     }
     return decoded;
@@ -103,5 +135,79 @@ final class RowCodec {
       varchars[i] = table.columns().get(i).type().isVarchar();
     }
     return varchars;
+  }
+
+  /** Returns whether the column needs its flag. */
+  private boolean writeValue(Field field, RowBatch rows, int rowIndex, Overlay overlay) {
+    if (field.nullable() && rows.isNull(field.columnIndex(), rowIndex)) {
+      return false;
+    }
+    long code;
+    if (field.dictionary() == null) {
+      long number = rows.getLong(field.columnIndex(), rowIndex);
+      code = field.isTimestamp() ? encodeTimestamp(number) : encodeZigzag(number);
+    } else {
+      byte[] text = rows.getBytes(field.columnIndex(), rowIndex);
+      code = field.dictionary().encode(text, overlay);
+      if (code == TextDictionary.NO_CODE) {
+        writeText(text);
+        return true;
+      }
+    }
+    if (code == 0 && !field.nullable()) {
+      return false;
+    }
+    writer.writeUnsigned(code);
+    return true;
+  }
+
+  private void writeText(byte[] text) {
+    if (UuidText.pack(text, packedUuid)) {
+      writer.writeUnsigned(UUID_CODE);
+      writer.writeRaw(packedUuid, 0, packedUuid.length);
+    } else {
+      writer.writeUnsigned((long) EMPTY_TEXT_CODE + text.length);
+      writer.writeRaw(text, 0, text.length);
+    }
+  }
+
+  private void readValue(Field field, long code, ByteReader reader) {
+    if (field.dictionary() == null) {
+      long number = field.isTimestamp() ? decodeTimestamp(code) : decodeZigzag(code);
+      decoded.setLong(field.columnIndex(), 0, number);
+    } else if (code < UUID_CODE) {
+      decoded.setBytes(field.columnIndex(), 0, field.dictionary().decode((int) code));
+    } else {
+      int start = reader.position();
+      reader.skip(code == UUID_CODE ? UuidText.PACKED_BYTES : (int) (code - EMPTY_TEXT_CODE));
+      decoded.setBytes(
+          field.columnIndex(),
+          0,
+          code == UUID_CODE
+              ? UuidText.unpack(reader.array(), start)
+              : Arrays.copyOfRange(reader.array(), start, reader.position()));
+    }
+  }
+
+  /** Years 0001 to 9999 take 59 bits, which leaves room for the unit. */
+  private static long encodeTimestamp(long micros) {
+    if (micros % 1_000 != 0) {
+      return encodeZigzag(micros) << UNIT_BITS;
+    }
+    return micros % 1_000_000 != 0
+        ? encodeZigzag(micros / 1_000) << UNIT_BITS | 1
+        : encodeZigzag(micros / 1_000_000) << UNIT_BITS | 2;
+  }
+
+  private static long decodeTimestamp(long code) {
+    return decodeZigzag(code >>> UNIT_BITS) * UNIT_MICROS[(int) code & ((1 << UNIT_BITS) - 1)];
+  }
+
+  private static long encodeZigzag(long number) {
+    return (number << 1) ^ (number >> 63);
+  }
+
+  private static long decodeZigzag(long code) {
+    return (code >>> 1) ^ -(code & 1);
   }
 }

@@ -14,11 +14,15 @@ import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.KeyIndex.Tier;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.store.InterceptedStore;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -34,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileKeyIndexTest {
   private static final int ROWS_PER_SNAPSHOT = 500;
@@ -66,10 +72,12 @@ final class FileKeyIndexTest {
     assertContent(factory.open(0), 0);
   }
 
-  /** Among 400,000 keys, about 18 pairs have the same rank. */
-  @Test
-  void matchesMapDuringConcurrentCompactionsAndCheckpoints()
+  /** Among 400,000 keys, about 18 pairs have the same rank. Their directories take 1 MB. */
+  @ParameterizedTest
+  @ValueSource(longs = {200_000, Long.MAX_VALUE})
+  void matchesMapDuringConcurrentCompactionsAndCheckpoints(long directoryCacheBytes)
       throws IOException, InterruptedException, ExecutionException {
+    factory = new FileKeyIndexFactory(directory, lake, directoryCacheBytes);
     Random random = new Random(1);
     KeyIndex index = factory.open(0);
     Map<String, String> expected = new HashMap<>();
@@ -94,9 +102,48 @@ final class FileKeyIndexTest {
     for (Future<?> task : tasks) {
       task.get();
     }
-    index.compact();
+    index.compact(Tier.SMALL);
     assertThat(listLocalFiles()).hasSizeLessThan(15);
     assertValues(restore(50), List.copyOf(expected.keySet()), expected);
+  }
+
+  /** Where the page cache cannot be dropped, as on tmpfs or macOS, this repeats cached reads. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_000, Long.MAX_VALUE})
+  void findsNewestValuesOutsideThePageCache(long directoryCacheBytes)
+      throws IOException, InterruptedException {
+    factory = new FileKeyIndexFactory(directory, lake, directoryCacheBytes);
+    KeyIndex index = factory.open(0);
+    for (int snapshotId : new int[] {40, 50, 51, 53, 54}) {
+      write(index, snapshotId);
+    }
+    for (Path file : listLocalFiles()) {
+      new ProcessBuilder("dd", "if=" + file, "iflag=nocache", "count=0").start().waitFor();
+    }
+    assertContent(index, 54);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Long.MAX_VALUE})
+  void reportsTruncationOfAnOpenRunAsDamage(long directoryCacheBytes) throws IOException {
+    factory = new FileKeyIndexFactory(directory, lake, directoryCacheBytes);
+    KeyIndex index = createCheckpoints(2);
+    try (FileChannel file =
+        FileChannel.open(listLocalFiles().getFirst(), StandardOpenOption.WRITE)) {
+      file.truncate(0);
+    }
+    assertThatThrownBy(() -> assertContent(index, 2)).isInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(() -> index.compact(Tier.SMALL)).isInstanceOf(CorruptDataException.class);
+    assertContent(restore(2), 2);
+  }
+
+  @Test
+  void cancelledCompactionLeavesItsInputs() throws IOException {
+    KeyIndex index = createCheckpoints(3);
+    index.cancelScans();
+    assertThatThrownBy(() -> index.compact(Tier.SMALL)).isInstanceOf(InterruptedIOException.class);
+    assertThat(listLocalFiles()).hasSize(3);
+    assertContent(index, 3);
   }
 
   @Test
@@ -119,7 +166,7 @@ final class FileKeyIndexTest {
     KeyIndex index = createCheckpoints(3);
     for (int snapshotId = 4; snapshotId <= 5; snapshotId++) {
       write(index, snapshotId);
-      index.compact();
+      index.compact(Tier.SMALL);
       index.checkpoint();
     }
     IndexCheckpoints.listExpiredKeys(lake).forEach(store::delete);
@@ -148,7 +195,7 @@ final class FileKeyIndexTest {
     assertContent(index, 6);
     assertContent(factory.open(0), 6);
     index = factory.open(0);
-    index.compact();
+    index.compact(Tier.SMALL);
     assertContent(index, 6);
   }
 
@@ -279,7 +326,7 @@ final class FileKeyIndexTest {
       leftovers.put(file, Files.readAllBytes(file));
       leftovers.put(file.resolveSibling(file.getFileName() + ".tmp"), new byte[5]);
     }
-    index.compact();
+    index.compact(Tier.SMALL);
     for (Map.Entry<Path, byte[]> leftover : leftovers.entrySet()) {
       Files.write(leftover.getKey(), leftover.getValue());
     }
@@ -317,7 +364,7 @@ final class FileKeyIndexTest {
   }
 
   private static KeyIndex compact(KeyIndex index) throws IOException {
-    index.compact();
+    index.compact(Tier.SMALL);
     return index;
   }
 

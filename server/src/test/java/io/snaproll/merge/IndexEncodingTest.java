@@ -5,19 +5,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.datafile.EventFixtures;
 import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.MemoryKeyIndexFactory;
+import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class IndexEncodingTest {
   private static final String UUID_TEXT = "0123abcd-4567-89ef-0123-456789abcdef";
   private static final Table KEY_TABLE = compileTable("");
+
+  private final Overlay overlay = new Overlay();
+  private final KeyIndex index;
+
+  IndexEncodingTest() throws IOException {
+    index =
+        new MemoryKeyIndexFactory(
+                new MemoryKeyIndexFactory.Disk(), MergeModel.createLake(new HeapStore()))
+            .open(0);
+  }
 
   @Test
   void keepsKeyEncodingAndBucketStable() {
@@ -59,10 +74,11 @@ final class IndexEncodingTest {
   void decodesEveryColumnType() throws IOException {
     for (Table table : EventFixtures.createLake(new HeapStore(), 1).schema().tables()) {
       RowBatch rows = EventFixtures.createRows(table, 500, 0.3, new Random(1));
+      replaceForbiddenNulls(rows);
       List<String> expected = EventFixtures.formatRows(List.of(rows));
-      RowCodec codec = new RowCodec(table);
+      RowCodec codec = new RowCodec(table, index);
       for (int i = 0; i < rows.rowCount(); i++) {
-        byte[] value = codec.encode(rows, i).toByteArray();
+        byte[] value = codec.encode(rows, i, overlay).toByteArray();
         assertThat(RowCodec.getVersion(value))
             .isEqualTo(rows.getLong(table.versionColumnIndex(), i));
         assertThat(RowCodec.isTombstone(value)).isEqualTo(rows.isDeleted(i));
@@ -75,12 +91,59 @@ final class IndexEncodingTest {
   }
 
   @Test
-  void readsAppendedColumnAsNull() {
+  void readsAppendedColumnAsNull() throws IOException {
     RowBatch rows = createKeyRow("a", "b");
-    byte[] value = new RowCodec(rows.table()).encode(rows, 0).toByteArray();
+    byte[] value = new RowCodec(rows.table(), index).encode(rows, 0, overlay).toByteArray();
     assertThat(RowCodec.isTombstone(value)).isFalse();
-    RowBatch decoded = new RowCodec(compileTable("note VARCHAR,")).decode(value, rows, 0);
+    RowBatch decoded = new RowCodec(compileTable("note VARCHAR,"), index).decode(value, rows, 0);
     assertThat(EventFixtures.formatRows(List.of(decoded))).containsExactly("a|b|7|null:|false");
+  }
+
+  @Test
+  void decodesTextsAndTimestampsWithTheStoredDictionary() throws IOException {
+    Table table = compileTable("note VARCHAR NOT NULL, tag VARCHAR, at_time TIMESTAMPTZ NOT NULL,");
+    long[] times = {
+      0, 1, -1, 1_000, -7_000_000, -62_135_596_800_000_000L, 253_402_300_799_999_999L
+    };
+    List<String> texts =
+        new ArrayList<>(List.of("first", UUID_TEXT, UUID_TEXT.replace('a', 'A'), "x".repeat(300)));
+    IntStream.range(0, 2 * TextDictionary.MAX_SIZE).forEach(i -> texts.add("text" + i));
+    texts.addAll(List.of("", "first"));
+    RowBatch rows = new RowBatch(table);
+    List<byte[]> values = new ArrayList<>();
+    RowCodec codec = new RowCodec(table, index);
+    for (int i = 0; i < texts.size(); i++) {
+      rows.addRow();
+      rows.setBytes(0, i, new byte[] {'a'});
+      rows.setBytes(1, i, new byte[] {'b'});
+      rows.setLong(2, i, 1);
+      rows.setBytes(3, i, texts.get(i).getBytes(UTF_8));
+      if (i % 3 != 0) {
+        rows.setBytes(4, i, texts.reversed().get(i).getBytes(UTF_8));
+      }
+      rows.setLong(5, i, times[i % times.length]);
+      values.add(codec.encode(rows, i, overlay).toByteArray());
+    }
+    assertThat(values.getFirst()).as("a version, flags and the unit of a timestamp").hasSize(3);
+    assertThat(values.get(1).length).isLessThan(UUID_TEXT.length());
+
+    index.write(1, overlay);
+    RowCodec reopened = new RowCodec(table, index);
+    List<String> expected = EventFixtures.formatRows(List.of(rows));
+    for (int i = rows.rowCount() - 1; i >= 0; i--) {
+      assertThat(reopened.encode(rows, i, new Overlay()).toByteArray()).isEqualTo(values.get(i));
+      assertThat(EventFixtures.formatRows(List.of(reopened.decode(values.get(i), rows, i))))
+          .containsExactly(expected.get(i));
+    }
+  }
+
+  /** The fixture has NULLs that ingest refuses. */
+  private static void replaceForbiddenNulls(RowBatch rows) {
+    for (int columnIndex = 0; columnIndex < rows.table().columns().size(); columnIndex++) {
+      if (!rows.table().columns().get(columnIndex).nullable()) {
+        Arrays.fill(rows.nullArray(columnIndex), 0, rows.rowCount(), false);
+      }
+    }
   }
 
   private static byte[] encodeKey(String first, String second) {

@@ -1,7 +1,9 @@
 package io.snaproll.merge.index;
 
+import io.snaproll.merge.index.KeyIndex.Tier;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Size-tiered compaction. A row is rewritten once each time the data after it has grown by the
@@ -14,36 +16,54 @@ final class Compaction {
   /** A smaller run is merged with whatever follows it, so that a slow stream leaves few files. */
   private static final long MIN_RUN_BYTES = 256 << 10;
 
-  private static final long MAX_OUTPUT_BYTES = RunLayout.MAX_OFFSET / 4;
+  private static final long MAX_SMALL_OUTPUT_BYTES = 256L << 20;
+
+  /** Bounds the temporary disk space, the time of a compaction and the size of an object. */
+  private static final long MAX_OUTPUT_BYTES = 256L << 30;
+
   private static final long EXHAUSTED = Long.MAX_VALUE;
 
   private Compaction() {}
 
+  static Tier getTier(long sizeBytes) {
+    return sizeBytes <= MAX_SMALL_OUTPUT_BYTES ? Tier.SMALL : Tier.LARGE;
+  }
+
   /**
-   * Returns the newest of {@code runs} that are due to be merged: none, or at least two. Buckets
-   * grow at the same rate, so their fan-ins differ, or their largest compactions would coincide.
+   * Returns how many of the newest runs are due to be merged: none, or at least two. Buckets grow
+   * at the same rate, so their fan-ins differ, or their largest compactions would coincide.
+   *
+   * @param runSizes in bytes, oldest first
    */
-  static List<Run> selectInputs(List<Run> runs, int bucketId) {
+  static int countInputs(long[] runSizes, int bucketId, Tier tier, long freeDiskBytes) {
     int fanIn = MIN_FAN_IN + bucketId % FAN_IN_COUNT;
-    int firstIndex = runs.size();
+    long maxOutputBytes =
+        Math.min(tier == Tier.SMALL ? MAX_SMALL_OUTPUT_BYTES : MAX_OUTPUT_BYTES, freeDiskBytes / 2);
+    int inputCount = 0;
     long newerBytes = 0;
-    for (int i = runs.size() - 1; i >= 0; i--) {
-      long sizeBytes = runs.get(i).sizeBytes();
-      if (newerBytes + sizeBytes > MAX_OUTPUT_BYTES) {
-        break;
-      }
-      if (newerBytes > 0 && (sizeBytes < MIN_RUN_BYTES || sizeBytes * (fanIn - 1) <= newerBytes)) {
-        firstIndex = i;
+    for (int i = runSizes.length - 1; i >= 0 && newerBytes + runSizes[i] <= maxOutputBytes; i--) {
+      long sizeBytes = runSizes[i];
+      boolean reachesFinalSize =
+          sizeBytes < MAX_OUTPUT_BYTES / 2 && newerBytes + sizeBytes >= MAX_OUTPUT_BYTES * 3 / 4;
+      if (newerBytes > 0
+          && getTier(newerBytes + sizeBytes) == tier
+          && (sizeBytes < MIN_RUN_BYTES
+              || sizeBytes * (fanIn - 1) <= newerBytes
+              || reachesFinalSize)) {
+        inputCount = runSizes.length - i;
       }
       newerBytes += sizeBytes;
     }
-    return runs.subList(firstIndex, runs.size());
+    return inputCount;
   }
 
   /** Appends each key of {@code inputs}, which are ordered by age, with its newest value. */
-  static void merge(List<Run> inputs, RunWriter writer) throws IOException {
+  static void merge(List<Run> inputs, RunWriter writer, BooleanSupplier isCancelled)
+      throws IOException {
     EntryCursor[] cursors =
-        inputs.reversed().stream().map(Run::openCursor).toArray(EntryCursor[]::new);
+        inputs.reversed().stream()
+            .map(run -> new RunScan(run, isCancelled))
+            .toArray(EntryCursor[]::new);
     // The rank above the cursor's index: the minimum is the newest entry of the lowest rank.
     long[] heads = new long[cursors.length];
     for (int i = 0; i < cursors.length; i++) {

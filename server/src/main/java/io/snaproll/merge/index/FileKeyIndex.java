@@ -44,9 +44,12 @@ final class FileKeyIndex implements KeyIndex {
   private final int bucketId;
   private final Path directory;
   private final IndexCheckpoints checkpoints;
+  private final DirectoryCache directoryCache;
   private final RunSet runSet = new RunSet();
+  private volatile boolean cancelled;
 
-  FileKeyIndex(Lake lake, int bucketId, Path directory) {
+  FileKeyIndex(Lake lake, int bucketId, Path directory, DirectoryCache directoryCache) {
+    this.directoryCache = directoryCache;
     this.lake = lake;
     this.bucketId = bucketId;
     this.directory = directory;
@@ -82,12 +85,10 @@ final class FileKeyIndex implements KeyIndex {
   }
 
   @Override
-  public void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values)
+  public int getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values)
       throws IOException {
     try (RunSet.Lease lease = runSet.leaseAll()) {
-      for (int i = lease.runs.size() - 1; i >= 0; i--) {
-        lease.runs.get(i).getAll(keys, firstKeyIndex, values);
-      }
+      return new Lookup(lease.runs, keys, firstKeyIndex, values).run();
     }
   }
 
@@ -107,15 +108,19 @@ final class FileKeyIndex implements KeyIndex {
             writer.finish();
           }
         });
+    loadDirectories(Tier.SMALL);
   }
 
   @Override
-  public void compact() throws IOException {
-    try (RunSet.Lease lease = runSet.leaseCompactionInputs(bucketId)) {
+  public void compact(Tier tier) throws IOException {
+    long freeDiskBytes = directory.toFile().getUsableSpace();
+    try (RunSet.Lease lease = runSet.leaseCompactionInputs(bucketId, tier, freeDiskBytes)) {
       if (!lease.runs.isEmpty()) {
         mergeRuns(lease.runs);
+        lease.runs.forEach(directoryCache::evict);
       }
     }
+    loadDirectories(tier);
     deleteUnusedRuns();
   }
 
@@ -129,11 +134,16 @@ final class FileKeyIndex implements KeyIndex {
           file -> {
             Run run = Objects.requireNonNull(runs.get(file.digest()));
             // Otherwise one damaged block would be in both retained checkpoints.
-            run.verify();
-            lake.store().putFile(file.key(), run.file());
+            new RunScan(run, () -> cancelled).verify();
+            lake.store().putFile(file.key(), run.file().path);
           });
     }
     deleteUnusedRuns();
+  }
+
+  @Override
+  public void cancelScans() {
+    cancelled = true;
   }
 
   @Override
@@ -142,9 +152,23 @@ final class FileKeyIndex implements KeyIndex {
     deleteUnusedRuns();
   }
 
-  void close() throws IOException {
-    for (Run run : runSet.listOpenRuns()) {
-      run.close();
+  void close() {
+    runSet.listOpenRuns().forEach(this::closeRun);
+  }
+
+  private void closeRun(Run run) {
+    directoryCache.evict(run);
+    run.close();
+  }
+
+  /** Newest first, because those are the smallest. */
+  private void loadDirectories(Tier tier) throws IOException {
+    try (RunSet.Lease lease = runSet.leaseAll()) {
+      for (Run run : lease.runs.reversed()) {
+        if (Compaction.getTier(run.sizeBytes()) == tier && !cancelled) {
+          directoryCache.load(run);
+        }
+      }
     }
   }
 
@@ -168,7 +192,7 @@ final class FileKeyIndex implements KeyIndex {
         range,
         file -> {
           try (RunWriter writer = new RunWriter(file, getIdentity(range), entryCount, entryBytes)) {
-            Compaction.merge(inputs, writer);
+            Compaction.merge(inputs, writer, () -> cancelled);
             writer.finish();
           }
         });
@@ -202,7 +226,7 @@ final class FileKeyIndex implements KeyIndex {
   /** Returns null if the file is damaged. */
   private @Nullable FileDigest verifyRun(Path file, Range range) throws IOException {
     try (Run run = Run.open(file, getIdentity(range))) {
-      run.verify();
+      new RunScan(run, () -> cancelled).verify();
       return run.getDigest();
     } catch (CorruptDataException e) {
       return null;
@@ -226,13 +250,11 @@ final class FileKeyIndex implements KeyIndex {
     if (unused.isEmpty()) {
       return;
     }
-    for (Run run : unused) {
-      run.close();
-    }
+    unused.forEach(this::closeRun);
     // The name of their replacement must be durable first.
     syncFile(directory);
     for (Run run : unused) {
-      Files.delete(run.file());
+      Files.delete(run.file().path);
     }
   }
 

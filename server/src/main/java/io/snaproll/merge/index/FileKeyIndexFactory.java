@@ -2,9 +2,10 @@ package io.snaproll.merge.index;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.sun.management.OperatingSystemMXBean;
 import io.snaproll.lake.Lake;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -12,11 +13,21 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A {@link FileKeyIndex} for each bucket, in {@code <dataDirectory>/index/<bucket>/}. */
 public final class FileKeyIndexFactory implements KeyIndexFactory {
+  private static final long JVM_OVERHEAD_BYTES = 256L << 20;
+  private static final long MIN_DIRECTORY_CACHE_BYTES = 64L << 20;
+
+  private final DirectoryCache directoryCache;
   private final Path rootDirectory;
   private final Lake lake;
   private final Map<Integer, FileKeyIndex> openIndexes = new ConcurrentHashMap<>();
 
+  /** Directories may take half of the machine's or container's memory that the JVM leaves. */
   public FileKeyIndexFactory(Path dataDirectory, Lake lake) {
+    this(dataDirectory, lake, Math.max(MIN_DIRECTORY_CACHE_BYTES, computeSpareMemoryBytes() / 2));
+  }
+
+  public FileKeyIndexFactory(Path dataDirectory, Lake lake, long directoryCacheBytes) {
+    directoryCache = new DirectoryCache(directoryCacheBytes);
     this.lake = lake;
     rootDirectory = dataDirectory.resolve("index");
   }
@@ -24,7 +35,7 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   @Override
   public KeyIndex open(int bucketId) throws IOException {
     closeIndex(bucketId);
-    FileKeyIndex index = new FileKeyIndex(lake, bucketId, getDirectory(bucketId));
+    FileKeyIndex index = new FileKeyIndex(lake, bucketId, getDirectory(bucketId), directoryCache);
     openIndexes.put(bucketId, index);
     index.openRuns();
     return index;
@@ -38,13 +49,7 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
 
   @Override
   public void close() {
-    try {
-      for (int bucketId : openIndexes.keySet()) {
-        closeIndex(bucketId);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    openIndexes.keySet().forEach(this::closeIndex);
   }
 
   static void deleteRecursively(Path path) throws IOException {
@@ -53,7 +58,13 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
     }
   }
 
-  private void closeIndex(int bucketId) throws IOException {
+  private static long computeSpareMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        - Runtime.getRuntime().maxMemory()
+        - JVM_OVERHEAD_BYTES;
+  }
+
+  private void closeIndex(int bucketId) {
     FileKeyIndex index = openIndexes.remove(bucketId);
     if (index != null) {
       index.close();

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Encoded keys in one array, with their XXH3 hashes, which are part of the lake format. One thread
@@ -28,6 +29,27 @@ public final class KeyBatch {
     KeyBatch batch = new KeyBatch(1, key.length);
     batch.add(key, key.length, computeHash(key, 0, key.length));
     return batch;
+  }
+
+  public static KeyBatch concatenate(List<KeyBatch> batches) {
+    if (batches.size() == 1) {
+      return batches.getFirst();
+    }
+    int keyCount = 0;
+    int byteCount = 0;
+    for (KeyBatch batch : batches) {
+      keyCount += batch.size;
+      byteCount += batch.bytes.size();
+    }
+    KeyBatch result = new KeyBatch(keyCount, Math.ceilDiv(byteCount, Math.max(keyCount, 1)));
+    for (KeyBatch batch : batches) {
+      System.arraycopy(batch.hashes, 0, result.hashes, result.size, batch.size);
+      for (int i = 1; i <= batch.size; i++) {
+        result.offsets[++result.size] = result.bytes.size() + batch.offsets[i];
+      }
+      result.bytes.writeRaw(batch.bytes.array(), 0, batch.bytes.size());
+    }
+    return result;
   }
 
   public static long computeHash(byte[] array, int offset, int length) {

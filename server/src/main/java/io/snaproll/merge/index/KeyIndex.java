@@ -5,27 +5,44 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The current row of every key of one bucket, at one snapshot. A crash may take the index back to
- * an earlier write, but never into the middle of one. One read, one write, one checkpoint and any
- * number of compactions may run at the same time. CorruptDataException from any method means that
- * the local copy is damaged.
+ * an earlier write, but never into the middle of one. One read, one write, one checkpoint, one
+ * large compaction and any number of small ones may run at the same time. CorruptDataException from
+ * any method means that the local copy is damaged.
  */
 public interface KeyIndex {
+  /** A small compaction takes seconds at most. A large one can take half an hour. */
+  enum Tier {
+    SMALL,
+    LARGE
+  }
+
   /** Returns the snapshot id of the last write, or 0. */
   long getSnapshotId();
 
   /**
    * Sets each null {@code values[i]} to the value of key {@code firstKeyIndex + i}, if it has one.
+   * Returns the number of disk reads, which overlap.
    */
-  void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) throws IOException;
+  int getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) throws IOException;
+
+  /** Returns the value of the first key of {@code keys}, if it has one. */
+  default byte @Nullable [] get(KeyBatch keys) throws IOException {
+    byte[] @Nullable [] values = new byte[1][];
+    getAll(keys, 0, values);
+    return values[0];
+  }
 
   /** Atomically adds {@code overlay}: the rows that changed from the last write to a later id. */
   void write(long snapshotId, Overlay overlay) throws IOException;
 
-  /** Reorganizes the earlier writes if that is due. Call it after each write. */
-  void compact() throws IOException;
+  /** Reorganizes the earlier writes if that is due. Call it for each tier after a write. */
+  void compact(Tier tier) throws IOException;
 
   /** Uploads the current state through {@link IndexCheckpoints}. */
   void checkpoint() throws IOException;
+
+  /** Makes running and later compactions and checkpoints fail soon. Does not block. */
+  void cancelScans();
 
   /**
    * Advances to the newest valid checkpoint at or before {@code maxSnapshotId}, unless the index is

@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>The directory: a slot for each of {@code blockCount} equal ranges of ranks, and a last one
- *       that ends the last block. A slot is a Bloom filter of three words, then the block's file
- *       offset in 40 bits below a 24-bit check of the slot. So one cache miss proves a key absent.
+ *       that ends the last block; see {@link Slots}. One cache miss proves a key absent.
  *   <li>The blocks: the entries of a range in index order, then their checksum. An empty block has
  *       no bytes.
  *   <li>The {@link Footer} in its envelope, then the envelope's length in 4 bytes.
@@ -21,17 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunLayout {
   /** The version covers the encodings of keys and rows too. */
-  static final StoredFormat FORMAT = new StoredFormat("key-index", 2);
+  static final StoredFormat FORMAT = new StoredFormat("key-index", 3);
 
-  static final int SLOT_BYTES = 4 * Long.BYTES;
   static final int CHECKSUM_BYTES = Integer.BYTES;
 
-  private static final int OFFSET_BITS = 40;
-  static final long MAX_OFFSET = (1L << OFFSET_BITS) - 1;
+  /** 2 directory bytes for each key: 0.2% of the probes for absent keys read a block. */
+  private static final int ENTRIES_PER_BLOCK = 32;
 
-  /** With 16 filter bits for each key, 0.2% of the probes for absent keys read a block. */
-  private static final int ENTRIES_PER_BLOCK = 12;
+  /** 1.3 bytes and 1.4%. Large runs are few, and their directories take nearly all the memory. */
+  private static final int ENTRIES_PER_BLOCK_OF_LARGE_RUN = 48;
 
+  private static final int MIN_LARGE_RUN_ENTRY_COUNT = 2_000_000;
   private static final int MAX_MEAN_BLOCK_BYTES = 4096;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
@@ -76,26 +75,14 @@ final class RunLayout {
 
   static int computeBlockCount(long entryCount, long entryBytes) {
     long countForLongEntries = Math.min(entryCount, entryBytes / MAX_MEAN_BLOCK_BYTES);
+    int entriesPerBlock =
+        entryCount < MIN_LARGE_RUN_ENTRY_COUNT ? ENTRIES_PER_BLOCK : ENTRIES_PER_BLOCK_OF_LARGE_RUN;
     return Math.clamp(
-        Math.max(entryCount / ENTRIES_PER_BLOCK, countForLongEntries), 1, Integer.MAX_VALUE - 1);
+        Math.max(entryCount / entriesPerBlock, countForLongEntries), 1, Integer.MAX_VALUE - 1);
   }
 
   static int computeBlockIndex(long hash, int blockCount) {
     return (int) ((EntryCursor.getRank(hash) * blockCount) >>> Integer.SIZE);
-  }
-
-  /** Returns a key's bits in filter word 0, 1 or 2: one in each half. */
-  static long computeFilterBits(long hash, int wordIndex) {
-    long bits = (hash * GOLDEN_RATIO) >>> (Long.SIZE - 10 * (wordIndex + 1));
-    return (1L << (bits & 31)) | (1L << ((bits >>> 5) | 32));
-  }
-
-  /** Returns the last word of a slot: {@code offset} and the check. */
-  static long sealSlot(long seed, int blockIndex, long word0, long word1, long word2, long offset) {
-    long check =
-        multiplyAndFold(word0 ^ 0xA0761D6478BD642FL, word1 ^ 0xE7037ED1A0B428DBL)
-            ^ multiplyAndFold(word2 ^ 0x8EBC6AF09C88C6E3L, offset ^ computeSalt(seed, blockIndex));
-    return (check & ~MAX_OFFSET) | offset;
   }
 
   static int computeBlockChecksum(long seed, int blockIndex, byte[] array, int offset, int length) {
@@ -104,11 +91,7 @@ final class RunLayout {
     return (int) (checksum.getValue() ^ computeSalt(seed, blockIndex));
   }
 
-  private static long computeSalt(long seed, int blockIndex) {
+  static long computeSalt(long seed, int blockIndex) {
     return seed + blockIndex * GOLDEN_RATIO;
-  }
-
-  private static long multiplyAndFold(long first, long second) {
-    return (first * second) ^ Math.multiplyHigh(first, second);
   }
 }

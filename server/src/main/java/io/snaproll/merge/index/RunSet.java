@@ -1,8 +1,10 @@
 package io.snaproll.merge.index;
 
 import com.google.common.collect.ImmutableList;
+import io.snaproll.merge.index.KeyIndex.Tier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The current runs of an index, and the replaced ones that a task may still read. Thread-safe; no
@@ -43,16 +45,20 @@ final class RunSet {
     return new Lease(runs, false);
   }
 
-  /** Leases the inputs of a compaction, among the runs after those of the running ones. */
-  synchronized Lease leaseCompactionInputs(int bucketId) {
-    int firstIndex = 0;
-    for (Lease lease : leases) {
-      if (lease.isCompaction && !lease.runs.isEmpty()) {
-        firstIndex = Math.max(firstIndex, runs.indexOf(lease.runs.getLast()) + 1);
-      }
-    }
-    return new Lease(
-        Compaction.selectInputs(runs.subList(firstIndex, runs.size()), bucketId), true);
+  /**
+   * Leases the inputs of a compaction: a small one's come after those of the running ones, and a
+   * large one's before them.
+   */
+  synchronized Lease leaseCompactionInputs(int bucketId, Tier tier, long freeDiskBytes) {
+    Predicate<Run> isFree =
+        run -> leases.stream().noneMatch(lease -> lease.isCompaction && lease.runs.contains(run));
+    List<Run> free =
+        tier == Tier.LARGE
+            ? runs.stream().takeWhile(isFree).toList()
+            : runs.reversed().stream().takeWhile(isFree).toList().reversed();
+    long[] sizes = free.stream().mapToLong(Run::sizeBytes).toArray();
+    int inputCount = Compaction.countInputs(sizes, bucketId, tier, freeDiskBytes);
+    return new Lease(free.subList(free.size() - inputCount, free.size()), true);
   }
 
   /** Adds a run in place of those whose ranges it includes. */

@@ -1,7 +1,6 @@
 package io.snaproll.merge.index;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -11,6 +10,7 @@ import io.snaproll.common.Json;
 import io.snaproll.merge.index.RunLayout.Footer;
 import io.snaproll.merge.index.RunLayout.Identity;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -29,16 +29,14 @@ final class RunWriter implements AutoCloseable {
   private final Identity identity;
   private final long seed;
   private final int blockCount;
-  private final ByteBuffer slots = ByteBuffer.allocate(BUFFER_BYTES / 8).order(LITTLE_ENDIAN);
+  private final ByteBuffer slots = ByteBuffer.allocateDirect(BUFFER_BYTES / 16);
+  private final MemorySegment slotSegment = MemorySegment.ofBuffer(slots);
   private final ByteWriter blocks = new ByteWriter(BUFFER_BYTES + BUFFER_BYTES / 8);
   private long slotsFileOffset;
   private long blocksFileOffset;
   private long syncedFileOffset;
   private int blockIndex;
   private int blockStart;
-  private long filterWord0;
-  private long filterWord1;
-  private long filterWord2;
   private long entryCount;
   private long entryBytes;
   private int checksum;
@@ -49,7 +47,7 @@ final class RunWriter implements AutoCloseable {
     this.identity = identity;
     seed = identity.computeSeed();
     blockCount = RunLayout.computeBlockCount(maxEntryCount, maxEntryBytes);
-    blocksFileOffset = (blockCount + 1L) * RunLayout.SLOT_BYTES;
+    blocksFileOffset = (blockCount + 1L) * Slots.SLOT_BYTES;
     channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
   }
 
@@ -61,9 +59,7 @@ final class RunWriter implements AutoCloseable {
       finishBlock();
     }
     checkState(blockIndex == targetIndex, "an entry of block %s is out of order", targetIndex);
-    filterWord0 |= RunLayout.computeFilterBits(hash, 0);
-    filterWord1 |= RunLayout.computeFilterBits(hash, 1);
-    filterWord2 |= RunLayout.computeFilterBits(hash, 2);
+    Slots.addKey(slotSegment, slots.position(), hash);
     blocks.writeRaw(cursor.array, cursor.offset, cursor.end - cursor.offset);
     entryCount++;
   }
@@ -90,13 +86,9 @@ final class RunWriter implements AutoCloseable {
 
   private void finishBlock() throws IOException {
     long offset = blocksFileOffset + blockStart;
-    checkState(offset <= RunLayout.MAX_OFFSET, "%s exceeds the size limit of a run", identity);
-    slots.putLong(filterWord0).putLong(filterWord1).putLong(filterWord2);
-    slots.putLong(
-        RunLayout.sealSlot(seed, blockIndex, filterWord0, filterWord1, filterWord2, offset));
-    filterWord0 = 0;
-    filterWord1 = 0;
-    filterWord2 = 0;
+    checkState(offset <= Slots.MAX_OFFSET, "%s exceeds the size limit of a run", identity);
+    Slots.seal(slotSegment, slots.position(), RunLayout.computeSalt(seed, blockIndex), offset);
+    slots.position(slots.position() + Slots.SLOT_BYTES);
     int length = blocks.size() - blockStart;
     if (length > 0) {
       int blockChecksum =
@@ -124,6 +116,7 @@ final class RunWriter implements AutoCloseable {
   private void flushSlots() throws IOException {
     slotsFileOffset = writeFully(slots.flip(), slotsFileOffset);
     slots.clear();
+    slotSegment.fill((byte) 0);
   }
 
   private void flushBlocks() throws IOException {

@@ -114,7 +114,7 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
-    public void getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values)
+    public int getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values)
         throws IOException {
       State state = readState();
       for (int i = 0; i < values.length; i++) {
@@ -124,6 +124,7 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
           values[i] = state.rows().get(new ByteReader(key.array()).readBytes());
         }
       }
+      return 0;
     }
 
     /** Like a file's new name, a write is durable only once a later call has synced it. */
@@ -138,11 +139,14 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
-    public void compact() throws IOException {
-      if (++compactCallCount % COMPACT_CALLS_PER_SYNC == 0) {
+    public void compact(Tier tier) throws IOException {
+      if (tier == Tier.SMALL && ++compactCallCount % COMPACT_CALLS_PER_SYNC == 0) {
         volume.synced = readState();
       }
     }
+
+    @Override
+    public void cancelScans() {}
 
     @Override
     public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {

@@ -1,0 +1,77 @@
+package io.snaproll.merge;
+
+import io.snaproll.common.ByteReader;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.Overlay;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Numbers the first short texts that a bucket stores in one column. It only grows, and is itself an
+ * entry of the index. Like every entry it is a function of the log alone, so that the runs of
+ * different replicas agree on the codes. One thread at a time uses a dictionary.
+ */
+final class TextDictionary {
+  static final int MAX_SIZE = 64;
+  static final int NO_CODE = -1;
+
+  private static final int MAX_TEXT_BYTES = 32;
+
+  private final KeyBatch key;
+  private final List<byte[]> texts = new ArrayList<>();
+
+  @SuppressWarnings("UndefinedEquals") // The strategy compares contents.
+  private final Object2IntMap<byte[]> codesByText =
+      new Object2IntOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+
+  TextDictionary(int tableId, int columnIndex) {
+    ByteWriter writer = new ByteWriter();
+    // The key of a row never starts with a zero byte.
+    writer.writeByte(0);
+    writer.writeUnsigned(tableId);
+    writer.writeUnsigned(columnIndex);
+    key = KeyBatch.of(writer.toByteArray());
+    codesByText.defaultReturnValue(NO_CODE);
+  }
+
+  /** Reads the stored texts. Call it once, before any other method. */
+  void load(KeyIndex index) throws IOException {
+    byte[] value = index.get(key);
+    if (value != null) {
+      for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); ) {
+        add(reader.readBytes());
+      }
+    }
+  }
+
+  /** Returns the code of {@code text}, or NO_CODE. A new code is saved in {@code overlay}. */
+  int encode(byte[] text, Overlay overlay) {
+    if (text.length > MAX_TEXT_BYTES) {
+      return NO_CODE;
+    }
+    int code = codesByText.getInt(text);
+    if (code != NO_CODE || texts.size() == MAX_SIZE) {
+      return code;
+    }
+    add(text);
+    ByteWriter value = new ByteWriter();
+    texts.forEach(value::writeBytes);
+    overlay.put(key, 0, value);
+    return texts.size() - 1;
+  }
+
+  byte[] decode(int code) {
+    return texts.get(code);
+  }
+
+  private void add(byte[] text) {
+    codesByText.put(text, texts.size());
+    texts.add(text);
+  }
+}

@@ -1,0 +1,118 @@
+package io.snaproll.merge.index;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.snaproll.merge.index.Run.Extent;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of {@link KeyIndex#getAll}. Each key visits the runs from the newest to the oldest, and
+ * is suspended where a read misses the page cache. The other keys go on meanwhile, so their disk
+ * reads overlap, and none is made that a sequential search would not make.
+ */
+final class Lookup {
+  private record Read(int valueIndex, int runIndex, Extent extent) {}
+
+  private final List<Run> runs;
+  private final KeyBatch keys;
+  private final int firstKeyIndex;
+  private final byte[] @Nullable [] values;
+  private final Queue<Read> pendingReads = new ArrayDeque<>();
+  private final EntryView entry = new EntryView();
+  private byte[] block = {};
+
+  /** {@code runs} are oldest first. */
+  Lookup(List<Run> runs, KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) {
+    this.runs = runs;
+    this.keys = keys;
+    this.firstKeyIndex = firstKeyIndex;
+    this.values = values;
+  }
+
+  /** Returns the number of reads that missed the page cache. */
+  int run() throws IOException {
+    searchCachedParts();
+    int readCount = 0;
+    for (Read read; (read = pendingReads.poll()) != null; readCount++) {
+      RunFile file = runs.get(read.runIndex()).file();
+      boolean isSettled =
+          finishRead(read, file.read(read.extent().fileOffset(), read.extent().length()));
+      for (int runIndex = read.runIndex() - 1; runIndex >= 0 && !isSettled; runIndex--) {
+        isSettled = search(read.valueIndex(), runIndex);
+      }
+    }
+    return readCount;
+  }
+
+  /** Takes all keys through one run at a time, which overlaps the cache misses of its filters. */
+  private void searchCachedParts() throws IOException {
+    int[] valueIndexes = new int[values.length];
+    long[] hashes = new long[values.length];
+    boolean[] mayContain = new boolean[values.length];
+    int count = 0;
+    for (int i = 0; i < values.length; i++) {
+      valueIndexes[count] = i;
+      hashes[count] = getHash(i);
+      count += values[i] == null ? 1 : 0;
+    }
+    for (int runIndex = runs.size() - 1; runIndex >= 0; runIndex--) {
+      runs.get(runIndex).filter(hashes, count, mayContain);
+      for (int i = count - 1; i >= 0; i--) {
+        if (mayContain[i] && search(valueIndexes[i], runIndex)) {
+          count--;
+          valueIndexes[i] = valueIndexes[count];
+          hashes[i] = hashes[count];
+        }
+      }
+    }
+  }
+
+  /** Returns whether the key is settled: found in the run, or suspended in it. */
+  private boolean search(int valueIndex, int runIndex) throws IOException {
+    return startRead(valueIndex, runIndex, runs.get(runIndex).locate(getHash(valueIndex)));
+  }
+
+  private boolean startRead(int valueIndex, int runIndex, @Nullable Extent extent)
+      throws IOException {
+    if (extent == null) {
+      return false;
+    }
+    Read read = new Read(valueIndex, runIndex, extent);
+    MemorySegment content = runs.get(runIndex).file().tryRead(extent.fileOffset(), extent.length());
+    return content == null ? pendingReads.add(read) : finishRead(read, content);
+  }
+
+  private boolean finishRead(Read read, MemorySegment content) throws IOException {
+    Run run = runs.get(read.runIndex());
+    Extent extent = read.extent();
+    if (!extent.isBlock()) {
+      run.checkSlots(content, extent.blockIndex(), 2);
+      return startRead(
+          read.valueIndex(),
+          read.runIndex(),
+          run.locateBlock(content, 0, getHash(read.valueIndex())));
+    }
+    if (block.length < extent.length()) {
+      block = new byte[extent.length() + extent.length() / 2];
+    }
+    MemorySegment.copy(content, JAVA_BYTE, 0, block, 0, extent.length());
+    int entriesEnd = run.checkBlock(extent.blockIndex(), block, 0, extent.length());
+    for (int offset = 0; offset < entriesEnd; offset = entry.end) {
+      entry.moveTo(block, offset);
+      if (keys.matches(firstKeyIndex + read.valueIndex(), entry)) {
+        values[read.valueIndex()] = entry.copyValue();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private long getHash(int valueIndex) {
+    return keys.getHash(firstKeyIndex + valueIndex);
+  }
+}
