@@ -18,6 +18,7 @@ public final class Cluster {
   private final LogFollower follower;
   private final Proposer proposer;
   private final Peers peers;
+  private final Sequencer sequencer;
   private final FailoverMonitor failoverMonitor;
 
   /** Blocks while it reads the log. Nothing runs until {@link #start}. */
@@ -34,7 +35,7 @@ public final class Cluster {
             environment, transport, commitLog, commitLog.loadLatestState(), self, logExecutor);
     proposer = new Proposer(environment, transport, follower, logExecutor);
     peers = new Peers(environment, transport, follower, self);
-    Sequencer sequencer =
+    sequencer =
         new Sequencer(
             environment, transport, commitLog, follower, self, lake.config(), logExecutor);
     failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers);
@@ -42,9 +43,16 @@ public final class Cluster {
 
   public void start() {
     proposer.start();
+    sequencer.start();
     follower.start();
     peers.start();
     failoverMonitor.start(environment, logExecutor);
+  }
+
+  /** Hands over the leadership, and asks the other nodes to stop reading from this one. */
+  public void beginShutdown() {
+    peers.announceShutdown();
+    logExecutor.execute(failoverMonitor::transferLeadershipIfDue);
   }
 
   public Environment environment() {

@@ -1,5 +1,6 @@
 package io.snaproll.cluster;
 
+import java.util.Comparator;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
@@ -21,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * member keeps appending; so a cut-off node does not depose a working leader, while a sole survivor
  * still takes over. Durations are counted in ticks, so that this node's own pause does not look
  * like a peer's failure. Runs on the log executor.
+ *
+ * <p>A leader that shuts down names its successor. So does one that only serves, because the
+ * leader's work would make it the slowest serving node.
  */
 final class FailoverMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverMonitor.class);
@@ -30,6 +34,10 @@ final class FailoverMonitor {
   private static final int CLAIM_TICKS_PER_RANK = 3;
   private static final int REMOVAL_TICKS = 100;
   private static final int PROOF_OF_LIFE_TICKS = 5;
+
+  /** Limits how often a successor that others cannot reach interrupts the commits. */
+  private static final int MIN_TERM_TICKS = 100;
+
   private static final long MINORITY_CLAIM_IDLE_MILLIS = 2_000;
 
   private final Member self;
@@ -44,6 +52,7 @@ final class FailoverMonitor {
   private @Nullable Member knownLeader;
   private int leaderFailureTickCount;
   private long tickCount;
+  private long termStartTickCount;
   private boolean joining;
 
   FailoverMonitor(
@@ -59,6 +68,17 @@ final class FailoverMonitor {
     environment.repeat(TICK_MILLIS, logExecutor, this::tick);
   }
 
+  void transferLeadershipIfDue() {
+    boolean mustTransfer = !peers.canLead(self);
+    if (sequencer.isLeader()
+        && (mustTransfer || tickCount - termStartTickCount >= MIN_TERM_TICKS)) {
+      listCandidates().stream()
+          .findFirst()
+          .filter(best -> mustTransfer || getPenalty(best) < getPenalty(self))
+          .ifPresent(sequencer::transferLeadership);
+    }
+  }
+
   private void tick() {
     tickCount++;
     Member leader = follower.getState().getLeader();
@@ -66,6 +86,7 @@ final class FailoverMonitor {
       LOG.info("The leader is {}", leader == null ? null : leader.nodeId());
       knownLeader = leader;
       leaderFailureTickCount = 0;
+      termStartTickCount = tickCount;
     }
     Membership membership = follower.getState().getMembership();
     unreachableTickCounts
@@ -86,7 +107,10 @@ final class FailoverMonitor {
       return true;
     }
     leaderFailureTickCount = peers.canLead(leader) ? 0 : leaderFailureTickCount + 1;
-    List<Member> candidates = membership.members().stream().filter(peers::canLead).toList();
+    if (leaderFailureTickCount == 0) {
+      return false;
+    }
+    List<Member> candidates = listCandidates();
     int rank = candidates.contains(self) ? candidates.indexOf(self) : candidates.size();
     if (tickCount < STARTUP_TICKS
         || leaderFailureTickCount < CLAIM_TICKS + rank * CLAIM_TICKS_PER_RANK) {
@@ -97,7 +121,20 @@ final class FailoverMonitor {
         || follower.getLogIdleMillis() >= MINORITY_CLAIM_IDLE_MILLIS;
   }
 
+  /** Returns the members that can lead, the preferred one first. */
+  private List<Member> listCandidates() {
+    return follower.getState().getMembership().members().stream()
+        .filter(peers::canLead)
+        .sorted(Comparator.comparingInt(this::getPenalty))
+        .toList();
+  }
+
+  private int getPenalty(Member member) {
+    return member.roles().equals(List.of(Member.Role.SERVE)) ? 1 : 0;
+  }
+
   private void lead(Membership membership) {
+    transferLeadershipIfDue();
     for (Member member : membership.members()) {
       if (!peers.isLive(member)
           && unreachableTickCounts.merge(member, 1, Integer::sum) % REMOVAL_TICKS == 0) {

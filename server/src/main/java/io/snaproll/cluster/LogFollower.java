@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node's {@link LakeState} at the end of the log. The leader pushes each durable entry;
- * a poll of the store fills gaps and proves freshness, so a node follows the log with no leader and
- * no network at all. Entries are applied on the log executor, which never blocks.
+ * Keeps this node's {@link LakeState} at the end of the log. The leader pushes each durable entry
+ * and proves freshness through the {@link LogEndRelay}. A poll of the store fills gaps and replaces
+ * a silent leader, so a node follows the log with no network at all. Entries are applied on the log executor, which never blocks.
  */
 public final class LogFollower {
   /**
@@ -32,6 +32,7 @@ public final class LogFollower {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
   private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long RELAYED_POLL_INTERVAL_MILLIS = 1_000;
   private static final long SYNC_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_POLL_ENTRY_COUNT = 64;
   private static final int MAX_BUFFERED_ENTRY_COUNT = 16_384;
@@ -51,6 +52,7 @@ public final class LogFollower {
   private final Member self;
   private final Executor logExecutor;
   private final Executor pollExecutor;
+  private final LogEndRelay relay;
   private final Freshness freshness = new Freshness();
   private final NavigableMap<Long, LogEntry> bufferedEntries = new TreeMap<>();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -58,6 +60,8 @@ public final class LogFollower {
   private final List<Consumer<Boolean>> syncCallbacks = new ArrayList<>();
   private final List<Consumer<Boolean>> pollCallbacks = new ArrayList<>();
   private volatile LakeState state;
+  private volatile long lastObservationMillis = Freshness.NEVER;
+  private long lastRelayedMillis = Freshness.NEVER;
   private long logClockOffsetMillis;
   private long lastEntryMillis;
   private long pollStartMillis;
@@ -80,22 +84,12 @@ public final class LogFollower {
     pollExecutor = environment.createExecutor("log-poll", 1);
     lastEntryMillis = environment.monotonicMillis();
     logClockOffsetMillis = state.getLatest().logTimeMillis() - lastEntryMillis;
+    relay = new LogEndRelay(environment, transport, self, logExecutor, this::recordRelayedLogEnd);
     transport.register(EntryCommitted.class, logExecutor, (_, message) -> accept(message.entry()));
   }
 
   void start() {
-    environment.repeat(
-        POLL_INTERVAL_MILLIS,
-        logExecutor,
-        () -> {
-          if (!polling && getLogStalenessMillis() >= POLL_INTERVAL_MILLIS / 2) {
-            poll();
-          } else if (polling
-              && environment.monotonicMillis() - pollStartMillis >= SYNC_TIMEOUT_MILLIS) {
-            completeAll(pollCallbacks, false);
-            completeAll(syncCallbacks, false);
-          }
-        });
+    environment.repeat(POLL_INTERVAL_MILLIS, logExecutor, this::tick);
   }
 
   /** Returns the current state. A reload replaces the object, so callers do not keep it. */
@@ -121,9 +115,9 @@ public final class LogFollower {
     return environment.monotonicMillis() - freshness.getLastTimeAsNewest(snapshotId) <= millis;
   }
 
-  /** Returns the time since this node last saw the end of the log; huge if it never did. */
+  /** Returns the time since this node saw the log's end in the store; huge if it never did. */
   public long getLogStalenessMillis() {
-    return environment.monotonicMillis() - freshness.getLastTimeAsNewest(Long.MAX_VALUE);
+    return environment.monotonicMillis() - lastObservationMillis;
   }
 
   /**
@@ -154,7 +148,7 @@ public final class LogFollower {
 
   /** Accepts an entry that this node appended, in a write that began at {@code startMillis}. */
   void acceptOwn(LogEntry entry, long startMillis) {
-    freshness.record(entry.snapshotId() - 1, startMillis);
+    recordLogEnd(entry.snapshotId() - 1, startMillis);
     accept(entry);
   }
 
@@ -187,6 +181,40 @@ public final class LogFollower {
         });
   }
 
+  private void tick() {
+    Member leader = state.getLeader();
+    long nowMillis = environment.monotonicMillis();
+    long intervalMillis = POLL_INTERVAL_MILLIS / 2;
+    if (leader != null && !leader.equals(self)) {
+      relay.requestLogEnd(leader);
+      if (nowMillis - lastRelayedMillis < LogEndRelay.REPLY_TIMEOUT_MILLIS) {
+        intervalMillis = RELAYED_POLL_INTERVAL_MILLIS;
+      }
+    }
+    if (!polling && nowMillis - lastObservationMillis >= intervalMillis) {
+      poll();
+    } else if (polling && nowMillis - pollStartMillis >= SYNC_TIMEOUT_MILLIS) {
+      completeAll(pollCallbacks, false);
+      completeAll(syncCallbacks, false);
+    }
+  }
+
+  private void recordLogEnd(long snapshotId, long startMillis) {
+    lastObservationMillis = Math.max(lastObservationMillis, startMillis);
+    freshness.record(snapshotId, startMillis);
+    relay.answerRequests(snapshotId, startMillis);
+  }
+
+  /** An end that this node lacks means that a push was lost, or that it is not a member yet. */
+  private void recordRelayedLogEnd(long snapshotId, long monotonicMillis) {
+    if (snapshotId <= state.getLatest().id()) {
+      lastRelayedMillis = Math.max(lastRelayedMillis, monotonicMillis);
+      freshness.record(snapshotId, monotonicMillis);
+    } else if (!polling) {
+      poll();
+    }
+  }
+
   /** Runs on the poll executor and returns the step that continues on the log executor. */
   private Runnable readStore(long nextId, int maxCount, long startMillis) {
     try {
@@ -202,7 +230,7 @@ public final class LogFollower {
         lastPollFailed = false;
         batch.entries().forEach(this::accept);
         if (batch.reachedEnd()) {
-          freshness.record(nextId - 1 + batch.entries().size(), startMillis);
+          recordLogEnd(nextId - 1 + batch.entries().size(), startMillis);
           listeners.forEach(Runnable::run);
           completeAll(pollCallbacks, true);
         } else {

@@ -72,7 +72,7 @@ public final class Peers {
     this.self = self;
     executor = environment.createExecutor("heartbeat", 1);
     broadcastTrigger = new Trigger(executor, this::broadcast);
-    transport.register(Heartbeat.class, executor, this::receive);
+    transport.register(Heartbeat.class, Runnable::run, this::receive);
   }
 
   void start() {
@@ -92,8 +92,8 @@ public final class Peers {
     broadcastTrigger.fire();
   }
 
-  /** Asks the other nodes to take over the leadership and to stop reading shards here. */
-  public void announceShutdown() {
+  /** Asks the other nodes to take over the leadership and to stop reading from this one. */
+  void announceShutdown() {
     stopping = true;
     announce();
   }
@@ -150,14 +150,15 @@ public final class Peers {
   }
 
   private void receive(Member sender, Heartbeat heartbeat) {
-    Peer previous = peersByIncarnation.get(sender.incarnation());
     // A peer keeps writing to an earlier process at this address, which only introduces the peer.
-    if (previous == null
-        || (heartbeat.echoedIncarnation() == self.incarnation()
-            && previous.heartbeat().sendMillis() <= heartbeat.sendMillis())) {
-      peersByIncarnation.put(
-          sender.incarnation(), new Peer(sender, heartbeat, environment.monotonicMillis()));
-    }
+    peersByIncarnation.merge(
+        sender.incarnation(),
+        new Peer(sender, heartbeat, environment.monotonicMillis()),
+        (previous, received) ->
+            heartbeat.echoedIncarnation() == self.incarnation()
+                    && previous.heartbeat().sendMillis() <= heartbeat.sendMillis()
+                ? received
+                : previous);
   }
 
   private void broadcast() {
@@ -182,7 +183,7 @@ public final class Peers {
                 peer == null ? Freshness.NEVER : peer.heartbeat().sendMillis(),
                 canLead(self),
                 stopping ? ServeProgress.NONE : serveProgress,
-                mergeProgress));
+                stopping ? MergeProgress.NONE : mergeProgress));
       }
     }
   }

@@ -22,7 +22,8 @@ public final class Proposer {
   private static final long RESEND_INTERVAL_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 10_000;
 
-  record Propose(Proposal proposal) implements Message {}
+  /** The recipient leads as of {@code snapshotId}, an entry that it may not have received yet. */
+  record Propose(Proposal proposal, long snapshotId) implements Message {}
 
   private record Pending(Proposal proposal, long startMillis, Consumer<Outcome> callback) {}
 
@@ -98,7 +99,7 @@ public final class Proposer {
   private void send(Pending pending) {
     Member leader = follower.getState().getLeader();
     if (leader != null) {
-      transport.send(leader, new Propose(pending.proposal()));
+      transport.send(leader, new Propose(pending.proposal(), follower.getState().getLatest().id()));
     }
   }
 

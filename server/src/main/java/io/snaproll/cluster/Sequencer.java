@@ -28,6 +28,12 @@ final class Sequencer {
   private static final int MAX_QUEUED_PROPOSAL_COUNT = 10_000;
   private static final long RETRY_DELAY_MILLIS = 100;
 
+  /**
+   * An entry costs the leader and each merge node a message for every member, so a large cluster
+   * gets fewer, larger entries. Up to 3 nodes never wait, and 64 commit every 16 ms.
+   */
+  private static final int MAX_PUSHES_PER_MILLISECOND = 4;
+
   private final Environment environment;
   private final Transport transport;
   private final CommitLog commitLog;
@@ -38,6 +44,7 @@ final class Sequencer {
   private final Executor logExecutor;
   private final Executor writeExecutor;
   private final Map<Long, Proposal> queuedById = new LinkedHashMap<>();
+  private long newestProposerSnapshotId;
   private boolean writing;
 
   Sequencer(
@@ -58,7 +65,16 @@ final class Sequencer {
     dailyTags = new DailyTags(config);
     writeExecutor = environment.createExecutor("log-write", 1);
     transport.register(
-        Proposer.Propose.class, logExecutor, (_, message) -> enqueue(message.proposal()));
+        Proposer.Propose.class,
+        logExecutor,
+        (_, message) -> {
+          newestProposerSnapshotId = Math.max(newestProposerSnapshotId, message.snapshotId());
+          enqueue(message.proposal());
+        });
+  }
+
+  void start() {
+    follower.addListener(this::appendQueued);
   }
 
   boolean isLeader() {
@@ -70,6 +86,11 @@ final class Sequencer {
     if (!writing) {
       append(List.of(createProposal(new Command.ClaimLeadership(self))));
     }
+  }
+
+  /** Names the next leader in the next entry, so that commits continue without a timeout. */
+  void transferLeadership(Member successor) {
+    enqueue(createProposal(new Command.ClaimLeadership(successor)));
   }
 
   /** Appends an empty entry if {@code required}, or if an expiry or a daily tag is overdue. */
@@ -92,13 +113,14 @@ final class Sequencer {
   }
 
   private void appendQueued() {
-    if (writing) {
+    if (writing || queuedById.isEmpty()) {
       return;
     }
-    List<Proposal> proposals = List.copyOf(queuedById.values());
-    queuedById.clear();
-    if (!proposals.isEmpty() && isLeader()) {
-      append(proposals);
+    if (isLeader()) {
+      append(List.copyOf(queuedById.values()));
+      queuedById.clear();
+    } else if (follower.getState().getLatest().id() >= newestProposerSnapshotId) {
+      queuedById.clear();
     }
   }
 
@@ -134,12 +156,22 @@ final class Sequencer {
 
   private void onAppended(LogEntry entry, long startMillis) {
     follower.acceptOwn(entry, startMillis);
-    for (Member member : follower.getState().getMembership().members()) {
-      if (!member.equals(self)) {
-        transport.send(member, new LogFollower.EntryCommitted(entry));
+    List<Member> members = follower.getState().getMembership().members();
+    long delayMillis =
+        startMillis + members.size() / MAX_PUSHES_PER_MILLISECOND - environment.monotonicMillis();
+    if (delayMillis > 0) {
+      environment.schedule(delayMillis, logExecutor, this::resume);
+    } else {
+      resume();
+    }
+    // Merge nodes come first, because every other node waits for their changes.
+    for (boolean merges : new boolean[] {true, false}) {
+      for (Member member : members) {
+        if (member.hasRole(Member.Role.MERGE) == merges && !member.equals(self)) {
+          transport.send(member, new LogFollower.EntryCommitted(entry));
+        }
       }
     }
-    resume();
   }
 
   private void resume() {

@@ -23,6 +23,9 @@ public final class ChangeFeed {
      */
     @Nullable List<byte[]> poll();
 
+    /** Returns whether {@link #poll} would succeed. */
+    boolean hasNextSnapshot();
+
     /**
      * Returns whether some bucket's next changes have left a replica's memory and are not in the
      * lake. The listener runs again, about twice a second, while that lasts.

@@ -12,18 +12,36 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 
 /**
- * Holds each subscription's latest fetch until the tails have news for it. The coordinator thread
- * owns it; a reply that is large or needs filtering is sent from another thread.
+ * Streams the tails to each subscription's latest fetch. A fetch ends after a limited time or size,
+ * which bounds what a slow subscriber is sent. The coordinator thread owns it; a reply that is large or needs filtering is sent from another thread.
  */
 final class ChangeServer {
   private static final long FETCH_EXPIRY_MILLIS = 4 * ChangeSubscription.FETCH_TIMEOUT_MILLIS;
+  private static final long FETCH_DURATION_MILLIS = ChangeSubscription.FETCH_TIMEOUT_MILLIS / 2;
   private static final long TARGET_REPLY_BYTES = 4L << 20;
+
+  /** A larger reply ends its fetch, so no later one can overtake it on another thread. */
   private static final long MAX_INLINE_REPLY_BYTES = 256L << 10;
+
+  private static final long MAX_FETCH_BYTES = 1L << 20;
 
   /** A larger frame is trimmed from its tail once it is durable, and is read from the lake. */
   private static final long MAX_FRAME_BYTES = BucketReplica.MAX_BUFFER_BYTES;
 
-  private record PendingFetch(Member sender, FetchChanges request, long receiveMillis) {}
+  private static final class PendingFetch {
+    final Member sender;
+    final FetchChanges request;
+    final long receiveMillis;
+    final long[] nextSnapshotIds;
+    long sentBytes;
+
+    PendingFetch(Member sender, FetchChanges request, long receiveMillis) {
+      this.sender = sender;
+      this.request = request;
+      this.receiveMillis = receiveMillis;
+      nextSnapshotIds = request.nextSnapshotIds().clone();
+    }
+  }
 
   private final Cluster cluster;
   private final List<Bucket> buckets;
@@ -40,10 +58,10 @@ final class ChangeServer {
 
   void receive(Member sender, FetchChanges request) {
     PendingFetch previous = fetchesBySubscriptionId.get(request.subscriptionId());
-    if (previous == null || previous.request().requestId() < request.requestId()) {
+    if (previous == null || previous.request.requestId() < request.requestId()) {
       PendingFetch fetch =
           new PendingFetch(sender, request, cluster.environment().monotonicMillis());
-      if (tryAnswer(fetch)) {
+      if (sendNews(fetch, fetch.receiveMillis)) {
         fetchesBySubscriptionId.remove(request.subscriptionId());
       } else {
         fetchesBySubscriptionId.put(request.subscriptionId(), fetch);
@@ -52,14 +70,18 @@ final class ChangeServer {
   }
 
   void answerPendingFetches() {
-    long cutoffMillis = cluster.environment().monotonicMillis() - FETCH_EXPIRY_MILLIS;
+    long nowMillis = cluster.environment().monotonicMillis();
     fetchesBySubscriptionId
         .values()
-        .removeIf(fetch -> fetch.receiveMillis() < cutoffMillis || tryAnswer(fetch));
+        .removeIf(
+            fetch ->
+                nowMillis - fetch.receiveMillis > FETCH_EXPIRY_MILLIS
+                    || sendNews(fetch, nowMillis));
   }
 
-  private boolean tryAnswer(PendingFetch fetch) {
-    FetchChanges request = fetch.request();
+  /** Sends what the tails have gained for {@code fetch}, and returns whether that ended it. */
+  private boolean sendNews(PendingFetch fetch, long nowMillis) {
+    FetchChanges request = fetch.request;
     List<ChangeRange> ranges = new ArrayList<>();
     long[] trimmedSnapshotIds = new long[buckets.size()];
     long replyBytes = 0;
@@ -69,7 +91,7 @@ final class ChangeServer {
       if (tail == null) {
         continue;
       }
-      long nextSnapshotId = request.nextSnapshotIds()[bucketId];
+      long nextSnapshotId = fetch.nextSnapshotIds[bucketId];
       trimmedSnapshotIds[bucketId] = tail.getFirstSnapshotId() - 1;
       mustRedirect |= nextSnapshotId < tail.getFirstSnapshotId() && !request.readsLake()[bucketId];
       if (nextSnapshotId <= tail.getLastSnapshotId() && replyBytes < TARGET_REPLY_BYTES) {
@@ -78,33 +100,35 @@ final class ChangeServer {
         if (range != null) {
           ranges.add(range);
           replyBytes += range.estimateSizeBytes();
+          fetch.nextSnapshotIds[bucketId] = range.lastSnapshotId() + 1;
         }
       }
     }
     if (ranges.isEmpty() && !mustRedirect) {
       return false;
     }
+    fetch.sentBytes += replyBytes;
+    boolean isLarge = replyBytes > MAX_INLINE_REPLY_BYTES;
+    boolean endsFetch =
+        isLarge
+            || mustRedirect
+            || fetch.sentBytes >= MAX_FETCH_BYTES
+            || nowMillis - fetch.receiveMillis >= FETCH_DURATION_MILLIS;
     BitSet shardIds = BitSet.valueOf(request.shardIds());
-    if (replyBytes <= MAX_INLINE_REPLY_BYTES && shardIds.nextClearBit(0) >= shardCount) {
-      send(fetch, ranges, trimmedSnapshotIds);
-    } else {
-      sendExecutor.execute(
-          () ->
-              send(
-                  fetch,
-                  ranges.stream().map(range -> range.retainShards(shardIds, shardCount)).toList(),
-                  trimmedSnapshotIds));
-    }
-    return true;
-  }
-
-  private void send(PendingFetch fetch, List<ChangeRange> ranges, long[] trimmedSnapshotIds) {
-    FetchChanges request = fetch.request();
-    cluster
-        .transport()
-        .send(
-            fetch.sender(),
-            new ChangesFetched(
-                request.subscriptionId(), request.requestId(), ranges, trimmedSnapshotIds));
+    Executor executor =
+        isLarge || shardIds.nextClearBit(0) < shardCount ? sendExecutor : Runnable::run;
+    executor.execute(
+        () -> {
+          ranges.replaceAll(range -> range.retainShards(shardIds, shardCount));
+          ChangesFetched reply =
+              new ChangesFetched(
+                  request.subscriptionId(),
+                  request.requestId(),
+                  ranges,
+                  trimmedSnapshotIds,
+                  endsFetch);
+          cluster.transport().send(fetch.sender, reply);
+        });
+    return endsFetch;
   }
 }

@@ -18,8 +18,8 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one fetch pending at every merge node and takes whichever replica answers first, so a
- * failed replica costs no time. The subscriber's executor owns it.
+ * Keeps one fetch pending at each of the {@link ChangeSources}, and takes a snapshot's changes from
+ * whichever replica sends them first. The subscriber's executor owns it.
  */
 final class ChangeSubscription implements ChangeFeed.Subscription {
   static final long FETCH_TIMEOUT_MILLIS = 500;
@@ -33,7 +33,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       Executor readExecutor,
       FailureLog failureLog) {}
 
-  private record PendingFetch(long requestId, long sendMillis) {}
+  private record PendingFetch(long requestId, long sendMillis, BitSet bucketIds) {}
 
   private final Context context;
   private final Cluster cluster;
@@ -42,6 +42,8 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private final Trigger refetchTrigger;
   private final List<BucketBuffer> buffers = new ArrayList<>();
   private final Map<Member, PendingFetch> pendingFetches = new HashMap<>();
+  private final ChangeSources sources;
+  private Map<Member, BitSet> bucketIdsBySource = Map.of();
   private long nextSnapshotId;
   private long lastRequestId;
   private boolean closed;
@@ -53,6 +55,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     this.listener = listener;
     this.closeListener = closeListener;
     cluster = context.cluster();
+    sources = new ChangeSources(cluster);
     nextSnapshotId = firstSnapshotId;
     refetchTrigger = new Trigger(context.executor(), this::replaceFetches);
     for (int bucketId = 0; bucketId < cluster.lake().config().bucketCount(); bucketId++) {
@@ -81,6 +84,16 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   @Override
+  public boolean hasNextSnapshot() {
+    for (BucketBuffer buffer : buffers) {
+      if (buffer.getNextSnapshotId() <= nextSnapshotId) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   public boolean hasGap() {
     return buffers.stream().anyMatch(BucketBuffer::hasGap);
   }
@@ -102,6 +115,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   void tick() {
     if (!closed) {
+      bucketIdsBySource = sources.choose(listRequestedSnapshotIds());
       requestChanges();
       cluster.environment().schedule(TICK_INTERVAL_MILLIS, context.executor(), this::tick);
     }
@@ -124,23 +138,25 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     }
   }
 
-  private boolean hasNextSnapshot() {
-    return buffers.stream().allMatch(buffer -> buffer.getNextSnapshotId() > nextSnapshotId);
-  }
-
   private void receive(Member sender, ChangesFetched reply) {
     if (closed) {
       return;
     }
-    reply.ranges().forEach(range -> buffers.get(range.bucketId()).add(range));
+    boolean endsFetch = reply.endsFetch();
+    for (ChangeRange range : reply.ranges()) {
+      BucketBuffer buffer = buffers.get(range.bucketId());
+      buffer.add(range);
+      // The buffer is full, or an earlier reply was lost.
+      endsFetch |= buffer.getNextSnapshotId() <= range.lastSnapshotId();
+    }
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
       buffers.get(bucketId).recordTrim(reply.trimmedSnapshotIds()[bucketId]);
     }
     PendingFetch pending = pendingFetches.get(sender);
-    if (pending != null && pending.requestId() == reply.requestId()) {
+    if (endsFetch && pending != null && pending.requestId() == reply.requestId()) {
       pendingFetches.remove(sender);
+      requestChanges();
     }
-    requestChanges();
     if (hasNextSnapshot()) {
       listener.run();
     }
@@ -167,22 +183,31 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     pendingFetches
         .values()
         .removeIf(fetch -> nowMillis - fetch.sendMillis() >= FETCH_TIMEOUT_MILLIS);
-    for (Member member : cluster.state().getMembership().listMembers(Member.Role.MERGE)) {
-      if (!pendingFetches.containsKey(member)) {
-        pendingFetches.put(member, new PendingFetch(++lastRequestId, nowMillis));
-        cluster.transport().send(member, createFetch());
-      }
-    }
+    bucketIdsBySource.forEach(
+        (source, bucketIds) -> {
+          PendingFetch pending = pendingFetches.get(source);
+          if (pending == null || !pending.bucketIds().equals(bucketIds)) {
+            pendingFetches.put(source, new PendingFetch(++lastRequestId, nowMillis, bucketIds));
+            cluster.transport().send(source, createFetch(bucketIds));
+          }
+        });
   }
 
-  private FetchChanges createFetch() {
-    long[] nextSnapshotIds = new long[buffers.size()];
+  private long[] listRequestedSnapshotIds() {
+    return buffers.stream()
+        .mapToLong(
+            buffer -> buffer.isFull() ? ChangeMessages.NOT_REQUESTED : buffer.getNextSnapshotId())
+        .toArray();
+  }
+
+  private FetchChanges createFetch(BitSet bucketIds) {
+    long[] nextSnapshotIds = listRequestedSnapshotIds();
     boolean[] readsLake = new boolean[buffers.size()];
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
-      BucketBuffer buffer = buffers.get(bucketId);
-      nextSnapshotIds[bucketId] =
-          buffer.isFull() ? ChangeMessages.NOT_REQUESTED : buffer.getNextSnapshotId();
-      readsLake[bucketId] = buffer.needsLake();
+      readsLake[bucketId] = buffers.get(bucketId).needsLake();
+      if (!bucketIds.get(bucketId)) {
+        nextSnapshotIds[bucketId] = ChangeMessages.NOT_REQUESTED;
+      }
     }
     return new FetchChanges(
         context.subscriptionId(),

@@ -149,7 +149,7 @@ final class CoordinatedRead {
   }
 
   private void tryStartAttempt() {
-    ShardRouter router = new ShardRouter(cluster, rotation);
+    ShardRouter router = new ShardRouter(cluster, rotation, !avoidedMembers.isEmpty());
     Selection selection;
     try {
       selection =

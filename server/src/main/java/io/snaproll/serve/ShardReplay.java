@@ -55,6 +55,7 @@ final class ShardReplay {
   private long snapshotId;
   private long nextReleaseTurn = Long.MIN_VALUE;
   private long nextGapCheckMillis = Long.MIN_VALUE;
+  private volatile boolean hasChanges;
   private boolean applying;
   private boolean closed;
 
@@ -105,6 +106,13 @@ final class ShardReplay {
     trigger.fire();
   }
 
+  /** An entry nearly always precedes its changes, whose arrival then wakes the replay. */
+  void wakeIfWaitingForLog() {
+    if (hasChanges) {
+      trigger.fire();
+    }
+  }
+
   void close() {
     closed = true;
     subscription.close();
@@ -133,6 +141,7 @@ final class ShardReplay {
 
   private List<List<byte[]>> pollBatch(int maxSnapshotCount) {
     List<List<byte[]>> batch = new ArrayList<>();
+    hasChanges = subscription.hasNextSnapshot();
     // The local log tells which snapshots are held, so the shards never run ahead of it.
     long snapshotCount = Math.min(maxSnapshotCount, cluster.state().getLatest().id() - snapshotId);
     while (batch.size() < snapshotCount) {

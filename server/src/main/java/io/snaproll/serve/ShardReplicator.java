@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardReplicator implements ShardReplay.Listener {
   private static final long RECONCILE_INTERVAL_MILLIS = 100;
   private static final long CAUGHT_UP_STALENESS_MILLIS = 1_000;
-  private static final long ANNOUNCE_INTERVAL_MILLIS = 10;
+  private static final long MIN_ANNOUNCE_INTERVAL_MILLIS = 10;
 
   private final ShardReplay.Context context;
   private final Cluster cluster;
@@ -46,7 +46,7 @@ final class ShardReplicator implements ShardReplay.Listener {
   }
 
   void start() {
-    cluster.log().addListener(this::wake);
+    cluster.log().addListener(this::handleLogEntry);
     cluster.environment().repeat(RECONCILE_INTERVAL_MILLIS, executor, this::reconcile);
   }
 
@@ -90,6 +90,14 @@ final class ShardReplicator implements ShardReplay.Listener {
     return servedId >= 0
         ? snapshotId >= servedId
         : cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
+  }
+
+  private void handleLogEntry() {
+    ShardReplay current = replay;
+    if (current != null) {
+      current.wakeIfWaitingForLog();
+    }
+    restorer.wake();
   }
 
   private void wake() {
@@ -171,7 +179,9 @@ final class ShardReplicator implements ShardReplay.Listener {
     waiters.advance(updated.snapshotId());
     long nowMillis = cluster.environment().monotonicMillis();
     if (peersReadShardsHere && nowMillis >= nextAnnounceMillis) {
-      nextAnnounceMillis = nowMillis + ANNOUNCE_INTERVAL_MILLIS;
+      // An announcement is a message to every member, so this allows 1,000 a second.
+      int memberCount = cluster.state().getMembership().members().size();
+      nextAnnounceMillis = nowMillis + Math.max(MIN_ANNOUNCE_INTERVAL_MILLIS, memberCount);
       cluster.peers().announce();
     }
   }

@@ -24,12 +24,22 @@ final class ShardRouter {
 
   private final List<Replica> replicas = new ArrayList<>();
 
-  /** Captures the current progress; {@code rotation} spreads reads over equal replicas. */
-  ShardRouter(Cluster cluster, int rotation) {
+  /**
+   * Captures the current progress; {@code rotation} spreads reads over equal replicas. Without
+   * {@code needsPeers} it omits the peers if this node has every shard, so that the cost of a local
+   * read does not grow with the cluster.
+   */
+  ShardRouter(Cluster cluster, int rotation, boolean needsPeers) {
     ServeProgress own = cluster.peers().getServeProgress(cluster.self());
     long stalenessMillis = cluster.log().getStalenessMillis(own.snapshotId());
     replicas.add(
         new Replica(cluster.self(), own, prefersLocal(cluster, own.snapshotId(), stalenessMillis)));
+    int shardCount = cluster.lake().config().shardCount();
+    if (!needsPeers
+        && replicas.getFirst().preferred()
+        && BitSet.valueOf(own.shardIds()).cardinality() == shardCount) {
+      return;
+    }
     List<Member> members = cluster.state().getMembership().members();
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(Math.floorMod(rotation + i, members.size()));

@@ -108,7 +108,7 @@ public final class Node {
   /** Refuses new events and lets the other nodes take over. */
   public void beginShutdown() {
     stopping = true;
-    cluster.peers().announceShutdown();
+    cluster.beginShutdown();
   }
 
   private boolean isCaughtUp() {
@@ -118,7 +118,8 @@ public final class Node {
   }
 
   private boolean isFresh(long millis) {
-    return cluster.log().getLogStalenessMillis() <= millis
+    return cluster.log().getLogStalenessMillis() <= MAX_READY_STALENESS_MILLIS
+        && cluster.log().wasNewestWithin(Long.MAX_VALUE, millis)
         && (serve == null || serve.isFresh(millis));
   }
 

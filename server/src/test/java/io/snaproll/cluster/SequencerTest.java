@@ -100,7 +100,7 @@ class SequencerTest {
     nextFault.set(write -> writeAllowed.await(1, TimeUnit.MINUTES) && write.call());
     long snapshotId = node.state().getLatest().id();
     for (int id = 0; id < 12_000; id++) {
-      node.transport().send(node.self(), new Proposer.Propose(new Proposal(id, 0, CREATE_TAG)));
+      node.transport().send(node.self(), new Proposer.Propose(new Proposal(id, 0, CREATE_TAG), 0));
     }
     // The log executor runs the sync after it has taken every proposal.
     node.log().sync(_ -> writeAllowed.countDown());

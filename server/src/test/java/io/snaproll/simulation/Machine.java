@@ -38,6 +38,7 @@ final class Machine {
   private long startMicros;
   private long clockErrorMillis;
   private long storeOutageEndMicros;
+  private int logListingCount;
   private SimulatedProcess process;
   private Executor eventLoop;
   private Node node;
@@ -71,6 +72,11 @@ final class Machine {
 
   long getStartMicros() {
     return startMicros;
+  }
+
+  /** Returns how often the node has checked the log's boundary: once in each poll or append. */
+  int getLogListingCount() {
+    return logListingCount;
   }
 
   /** Checks that a node becomes ready at most 1 s stale, and stays ready at most 10 s stale. */
@@ -218,6 +224,7 @@ final class Machine {
   }
 
   private void interceptStore(SimulatedStore.Step step, String key) throws IOException {
+    logListingCount += key.equals("boundary/") ? 1 : 0;
     simulation.faults.fireStoreTrigger(this, step, key);
     if (scheduler.getNowMicros() < storeOutageEndMicros) {
       throw new IOException("the store is unreachable from " + nodeId);

@@ -1,5 +1,7 @@
 package io.snaproll.simulation;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
@@ -26,6 +28,7 @@ final class SimulatedNetwork {
   private final Scenario scenario;
   private final Map<Integer, Endpoint> endpointsByPort = new HashMap<>();
   private final Map<Link, Long> cutEndMicrosByLink = new HashMap<>();
+  private final Multiset<String> messageCountsByNodeId = HashMultiset.create();
   private long shardReadCount;
 
   SimulatedNetwork(Scheduler scheduler, Scenario scenario) {
@@ -46,6 +49,11 @@ final class SimulatedNetwork {
   /** Returns how many requests for remote shards were sent. */
   long getShardReadCount() {
     return shardReadCount;
+  }
+
+  /** Returns how many messages {@code nodeId} has sent, or been sent, over the network. */
+  int getMessageCount(String nodeId) {
+    return messageCountsByNodeId.count(nodeId);
   }
 
   private void transmit(Member sender, Member recipient, byte[] encoded) {
@@ -93,6 +101,8 @@ final class SimulatedNetwork {
       MessageDispatcher.encode(message, output);
       byte[] encoded = output.toByteArray();
       scheduler.addToTraceHash(Arrays.hashCode(encoded));
+      messageCountsByNodeId.add(self.nodeId());
+      messageCountsByNodeId.add(recipient.nodeId());
       transmit(self, recipient, encoded);
     }
 

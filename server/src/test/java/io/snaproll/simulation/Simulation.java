@@ -28,9 +28,9 @@ final class Simulation {
   final FaultInjector faults;
   final List<Machine> machines = new ArrayList<>();
 
-  private Simulation(long seed, boolean printsTrace) {
-    scheduler = new Scheduler(seed, printsTrace);
-    scenario = Scenario.draw(scheduler);
+  Simulation(Scheduler scheduler, Scenario scenario) {
+    this.scheduler = scheduler;
+    this.scenario = scenario;
     storage = new Storage(scheduler);
     network = new SimulatedNetwork(scheduler, scenario);
     writes = new WriteClients(this);
@@ -45,7 +45,8 @@ final class Simulation {
 
   /** Runs {@code seed}, and throws an AssertionError at the first violation. */
   static Result run(long seed, boolean printsTrace) {
-    return new Simulation(seed, printsTrace).run();
+    Scheduler scheduler = new Scheduler(seed, printsTrace);
+    return new Simulation(scheduler, Scenario.draw(scheduler)).run();
   }
 
   void addMachine(List<Role> roles) {

@@ -1,0 +1,90 @@
+package io.snaproll.merge;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the merge nodes from which one subscription reads each bucket. A small cluster reads
+ * every replica, so that a slow or failed one costs no time. In a larger one the merge nodes'
+ * outgoing traffic is the limit, so a bucket has one source unless that falls behind another
+ * replica. The subscriber's executor owns it.
+ */
+final class ChangeSources {
+  private static final int MAX_REDUNDANT_SERVER_COUNT = 3;
+
+  /** Long enough for the heartbeats to show that a source has failed or lags. */
+  private static final long REDUNDANCY_MILLIS = 2_000;
+
+  private static final long MAX_SOURCE_LAG_MILLIS = 1_000;
+
+  private final Cluster cluster;
+
+  /** By bucket id, the most that any replica had merged at the previous choice. */
+  private final long[] availableSnapshotIds;
+
+  private final long[] redundancyEndMillis;
+
+  ChangeSources(Cluster cluster) {
+    this.cluster = cluster;
+    availableSnapshotIds = new long[cluster.lake().config().bucketCount()];
+    redundancyEndMillis = new long[availableSnapshotIds.length];
+    Arrays.fill(redundancyEndMillis, Long.MIN_VALUE);
+  }
+
+  /**
+   * Returns the bucket ids to request from each node. Call it at an interval that is well above a
+   * message's delay, with the first snapshot that each bucket lacks.
+   */
+  Map<Member, BitSet> choose(long[] nextSnapshotIds) {
+    Membership membership = cluster.state().getMembership();
+    List<Member> servers = membership.listMembers(Member.Role.SERVE);
+    List<Member> mergers = membership.listMembers(Member.Role.MERGE);
+    // A fixed order needs few sources, and its reverse gives each replica half of the servers.
+    mergers =
+        new ArrayList<>(servers.indexOf(cluster.self()) % 2 == 0 ? mergers : mergers.reversed());
+    mergers.sort(Comparator.comparing(member -> !member.equals(cluster.self())));
+    long nowMillis = cluster.environment().monotonicMillis();
+    Map<Member, BitSet> bucketIdsBySource = new LinkedHashMap<>();
+    for (int bucketId = 0; bucketId < nextSnapshotIds.length; bucketId++) {
+      if (servers.size() <= MAX_REDUNDANT_SERVER_COUNT
+          || nextSnapshotIds[bucketId] <= availableSnapshotIds[bucketId]) {
+        redundancyEndMillis[bucketId] = nowMillis + REDUNDANCY_MILLIS;
+      }
+      List<String> ownerIds = membership.bucketOwners().get(bucketId);
+      boolean isRedundant = nowMillis < redundancyEndMillis[bucketId];
+      for (Member source : chooseForBucket(bucketId, mergers, ownerIds, isRedundant)) {
+        bucketIdsBySource.computeIfAbsent(source, _ -> new BitSet()).set(bucketId);
+      }
+    }
+    return bucketIdsBySource;
+  }
+
+  private List<Member> chooseForBucket(
+      int bucketId, List<Member> mergers, List<String> ownerIds, boolean isRedundant) {
+    List<Member> replicas = new ArrayList<>();
+    Member preferred = null;
+    availableSnapshotIds[bucketId] = -1;
+    for (Member member : mergers) {
+      long snapshotId = cluster.peers().getMergeProgress(member).getSnapshotId(bucketId);
+      boolean isOwner = ownerIds.contains(member.nodeId());
+      if (isOwner || snapshotId >= 0) {
+        replicas.add(member);
+        availableSnapshotIds[bucketId] = Math.max(availableSnapshotIds[bucketId], snapshotId);
+      }
+      if (preferred == null
+          && isOwner
+          && cluster.log().wasNewestWithin(snapshotId, MAX_SOURCE_LAG_MILLIS)) {
+        preferred = member;
+      }
+    }
+    return isRedundant || preferred == null ? replicas : List.of(preferred);
+  }
+}
