@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       TokenCommand.class,
       StatusCommand.class,
+      DrainCommand.class,
       VerifyCommand.class,
       DuckDbViewCommand.class
     },

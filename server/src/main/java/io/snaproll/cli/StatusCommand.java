@@ -10,7 +10,7 @@ import picocli.CommandLine.Mixin;
 
 @Command(name = "status", description = "Prints the nodes, the leader and the snapshot lag.")
 final class StatusCommand extends BaseCommand {
-  private static final String ROW_FORMAT = "%-12s %-24s %-19s %-5s %6s %6s%n";
+  private static final String ROW_FORMAT = "%-12s %-24s %-19s %-5s %6s %6s%s%n";
 
   @Mixin private final UrlOption urlOption = new UrlOption();
 
@@ -24,7 +24,7 @@ final class StatusCommand extends BaseCommand {
     out.printf(
         "visible snapshot: %s%n%n",
         visibleId == null ? "none" : visibleId + " (lag " + computeLag(status, visibleId) + ")");
-    out.printf(ROW_FORMAT, "NODE", "URL", "ROLES", "LIVE", "SHARDS", "LAG");
+    out.printf(ROW_FORMAT, "NODE", "URL", "ROLES", "LIVE", "SHARDS", "LAG", "");
     for (Status.Node node : status.nodes()) {
       LongSummaryStatistics snapshotIds =
           status.shards().stream()
@@ -38,7 +38,8 @@ final class StatusCommand extends BaseCommand {
           String.join(",", node.roles()),
           node.live() ? "yes" : "no",
           snapshotIds.getCount(),
-          snapshotIds.getCount() == 0 ? "-" : computeLag(status, snapshotIds.getMin()));
+          snapshotIds.getCount() == 0 ? "-" : computeLag(status, snapshotIds.getMin()),
+          node.drained() ? "  drained" : "");
     }
     return 0;
   }

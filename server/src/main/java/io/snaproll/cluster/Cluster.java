@@ -92,6 +92,10 @@ public final class Cluster {
     return self.equals(state().getLeader());
   }
 
+  public boolean isDrained() {
+    return state().getMembership().isDrained(self);
+  }
+
   public boolean isMember() {
     return state().getMembership().members().contains(self);
   }

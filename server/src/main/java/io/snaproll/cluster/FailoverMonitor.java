@@ -1,10 +1,10 @@
 package io.snaproll.cluster;
 
-import java.util.Comparator;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.runtime.Environment;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  * still takes over. Durations are counted in ticks, so that this node's own pause does not look
  * like a peer's failure. Runs on the log executor.
  *
- * <p>A leader that shuts down names its successor. So does one that only serves, because the
- * leader's work would make it the slowest serving node.
+ * <p>A leader that shuts down or is drained names its successor. So does one that only serves,
+ * because the leader's work would make it the slowest serving node.
  */
 final class FailoverMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverMonitor.class);
@@ -71,7 +71,7 @@ final class FailoverMonitor {
   void transferLeadershipIfDue() {
     boolean mustTransfer = !peers.canLead(self);
     if (sequencer.isLeader()
-        && (mustTransfer || tickCount - termStartTickCount >= MIN_TERM_TICKS)) {
+        && (mustTransfer || isDrained(self) || tickCount - termStartTickCount >= MIN_TERM_TICKS)) {
       listCandidates().stream()
           .findFirst()
           .filter(best -> mustTransfer || getPenalty(best) < getPenalty(self))
@@ -130,7 +130,14 @@ final class FailoverMonitor {
   }
 
   private int getPenalty(Member member) {
+    if (isDrained(member)) {
+      return 2;
+    }
     return member.roles().equals(List.of(Member.Role.SERVE)) ? 1 : 0;
+  }
+
+  private boolean isDrained(Member member) {
+    return follower.getState().getMembership().isDrained(member);
   }
 
   private void lead(Membership membership) {

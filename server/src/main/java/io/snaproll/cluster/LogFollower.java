@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps this node's {@link LakeState} at the end of the log. The leader pushes each durable entry
  * and proves freshness through the {@link LogEndRelay}. A poll of the store fills gaps and replaces
- * a silent leader, so a node follows the log with no network at all. Entries are applied on the log executor, which never blocks.
+ * a silent leader, so a node follows the log with no network at all. Entries are applied on the log
+ * executor, which never blocks.
  */
 public final class LogFollower {
   /**

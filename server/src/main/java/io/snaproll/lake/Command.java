@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ClaimLeadership.class, name = "claim_leadership"),
   @JsonSubTypes.Type(value = Command.AddMember.class, name = "add_member"),
   @JsonSubTypes.Type(value = Command.RemoveMember.class, name = "remove_member"),
+  @JsonSubTypes.Type(value = Command.DrainMember.class, name = "drain_member"),
   @JsonSubTypes.Type(value = Command.CreatePin.class, name = "create_pin"),
   @JsonSubTypes.Type(value = Command.RenewPin.class, name = "renew_pin"),
   @JsonSubTypes.Type(value = Command.DeletePin.class, name = "delete_pin"),
@@ -40,6 +41,9 @@ public sealed interface Command {
   record AddMember(Member member) implements Command {}
 
   record RemoveMember(Member member) implements Command {}
+
+  /** Takes a member out of the placement for the rest of its process's life. */
+  record DrainMember(Member member) implements Command {}
 
   /** Pins {@code snapshotId}, or the newest snapshot if it is null. */
   record CreatePin(String pinId, @Nullable Long snapshotId, long ttlMillis, Principal caller)

@@ -229,6 +229,14 @@ public final class LakeState {
         membership = membership.remove(member, config);
         yield new Outcome.Applied();
       }
+      case Command.DrainMember(Member member) -> {
+        Outcome.Refused refusal = membership.findDrainRefusal(member);
+        if (refusal != null) {
+          yield refusal;
+        }
+        membership = membership.drain(member, config);
+        yield new Outcome.Applied();
+      }
       case Command.CreatePin pin ->
           putHold(pins, pin.pinId(), pin.snapshotId(), pin.ttlMillis(), pin.caller(), entry);
       case Command.RenewPin(String pinId, long ttlMillis, Principal caller) ->

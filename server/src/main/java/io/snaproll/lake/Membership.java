@@ -1,11 +1,13 @@
 package io.snaproll.lake;
 
+import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Member.Role;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +16,20 @@ import org.jspecify.annotations.Nullable;
  * The members, ordered by node id, and the node ids that should hold each key bucket and rollup
  * shard. Placement is a goal, not a permission: every replica is a function of the log, so an extra
  * or a late one is harmless.
+ *
+ * @param drainedMembers processes that own nothing unless no other member has the role. One that is
+ *     removed stays listed until the next drain, so that a pause does not undo its drain.
  */
 public record Membership(
-    List<Member> members, List<List<String>> bucketOwners, List<List<String>> shardOwners) {
+    List<Member> members,
+    List<Member> drainedMembers,
+    List<List<String>> bucketOwners,
+    List<List<String>> shardOwners) {
   private static final int BUCKET_REPLICA_COUNT = 2;
 
   static Membership createEmpty(LakeConfig config) {
     return new Membership(
+        List.of(),
         List.of(),
         Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.shardCount(), List.of()));
@@ -32,6 +41,10 @@ public record Membership(
 
   public List<Member> listMembers(Role role) {
     return members.stream().filter(member -> member.hasRole(role)).toList();
+  }
+
+  public boolean isDrained(Member member) {
+    return drainedMembers.contains(member);
   }
 
   public BitSet getBucketIds(String nodeId) {
@@ -47,19 +60,56 @@ public record Membership(
     updated.removeIf(other -> other.nodeId().equals(member.nodeId()));
     updated.add(member);
     updated.sort(Comparator.comparing(Member::nodeId));
-    return rebalance(List.copyOf(updated), config);
+    List<Member> drained =
+        drainedMembers.stream()
+            .filter(other -> other.equals(member) || !other.nodeId().equals(member.nodeId()))
+            .toList();
+    return rebalance(List.copyOf(updated), drained, config);
   }
 
   Membership remove(Member member, LakeConfig config) {
-    return rebalance(members.stream().filter(other -> !other.equals(member)).toList(), config);
+    return rebalance(
+        members.stream().filter(other -> !other.equals(member)).toList(), drainedMembers, config);
   }
 
-  private Membership rebalance(List<Member> updated, LakeConfig config) {
-    Membership unbalanced = new Membership(updated, bucketOwners, shardOwners);
+  Outcome.@Nullable Refused findDrainRefusal(Member member) {
+    if (!members.contains(member)) {
+      return new Outcome.Refused(
+          ErrorCode.CONFLICT, "node %s has left or restarted".formatted(member.nodeId()));
+    }
+    for (Role role : member.roles()) {
+      if (listUndrainedMembers(role).equals(List.of(member))) {
+        return new Outcome.Refused(
+            ErrorCode.CONFLICT,
+            "node %s is the last one with the %s role; add another first"
+                .formatted(member.nodeId(), role.name().toLowerCase(Locale.ROOT)));
+      }
+    }
+    return null;
+  }
+
+  Membership drain(Member member, LakeConfig config) {
+    List<Member> drained =
+        members.stream().filter(other -> other.equals(member) || isDrained(other)).toList();
+    return rebalance(members, drained, config);
+  }
+
+  private List<Member> listUndrainedMembers(Role role) {
+    return listMembers(role).stream().filter(member -> !isDrained(member)).toList();
+  }
+
+  private List<Member> listCandidates(Role role) {
+    List<Member> undrained = listUndrainedMembers(role);
+    return undrained.isEmpty() ? listMembers(role) : undrained;
+  }
+
+  private Membership rebalance(List<Member> updated, List<Member> drained, LakeConfig config) {
+    Membership unbalanced = new Membership(updated, drained, bucketOwners, shardOwners);
     return new Membership(
         updated,
-        assign(bucketOwners, unbalanced.listMembers(Role.MERGE), BUCKET_REPLICA_COUNT),
-        assign(shardOwners, unbalanced.listMembers(Role.SERVE), config.replicaCount()));
+        drained,
+        assign(bucketOwners, unbalanced.listCandidates(Role.MERGE), BUCKET_REPLICA_COUNT),
+        assign(shardOwners, unbalanced.listCandidates(Role.SERVE), config.replicaCount()));
   }
 
   /** Returns owners whose loads differ by at most one, moving few replicas from {@code current}. */

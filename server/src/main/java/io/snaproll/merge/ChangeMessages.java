@@ -11,8 +11,8 @@ final class ChangeMessages {
   private ChangeMessages() {}
 
   /**
-   * Replaces the subscription's earlier fetch. The merge node replies each time it has news, until a
-   * reply ends the fetch.
+   * Replaces the subscription's earlier fetch. The merge node replies each time it has news, until
+   * a reply ends the fetch.
    *
    * @param shardIds the words of a BitSet
    * @param readsLake whether the subscription already knows that a tail starts too late for it
@@ -31,7 +31,11 @@ final class ChangeMessages {
    * @param trimmedSnapshotIds the last snapshot before the tail; 0 for a bucket that the node lacks
    */
   record ChangesFetched(
-      long subscriptionId, long requestId, List<ChangeRange> ranges, long[] trimmedSnapshotIds, boolean endsFetch)
+      long subscriptionId,
+      long requestId,
+      List<ChangeRange> ranges,
+      long[] trimmedSnapshotIds,
+      boolean endsFetch)
       implements Message {
     @Override
     public boolean usesBulkConnection() {

@@ -13,7 +13,8 @@ import java.util.concurrent.Executor;
 
 /**
  * Streams the tails to each subscription's latest fetch. A fetch ends after a limited time or size,
- * which bounds what a slow subscriber is sent. The coordinator thread owns it; a reply that is large or needs filtering is sent from another thread.
+ * which bounds what a slow subscriber is sent. The coordinator thread owns it; a reply that is
+ * large or needs filtering is sent from another thread.
  */
 final class ChangeServer {
   private static final long FETCH_EXPIRY_MILLIS = 4 * ChangeSubscription.FETCH_TIMEOUT_MILLIS;

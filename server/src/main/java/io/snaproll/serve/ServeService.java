@@ -93,7 +93,8 @@ public final class ServeService {
     BitSet shardIds = new BitSet();
     shardIds.set(0, cluster.lake().config().shardCount());
     return Math.min(
-        new ShardRouter(cluster, 0, false).chooseSnapshotId(shardIds), cluster.state().getLatest().id());
+        new ShardRouter(cluster, 0, false).chooseSnapshotId(shardIds),
+        cluster.state().getLatest().id());
   }
 
   /** Returns whether this node serves its assigned shards and some node serves each other one. */

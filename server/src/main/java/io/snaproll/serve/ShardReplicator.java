@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the shards that the placement assigns to this node at the end of the log, and publishes
  * them for readers. A new shard is published only once it has caught up, and an unassigned one is
- * kept until its new owners serve it. State belongs to the apply executor.
+ * kept until its new owners serve it. A drained node keeps all of its shards, so that the clients
+ * that still reach it cost the other nodes nothing. State belongs to the apply executor.
  */
 final class ShardReplicator implements ShardReplay.Listener {
   private static final long RECONCILE_INTERVAL_MILLIS = 100;
@@ -115,6 +116,7 @@ final class ShardReplicator implements ShardReplay.Listener {
     BitSet assignedIds = membership.getShardIds(cluster.self().nodeId());
     Map<Integer, Shard> shards = getShardsById();
     if (cluster.isMember()
+        && !cluster.isDrained()
         && shards.keySet().removeIf(id -> !assignedIds.get(id) && isHandedOver(id, membership))) {
       replaceShards(shards.values());
     }

@@ -3,6 +3,7 @@ package io.snaproll.serve;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -22,6 +23,7 @@ final class ShardRouter {
 
   private record Replica(Member member, ServeProgress progress, boolean preferred) {}
 
+  private final Membership membership;
   private final List<Replica> replicas = new ArrayList<>();
 
   /**
@@ -30,6 +32,7 @@ final class ShardRouter {
    * read does not grow with the cluster.
    */
   ShardRouter(Cluster cluster, int rotation, boolean needsPeers) {
+    membership = cluster.state().getMembership();
     ServeProgress own = cluster.peers().getServeProgress(cluster.self());
     long stalenessMillis = cluster.log().getStalenessMillis(own.snapshotId());
     replicas.add(
@@ -40,7 +43,7 @@ final class ShardRouter {
         && BitSet.valueOf(own.shardIds()).cardinality() == shardCount) {
       return;
     }
-    List<Member> members = cluster.state().getMembership().members();
+    List<Member> members = membership.members();
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(Math.floorMod(rotation + i, members.size()));
       ServeProgress progress = cluster.peers().getServeProgress(member);
@@ -98,6 +101,7 @@ final class ShardRouter {
     ranked.sort(
         Comparator.comparing((Replica replica) -> avoided.contains(replica.member()))
             .thenComparing(replica -> !replica.preferred())
+            .thenComparing(replica -> membership.isDrained(replica.member()))
             .thenComparingLong(replica -> -Math.min(snapshotId, replica.progress().snapshotId())));
     Map<Member, BitSet> shardIdsByMember = new LinkedHashMap<>();
     BitSet remainingIds = (BitSet) shardIds.clone();

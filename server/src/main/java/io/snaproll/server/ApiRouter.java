@@ -81,6 +81,7 @@ final class ApiRouter {
     events = new EventEndpoints(node);
     QueryEndpoints queries = new QueryEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
+    DrainEndpoints drains = new DrainEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
     publicPagesByPath =
         Map.of("/health/ready", status::getReadiness, "/health/live", status::getLiveness);
@@ -110,6 +111,9 @@ final class ApiRouter {
                 "/v1/verifications",
                 ADMINISTER,
                 (request, _) -> snapshots.recordVerification(request)),
+            new Route(PUT, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.startDrain(id)),
+            new Route(
+                GET, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.getProgress(id).toFuture()),
             new Route(GET, "/v1/status", READ_STATUS, (_, _) -> status.getStatus().toFuture()),
             new Route(GET, "/metrics", READ_METRICS, (_, _) -> metrics.scrape()));
   }

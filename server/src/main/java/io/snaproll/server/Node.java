@@ -92,15 +92,16 @@ public final class Node {
   }
 
   /**
-   * Returns whether the node has caught up, and has stayed a member and fresh since. Catching up
-   * takes all of a node's processors, so the limit for becoming ready is tighter than that for
-   * staying ready. A peer's failure alone does not end readiness, or a load balancer would drop
-   * every node during a failover.
+   * Returns whether the node has caught up, and has stayed a member, undrained and fresh since.
+   * Catching up takes all of a node's processors, so the limit for becoming ready is tighter than
+   * that for staying ready. A peer's failure alone does not end readiness, or a load balancer would
+   * drop every node during a failover.
    */
   public boolean isReady() {
     ready =
         !stopping
             && cluster.isMember()
+            && !cluster.isDrained()
             && (ready ? isFresh(MAX_READY_STALENESS_MILLIS) : isCaughtUp());
     return ready;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/status} and the health checks. */
 final class StatusEndpoints {
-  record NodeStatus(String nodeId, String url, List<String> roles, boolean live) {}
+  record NodeStatus(String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
 
   record ShardStatus(int shardId, String nodeId, long snapshotId) {}
 
@@ -86,7 +86,7 @@ final class StatusEndpoints {
   ApiResponse getReadiness() {
     if (!node.isReady()) {
       throw RequestException.unavailable(
-          "node " + cluster.self().nodeId() + " is catching up, stale or shutting down");
+          "node " + cluster.self().nodeId() + " is catching up, stale, drained or shutting down");
     }
     return ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("status", "ready"));
   }
@@ -100,6 +100,7 @@ final class StatusEndpoints {
         member.nodeId(),
         member.formatUrl(),
         member.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
-        cluster.peers().isLive(member));
+        cluster.peers().isLive(member),
+        cluster.state().getMembership().isDrained(member));
   }
 }

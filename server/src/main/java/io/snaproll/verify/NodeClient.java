@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Ascii;
+import com.google.common.net.UrlEscapers;
 import io.snaproll.access.ClientCredentials;
 import io.snaproll.common.Json;
 import java.io.IOException;
@@ -52,11 +53,16 @@ public final class NodeClient {
       List<Node> nodes,
       List<Shard> shards) {
     /** A member of the cluster. */
-    public record Node(String nodeId, String url, List<String> roles, boolean live) {}
+    public record Node(
+        String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
 
     /** One replica of a shard. */
     public record Shard(String nodeId, long snapshotId) {}
   }
+
+  /** The reply to {@code /v1/nodes/ID/drain}. */
+  public record Drain(
+      boolean complete, int pendingBucketCount, int pendingShardCount, boolean leads) {}
 
   private final URI url;
   private final ClientCredentials credentials;
@@ -92,6 +98,18 @@ public final class NodeClient {
       throws IOException, InterruptedException {
     var fields = Map.of("snapshot_id", snapshotId, "difference_count", differenceCount);
     call("POST", "/v1/verifications", fields);
+  }
+
+  public Drain startDrain(String nodeId) throws IOException, InterruptedException {
+    return callJson("PUT", formatDrainPath(nodeId), Map.of(), Drain.class);
+  }
+
+  public Drain fetchDrain(String nodeId) throws IOException, InterruptedException {
+    return callJson("GET", formatDrainPath(nodeId), Map.of(), Drain.class);
+  }
+
+  private static String formatDrainPath(String nodeId) {
+    return "/v1/nodes/" + UrlEscapers.urlPathSegmentEscaper().escape(nodeId) + "/drain";
   }
 
   /** Sends {@code fields}, if any, as a JSON object and parses the reply. */

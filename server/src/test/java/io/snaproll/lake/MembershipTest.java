@@ -59,6 +59,39 @@ class MembershipTest {
     }
   }
 
+  @Test
+  void drainOutlastsARemovalAndEndsWithARestart() {
+    LakeConfig config = LakeConfigs.create(2);
+    Member first = createMember(0);
+    Membership drained =
+        Membership.createEmpty(config)
+            .add(first, config)
+            .add(createMember(1), config)
+            .drain(first, config);
+    assertThat(drained.bucketOwners()).containsOnly(List.of("n1"));
+    assertThat(drained.shardOwners()).containsOnly(List.of("n1"));
+    assertThat(drained.remove(first, config).add(first, config)).isEqualTo(drained);
+
+    Member restarted = new Member("n0", 99, "host", 0, List.of(Role.values()));
+    assertThat(drained.add(restarted, config).drainedMembers()).isEmpty();
+    assertThat(drained.add(restarted, config).findDrainRefusal(first).detail())
+        .isEqualTo("node n0 has left or restarted");
+  }
+
+  @Test
+  void lastNodeOfARoleCannotBeDrainedAndADrainedOneReplacesItWhenItFails() {
+    LakeConfig config = LakeConfigs.create(2);
+    Member first = createMember(0);
+    Member server = new Member("n1", 1, "host", 1, List.of(Role.INGEST, Role.SERVE));
+    Membership membership = Membership.createEmpty(config).add(first, config).add(server, config);
+    assertThat(membership.findDrainRefusal(first).detail())
+        .isEqualTo("node n0 is the last one with the merge role; add another first");
+    assertThat(membership.findDrainRefusal(server)).isNull();
+
+    assertThat(membership.drain(server, config).remove(first, config).shardOwners())
+        .containsOnly(List.of("n1"));
+  }
+
   private static Member createMember(int index) {
     return new Member("n" + index, index, "host", index, List.of(Role.values()));
   }

@@ -44,6 +44,7 @@ final class FaultInjector {
     STORE_OUTAGE,
     CLOCK_JUMP,
     ADD_NODE,
+    DRAIN,
     DAMAGE_DERIVED_DATA,
     CORRUPT_DISK,
     STORE_TRIGGER
@@ -94,6 +95,7 @@ final class FaultInjector {
           simulation.addMachine(simulation.drawRoles());
         }
       }
+      case DRAIN -> machine.requestDrain();
       case DAMAGE_DERIVED_DATA -> damageDerivedData();
       case CORRUPT_DISK -> machine.corruptDisk();
       case STORE_TRIGGER ->

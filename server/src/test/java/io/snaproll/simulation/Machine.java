@@ -3,13 +3,16 @@ package io.snaproll.simulation;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.DrainProgress;
 import io.snaproll.cluster.Transport;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Outcome;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
 import io.snaproll.merge.index.MemoryKeyIndexFactory.Disk;
 import io.snaproll.server.Node;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** A host with a wall clock and disks, which runs the production {@link Node} in a process. */
 final class Machine {
@@ -84,6 +88,7 @@ final class Machine {
     long maxStalenessMillis = ready ? MAX_READY_STALENESS_MILLIS : MAX_CAUGHT_UP_STALENESS_MILLIS;
     ready = node != null && node.isReady();
     if (ready) {
+      scheduler.check(!isDrained(), "%s is ready although it is drained", nodeId);
       Cluster cluster = node.getCluster();
       long servedId = cluster.peers().getServeProgress(cluster.self()).snapshotId();
       long snapshotId = servedId >= 0 ? servedId : cluster.state().getLatest().id();
@@ -124,6 +129,29 @@ final class Machine {
     if (node != null) {
       eventLoop.execute(node::beginShutdown);
     }
+  }
+
+  void requestDrain() {
+    if (node != null) {
+      Cluster cluster = node.getCluster();
+      Command command = new Command.DrainMember(cluster.self());
+      Consumer<Outcome> callback =
+          outcome -> {
+            if (outcome instanceof Outcome.Refused) {
+              scheduler.count(Coverage.REFUSED_DRAIN);
+            }
+          };
+      eventLoop.execute(() -> cluster.proposer().propose(command, callback));
+    }
+  }
+
+  boolean isDrained() {
+    return node != null && node.getCluster().isDrained();
+  }
+
+  boolean isDrainComplete() {
+    return isDrained()
+        && DrainProgress.measure(node.getCluster(), node.getCluster().self()).isComplete();
   }
 
   void pause(long durationMicros) {

@@ -36,7 +36,11 @@ final class RecoveryCheck {
 
   void run() {
     removeMachineAtRandom();
-    waitUntil(this::isEveryNodeReady, () -> {}, RECOVERY_TIMEOUT_MICROS, "every node is ready");
+    waitUntil(
+        this::isEveryNodeReady,
+        this::restartDrainedMachines,
+        RECOVERY_TIMEOUT_MICROS,
+        "every node is ready");
     commitRequest();
     checkReadable(List.of(createRequest(acknowledgedSnapshotId, null)), RECOVERY_TIMEOUT_MICROS);
 
@@ -69,6 +73,22 @@ final class RecoveryCheck {
             .allMatch(role -> others.stream().anyMatch(machine -> machine.hasRole(role)))) {
       lost.crash();
       simulation.machines.remove(lost);
+    }
+  }
+
+  /** A drain must complete, unless the lost machine was the one that could take over a role. */
+  private void restartDrainedMachines() {
+    boolean hasEveryRole =
+        Arrays.stream(Role.values())
+            .noneMatch(role -> simulation.listMachines(role).stream().allMatch(Machine::isDrained));
+    for (Machine machine : simulation.machines) {
+      if (machine.isDrainComplete()) {
+        scheduler.count(Coverage.COMPLETED_DRAIN);
+      } else if (hasEveryRole || !machine.isDrained()) {
+        continue;
+      }
+      machine.crash();
+      machine.start();
     }
   }
 

@@ -1,10 +1,10 @@
 package io.snaproll.simulation;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.snaproll.cluster.Message;
 import io.snaproll.cluster.MessageDispatcher;
 import io.snaproll.cluster.Transport;
