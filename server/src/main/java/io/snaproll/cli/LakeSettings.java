@@ -101,7 +101,7 @@ final class LakeSettings {
     LakeConfig config = createConfig(SchemaDefinition.capture(ddl));
     Recompute.checkViews(config.schema()).forEach(warning -> log.println("warning: " + warning));
     ObjectStore store = ObjectStores.create(uri);
-    ObjectStores.checkPutIfAbsent(store);
+    store.checkConditionalWrites();
     return Lake.create(store, config);
   }
 

@@ -51,12 +51,8 @@ public final class CommitLog {
   /** Reads up to {@code maxCount} durable entries; returns null if the first one has expired. */
   public @Nullable Entries read(long firstSnapshotId, int maxCount) throws IOException {
     List<LogEntry> entries = new ArrayList<>();
-    while (entries.size() < maxCount) {
+    for (byte[] object : store.getDurableSeries(i -> getEntryKey(firstSnapshotId + i), maxCount)) {
       String key = getEntryKey(firstSnapshotId + entries.size());
-      byte[] object = store.getDurable(key);
-      if (object == null) {
-        break;
-      }
       entries.add(Json.decode(ENTRY_FORMAT, key, object, LogEntry.class));
     }
     return readBoundary() < firstSnapshotId
@@ -124,7 +120,7 @@ public final class CommitLog {
       return List.of();
     }
     long boundary = SnapshotKeys.parse(manifestKeys.get(expiredCount));
-    store.put(BOUNDARY_PREFIX + SnapshotKeys.format(boundary), new byte[0]);
+    store.putMarker(BOUNDARY_PREFIX + SnapshotKeys.format(boundary));
     List<String> expiredKeys = new ArrayList<>(manifestKeys.subList(0, expiredCount));
     // The previous marker stays: a listing that overlaps this call may not show the new one.
     List<String> markerKeys = SnapshotKeys.list(store, BOUNDARY_PREFIX);
@@ -138,8 +134,8 @@ public final class CommitLog {
   }
 
   private long readBoundary() throws IOException {
-    List<String> markerKeys = SnapshotKeys.list(store, BOUNDARY_PREFIX);
-    return markerKeys.isEmpty() ? 0 : SnapshotKeys.parse(markerKeys.getLast());
+    String markerKey = store.findLastMarker(BOUNDARY_PREFIX);
+    return markerKey.isEmpty() ? 0 : SnapshotKeys.parse(markerKey);
   }
 
   private static String getEntryKey(long snapshotId) {

@@ -39,7 +39,7 @@ public final class NodeProcess {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     PrometheusRegistry registry = new PrometheusRegistry();
     Lake lake = Lake.open(MeteredStore.wrap(ObjectStores.open(options.lakeUri()), registry));
-    ObjectStores.checkPutIfAbsent(lake.store());
+    lake.store().checkConditionalWrites();
     MaintenanceSchedule schedule = MaintenanceSchedule.load();
     Files.createDirectories(options.dataDirectory());
     CountDownLatch stopped = new CountDownLatch(1);

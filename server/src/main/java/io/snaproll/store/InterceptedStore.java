@@ -5,7 +5,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs an interceptor before each operation of another store, to inject delays or failures. */
+/**
+ * Runs an interceptor before each operation of another store, to inject delays or failures. Series
+ * and markers are seen as the reads, writes and listings that make them up, so the other store must
+ * not be in S3, which has its own way to do those.
+ */
 public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
     implements ObjectStore {
 

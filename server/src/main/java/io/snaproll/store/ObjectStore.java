@@ -3,8 +3,11 @@ package io.snaproll.store;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,11 +61,47 @@ public interface ObjectStore {
    */
   byte @Nullable [] getDurable(String key) throws IOException;
 
+  /**
+   * Like {@link #getDurable}, for the keys of the indexes 0, 1, 2 and so on. The result ends before
+   * the first key that does not exist, or after {@code maxCount} objects.
+   */
+  default List<byte[]> getDurableSeries(IntFunction<String> keys, int maxCount) throws IOException {
+    List<byte[]> objects = new ArrayList<>();
+    byte[] object;
+    while (objects.size() < maxCount && (object = getDurable(keys.apply(objects.size()))) != null) {
+      objects.add(object);
+    }
+    return objects;
+  }
+
   /** Copies an object to a new local file, and returns false if {@code key} does not exist. */
   boolean getFile(String key, Path target) throws IOException;
 
   /** Returns all keys below {@code prefix}, which ends with a slash, in ascending order. */
   List<String> list(String prefix) throws IOException;
+
+  /** Creates a marker: an empty object whose name is 16 digits. The last one is never deleted. */
+  default void putMarker(String key) throws IOException {
+    put(key, new byte[0]);
+  }
+
+  /** Returns the last key of a marker directly below {@code prefix}, or the empty string. */
+  default String findLastMarker(String prefix) throws IOException {
+    return list(prefix).reversed().stream()
+        .filter(key -> key.substring(prefix.length()).matches("\\d{16}"))
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Checks that the conditional writes, on which every guarantee rests, work on this store. */
+  default void checkConditionalWrites() throws IOException {
+    String key = "tmp/probe-" + UUID.randomUUID();
+    boolean works = putIfAbsent(key, new byte[1]) && !putIfAbsent(key, new byte[2]);
+    delete(key);
+    if (!works) {
+      throw new IOException(locate("") + " does not support an atomic put-if-absent");
+    }
+  }
 
   /** Deletes an object if it exists. */
   void delete(String key) throws IOException;

@@ -3,12 +3,12 @@ package io.snaproll.store;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the value of {@code --lake} into a store. */
 public final class ObjectStores {
@@ -19,26 +19,18 @@ public final class ObjectStores {
 
   /** Opens the store at {@code uri}, creating its directory if needed. */
   public static ObjectStore create(String uri) throws IOException {
-    return isS3Uri(uri) ? open(uri) : addLatency(DirectoryStore.create(parseDirectory(uri)));
+    return isS3Uri(uri) ? open(uri) : addDelay(DirectoryStore.create(parseDirectory(uri)));
   }
 
   /** Opens the store at {@code uri} without writing to it. */
   public static ObjectStore open(String uri) {
-    return addLatency(isS3Uri(uri) ? S3Store.open(uri) : DirectoryStore.open(parseDirectory(uri)));
+    return isS3Uri(uri)
+        ? S3Store.open(uri, parseDelay())
+        : addDelay(DirectoryStore.open(parseDirectory(uri)));
   }
 
   public static boolean isS3Uri(String uri) {
     return uri.startsWith(S3Location.SCHEME);
-  }
-
-  /** Checks that put-if-absent, on which every guarantee rests, works on {@code store}. */
-  public static void checkPutIfAbsent(ObjectStore store) throws IOException {
-    String key = "tmp/probe-" + UUID.randomUUID();
-    boolean works = store.putIfAbsent(key, new byte[1]) && !store.putIfAbsent(key, new byte[2]);
-    store.delete(key);
-    if (!works) {
-      throw new IOException(store.locate("") + " does not support an atomic put-if-absent");
-    }
   }
 
   private static Path parseDirectory(String uri) {
@@ -52,10 +44,15 @@ public final class ObjectStores {
     return Path.of(uri);
   }
 
-  private static ObjectStore addLatency(ObjectStore store) {
+  private static ObjectStore addDelay(ObjectStore store) {
+    Runnable delay = parseDelay();
+    return delay == null ? store : new InterceptedStore(store, (_, _) -> delay.run());
+  }
+
+  private static @Nullable Runnable parseDelay() {
     String range = System.getProperty(LATENCY_PROPERTY);
     if (range == null) {
-      return store;
+      return null;
     }
     Matcher matcher = LATENCY_RANGE.matcher(range);
     if (!matcher.matches() || Long.parseLong(matcher.group(1)) > Long.parseLong(matcher.group(2))) {
@@ -64,9 +61,7 @@ public final class ObjectStores {
     }
     long minNanos = TimeUnit.MILLISECONDS.toNanos(Long.parseLong(matcher.group(1)));
     long maxNanos = TimeUnit.MILLISECONDS.toNanos(Long.parseLong(matcher.group(2)));
-    return new InterceptedStore(
-        store,
-        (_, _) ->
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(minNanos, maxNanos + 1)));
+    return () ->
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(minNanos, maxNanos + 1));
   }
 }

@@ -2,15 +2,18 @@ package io.snaproll.store;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.endpoints.S3EndpointProvider;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** The connections, timeouts and retries of requests to S3. */
 final class S3Clients {
@@ -22,10 +25,18 @@ final class S3Clients {
   /** S3 closes a connection that has been idle for about 20 seconds. */
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
 
-  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final int MAX_ATTEMPT_COUNT = 6;
   private static final Duration BASE_RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration BASE_THROTTLED_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private record DelayInterceptor(Runnable delay) implements ExecutionInterceptor {
+    @Override
+    public void beforeTransmission(
+        Context.BeforeTransmission context, ExecutionAttributes attributes) {
+      delay.run();
+    }
+  }
 
   private S3Clients() {}
 
@@ -33,8 +44,10 @@ final class S3Clients {
    * Returns a builder that takes the endpoint, region and credentials from the SDK's standard
    * settings. The pool has no limit of its own: each request blocks a thread, so threads bound the
    * connections, and a log write never queues behind transfers.
+   *
+   * @param delay runs before each request, to imitate a distant endpoint
    */
-  static S3ClientBuilder createBuilder() {
+  static S3ClientBuilder createBuilder(@Nullable Runnable delay) {
     return S3Client.builder()
         .httpClientBuilder(
             Apache5HttpClient.builder()
@@ -44,7 +57,13 @@ final class S3Clients {
                 .connectionMaxIdleTime(MAX_IDLE_TIME)
                 .expectContinueEnabled(false))
         .endpointProvider(createEndpointProvider())
-        .overrideConfiguration(configuration -> configuration.retryStrategy(createRetryStrategy()));
+        .overrideConfiguration(
+            configuration -> {
+              configuration.retryStrategy(createRetryStrategy());
+              if (delay != null) {
+                configuration.addExecutionInterceptor(new DelayInterceptor(delay));
+              }
+            });
   }
 
   /** A socket has no write timeout, so each attempt to upload gets a deadline. */
@@ -64,16 +83,18 @@ final class S3Clients {
                 : parameters.toBuilder().forcePathStyle(true).build());
   }
 
+  /**
+   * MinIO closes the connection after it refused a write, so the next request needs a retry. Those
+   * would use up the SDK's retry quota, which is therefore off.
+   */
   private static RetryStrategy createRetryStrategy() {
     return AwsRetryStrategy.standardRetryStrategy().toBuilder()
         .maxAttempts(MAX_ATTEMPT_COUNT)
+        .circuitBreakerEnabled(false)
         .backoffStrategy(BackoffStrategy.exponentialDelay(BASE_RETRY_DELAY, MAX_RETRY_DELAY))
         .throttlingBackoffStrategy(
             BackoffStrategy.exponentialDelay(BASE_THROTTLED_RETRY_DELAY, MAX_RETRY_DELAY))
-        .retryOnException(
-            failure ->
-                failure instanceof S3Exception e
-                    && S3Errors.hasCode(e, "ConditionalRequestConflict"))
+        .retryOnException(failure -> S3Errors.hasCode(failure, "ConditionalRequestConflict"))
         .build();
   }
 }

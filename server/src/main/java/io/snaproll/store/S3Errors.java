@@ -1,6 +1,7 @@
 package io.snaproll.store;
 
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -9,8 +10,14 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Errors {
   private S3Errors() {}
 
-  static boolean hasCode(S3Exception failure, String errorCode) {
-    return errorCode.equals(failure.awsErrorDetails().errorCode());
+  static boolean hasCode(@Nullable Throwable failure, String errorCode) {
+    return failure instanceof S3Exception response
+        && errorCode.equals(response.awsErrorDetails().errorCode());
+  }
+
+  /** Returns whether a read failed because its range starts at or after the object's end. */
+  static boolean isRangeAfterEnd(IOException failure) {
+    return hasCode(failure.getCause(), "InvalidRange");
   }
 
   static IOException convertFailure(String operation, String uri, SdkException failure) {

@@ -29,6 +29,10 @@ record S3Location(String bucket, String prefix) {
     return prefix + key;
   }
 
+  String toKey(String objectKey) {
+    return objectKey.substring(prefix.length());
+  }
+
   String toUri(String key) {
     return SCHEME + bucket + "/" + prefix + key;
   }

@@ -6,48 +6,44 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * An object store under a prefix of an S3 bucket. S3 shows an object only once it is durable, and
- * reads and listings see every completed write. Only the error code NoSuchKey means that an object
- * does not exist: a missing bucket, a refusal or a proxy's 404 is an IOException.
+ * reads and listings see every completed write.
  */
 final class S3Store implements ObjectStore {
   /** Longer than any upload takes, since aborting a running one fails it. */
   private static final Duration INCOMPLETE_UPLOAD_MAX_AGE = Duration.ofHours(6);
 
+  private static final int MAX_CONCURRENT_READ_COUNT = 32;
   private static final String WRITE_ID = "write-id";
-  private static final int PRECONDITION_FAILED = 412;
 
-  private final S3Client client;
-  private final S3Location location;
-  private final String bucket;
+  private final S3Bucket bucket;
   private final S3Transfers transfers;
+  private final S3Markers markers;
 
-  S3Store(S3Client client, S3Location location) {
-    this.client = client;
-    this.location = location;
-    bucket = location.bucket();
-    transfers = new S3Transfers(client, bucket);
+  S3Store(S3Bucket bucket) {
+    this.bucket = bucket;
+    transfers = new S3Transfers(bucket);
+    markers = new S3Markers(bucket, ObjectStore.super::findLastMarker);
   }
 
-  /** Sends no request. */
-  static S3Store open(String uri) {
+  /** Sends no request to S3. {@code delay} runs before each later one. */
+  static S3Store open(String uri, @Nullable Runnable delay) {
     S3Location location = S3Location.parse(uri);
     try {
-      return new S3Store(S3Clients.createBuilder().build(), location);
+      return new S3Store(new S3Bucket(S3Clients.createBuilder(delay).build(), location));
     } catch (SdkClientException e) {
       throw new IllegalArgumentException(
           "--lake %s: %s".formatted(uri, S3Errors.describeClientFailure(e)), e);
@@ -56,63 +52,50 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void put(String key, byte[] content) throws IOException {
-    run(
-        "write",
-        key,
-        objectKey -> transfers.putObject(PutObjectRequest.builder().key(objectKey), content));
+    bucket.putObject(key, PutObjectRequest.builder(), content);
   }
 
   @Override
   public void putFile(String key, Path source) throws IOException {
     try (InputStream content = Files.newInputStream(source)) {
-      run("write", key, objectKey -> transfers.upload(objectKey, content));
+      transfers.upload(key, content);
     }
   }
 
   @Override
   public void putParts(String key, PartSource source) throws IOException {
-    run("write", key, objectKey -> transfers.upload(objectKey, new PartInputStream(source)));
+    transfers.upload(key, new PartInputStream(source));
   }
 
   /**
-   * A retry after a lost response is refused because of its own first attempt. So each call marks
+   * A retry after a lost response is refused because of its own first attempt. So each call labels
    * its object with a random id, and a refusal counts only if the object has another one.
    */
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
     String writeId = UUID.randomUUID().toString();
-    return call(
-        "create",
-        key,
-        objectKey -> {
-          try {
-            transfers.putObject(
-                PutObjectRequest.builder()
-                    .key(objectKey)
-                    .ifNoneMatch("*")
-                    .metadata(Map.of(WRITE_ID, writeId)),
-                content);
-            return true;
-          } catch (S3Exception e) {
-            if (e.statusCode() != PRECONDITION_FAILED) {
-              throw e;
-            }
-            var existing = client.headObject(request -> request.bucket(bucket).key(objectKey));
-            return writeId.equals(existing.metadata().get(WRITE_ID));
-          }
-        });
+    var request = PutObjectRequest.builder().ifNoneMatch("*").metadata(Map.of(WRITE_ID, writeId));
+    return bucket.putObject(key, request, content)
+        || writeId.equals(bucket.getMetadata(key).get(WRITE_ID));
   }
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    return read(key, null);
+    return read(key, GetObjectRequest.builder());
   }
 
   @Override
   public byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
-    // HTTP has no empty range, and S3 answers an invalid one with the whole object.
-    byte[] content = read(key, S3Transfers.formatRange(offset, Math.max(length, 1)));
-    return content != null && length == 0 ? new byte[0] : content;
+    try {
+      // HTTP has no empty range, and S3 answers a malformed one with the whole object.
+      byte[] content = read(key, S3Transfers.requestRange(offset, Math.max(length, 1)));
+      return content != null && length == 0 ? new byte[0] : content;
+    } catch (IOException e) {
+      if (S3Errors.isRangeAfterEnd(e)) {
+        return new byte[0];
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -120,43 +103,64 @@ final class S3Store implements ObjectStore {
     return get(key);
   }
 
+  /**
+   * Reads as many objects at a time as it has found so far: a poll of an unchanged series takes one
+   * request, and a backlog few round trips.
+   */
   @Override
-  public boolean getFile(String key, Path target) throws IOException {
-    return call(
-        "read",
-        key,
-        objectKey -> {
-          try {
-            transfers.download(objectKey, target);
-            return true;
-          } catch (NoSuchKeyException e) {
-            return false;
-          }
-        });
+  public List<byte[]> getDurableSeries(IntFunction<String> keys, int maxCount) throws IOException {
+    List<byte[]> objects = new ArrayList<>();
+    while (objects.size() < maxCount) {
+      int count = Math.clamp(objects.size(), 1, MAX_CONCURRENT_READ_COUNT);
+      int endIndex = Math.min(objects.size() + count, maxCount);
+      for (Optional<byte[]> object : readConcurrently(keys, objects.size(), endIndex)) {
+        if (object.isEmpty()) {
+          return objects;
+        }
+        objects.add(object.get());
+      }
+    }
+    return objects;
   }
 
   @Override
+  public boolean getFile(String key, Path target) throws IOException {
+    return transfers.download(key, target);
+  }
+
+  /** Sorts the keys, because a directory bucket lists them in no order. */
+  @Override
   public List<String> list(String prefix) throws IOException {
-    return call(
-        "list",
-        prefix,
-        objectPrefix ->
-            client
-                .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(objectPrefix))
-                .contents()
-                .stream()
-                .map(object -> object.key().substring(location.prefix().length()))
-                // A directory bucket lists in no order.
-                .sorted()
-                .toList());
+    return bucket.listKeys(prefix).stream().sorted().toList();
+  }
+
+  @Override
+  public void putMarker(String key) throws IOException {
+    ObjectStore.super.putMarker(key);
+    markers.publish(key);
+  }
+
+  @Override
+  public String findLastMarker(String prefix) throws IOException {
+    return markers.findLast(prefix);
+  }
+
+  @Override
+  public void checkConditionalWrites() throws IOException {
+    ObjectStore.super.checkConditionalWrites();
+    String key = "tmp/probe-" + UUID.randomUUID();
+    put(key, new byte[1]);
+    var request = PutObjectRequest.builder().ifMatch('"' + "0".repeat(32) + '"');
+    boolean isIgnored = bucket.putObject(key, request, new byte[2]);
+    delete(key);
+    if (isIgnored) {
+      throw new IOException(locate("") + " ignores If-Match in a write");
+    }
   }
 
   @Override
   public void delete(String key) throws IOException {
-    run(
-        "delete",
-        key,
-        objectKey -> client.deleteObject(request -> request.bucket(bucket).key(objectKey)));
+    bucket.deleteObject(key);
   }
 
   @Override
@@ -164,69 +168,33 @@ final class S3Store implements ObjectStore {
     abortUploadsBefore(Instant.now().minus(INCOMPLETE_UPLOAD_MAX_AGE));
   }
 
-  /** Lists the uploads of the whole bucket, because MinIO takes a prefix for a complete key. */
   void abortUploadsBefore(Instant cutoff) throws IOException {
-    run(
-        "abort the incomplete uploads in",
-        "",
-        prefix -> {
-          for (MultipartUpload upload :
-              client.listMultipartUploadsPaginator(request -> request.bucket(bucket)).uploads()) {
-            if (upload.key().startsWith(prefix) && upload.initiated().isBefore(cutoff)) {
-              try {
-                transfers.abortUpload(upload.key(), upload.uploadId());
-              } catch (NoSuchUploadException e) {
-                // It has ended since the listing.
-              }
-            }
-          }
-        });
+    for (S3Bucket.Upload upload : bucket.listUploadsBefore(cutoff)) {
+      bucket.abortUpload(upload);
+    }
   }
 
   @Override
   public String locate(String key) {
-    return location.toUri(key);
+    return bucket.location().toUri(key);
   }
 
-  private byte @Nullable [] read(String key, @Nullable String range) throws IOException {
-    try {
-      return client
-          .getObjectAsBytes(
-              request -> request.bucket(bucket).key(location.toObjectKey(key)).range(range))
-          .asByteArrayUnsafe();
-    } catch (NoSuchKeyException e) {
-      return null;
-    } catch (SdkException e) {
-      if (e instanceof S3Exception failure && S3Transfers.isRangeAfterEnd(failure)) {
-        return new byte[0];
+  private byte @Nullable [] read(String key, GetObjectRequest.Builder request) throws IOException {
+    var object = bucket.getObject(key, request, ResponseTransformer.toBytes());
+    return object == null ? null : object.asByteArrayUnsafe();
+  }
+
+  private List<Optional<byte[]>> readConcurrently(
+      IntFunction<String> keys, int startIndex, int endIndex) throws IOException {
+    if (endIndex - startIndex == 1) {
+      return List.of(Optional.ofNullable(get(keys.apply(startIndex))));
+    }
+    try (var requests = new ConcurrentRequests<Optional<byte[]>>(MAX_CONCURRENT_READ_COUNT)) {
+      for (int index = startIndex; index < endIndex; index++) {
+        String key = keys.apply(index);
+        requests.submit(() -> Optional.ofNullable(get(key)));
       }
-      throw S3Errors.convertFailure("read", locate(key), e);
+      return requests.awaitResults();
     }
-  }
-
-  private interface Request<T> {
-    T send(String objectKey) throws IOException;
-  }
-
-  private interface VoidRequest {
-    void send(String objectKey) throws IOException;
-  }
-
-  private <T> T call(String operation, String key, Request<T> request) throws IOException {
-    try {
-      return request.send(location.toObjectKey(key));
-    } catch (SdkException e) {
-      throw S3Errors.convertFailure(operation, locate(key), e);
-    }
-  }
-
-  private void run(String operation, String key, VoidRequest request) throws IOException {
-    call(
-        operation,
-        key,
-        objectKey -> {
-          request.send(objectKey);
-          return true;
-        });
   }
 }

@@ -65,8 +65,8 @@ class DirectoryStoreDurabilityTest {
     ObjectStore overwriting =
         new InterceptedStore(store, (_, key) -> Files.deleteIfExists(root.resolve(key)));
 
-    ObjectStores.checkPutIfAbsent(store);
-    assertThatIOException().isThrownBy(() -> ObjectStores.checkPutIfAbsent(overwriting));
+    store.checkConditionalWrites();
+    assertThatIOException().isThrownBy(overwriting::checkConditionalWrites);
   }
 
   private List<String> listSyncedPaths(Executable operation) throws Throwable {

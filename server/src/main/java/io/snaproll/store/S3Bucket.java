@@ -1,0 +1,205 @@
+package io.snaproll.store;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.core.sync.ResponseTransformer;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+
+/**
+ * The S3 requests that a store needs, with keys relative to its prefix and IOExceptions for
+ * failures. Only the error code NoSuchKey means that an object does not exist: a missing bucket, a
+ * refusal or a proxy's 404 is a failure. Thread-safe.
+ */
+record S3Bucket(S3Client client, S3Location location) {
+  record Upload(String key, String id) {}
+
+  /** Returns false if S3 refused the write because of a condition in {@code request}. */
+  boolean putObject(String key, PutObjectRequest.Builder request, byte[] content)
+      throws IOException {
+    request
+        .bucket(location.bucket())
+        .key(location.toObjectKey(key))
+        .overrideConfiguration(S3Clients.limitUploadTime(content.length));
+    return sendUnless(
+            "PreconditionFailed",
+            "write",
+            key,
+            () -> client.putObject(request.build(), wrapContent(content)))
+        != null;
+  }
+
+  /** Returns null if {@code key} does not exist. A retry calls {@code reader} again. */
+  <T> @Nullable T getObject(
+      String key,
+      GetObjectRequest.Builder request,
+      ResponseTransformer<GetObjectResponse, T> reader)
+      throws IOException {
+    request.bucket(location.bucket()).key(location.toObjectKey(key));
+    return sendUnless("NoSuchKey", "read", key, () -> client.getObject(request.build(), reader));
+  }
+
+  /** Returns the user metadata of an object, which must exist. */
+  Map<String, String> getMetadata(String key) throws IOException {
+    return send(
+            "read",
+            key,
+            () ->
+                client.headObject(
+                    request -> request.bucket(location.bucket()).key(location.toObjectKey(key))))
+        .metadata();
+  }
+
+  /** Sends a request for each 1,000 keys. */
+  List<String> listKeys(String prefix) throws IOException {
+    var pages =
+        client.listObjectsV2Paginator(
+            request -> request.bucket(location.bucket()).prefix(location.toObjectKey(prefix)));
+    return send(
+        "list",
+        prefix,
+        () ->
+            pages.stream()
+                .flatMap(page -> checkListing(page).contents().stream())
+                .map(object -> location.toKey(object.key()))
+                .toList());
+  }
+
+  void deleteObject(String key) throws IOException {
+    send(
+        "delete",
+        key,
+        () ->
+            client.deleteObject(
+                request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
+  }
+
+  Upload createUpload(String key) throws IOException {
+    var response =
+        send(
+            "write",
+            key,
+            () ->
+                client.createMultipartUpload(
+                    request ->
+                        request
+                            .bucket(location.bucket())
+                            .key(location.toObjectKey(key))
+                            .checksumAlgorithm(ChecksumAlgorithm.CRC32)));
+    return new Upload(key, response.uploadId());
+  }
+
+  CompletedPart uploadPart(Upload upload, int partNumber, byte[] content) throws IOException {
+    var response =
+        send(
+            "write",
+            upload.key(),
+            () ->
+                client.uploadPart(
+                    request ->
+                        request
+                            .bucket(location.bucket())
+                            .key(location.toObjectKey(upload.key()))
+                            .uploadId(upload.id())
+                            .partNumber(partNumber)
+                            .checksumAlgorithm(ChecksumAlgorithm.CRC32)
+                            .overrideConfiguration(S3Clients.limitUploadTime(content.length)),
+                    wrapContent(content)));
+    return CompletedPart.builder()
+        .partNumber(partNumber)
+        .eTag(response.eTag())
+        .checksumCRC32(response.checksumCRC32())
+        .build();
+  }
+
+  void completeUpload(Upload upload, List<CompletedPart> parts) throws IOException {
+    send(
+        "write",
+        upload.key(),
+        () ->
+            client.completeMultipartUpload(
+                request ->
+                    request
+                        .bucket(location.bucket())
+                        .key(location.toObjectKey(upload.key()))
+                        .uploadId(upload.id())
+                        .multipartUpload(completed -> completed.parts(parts))));
+  }
+
+  /** Does nothing if the upload has ended. */
+  void abortUpload(Upload upload) throws IOException {
+    sendUnless(
+        "NoSuchUpload",
+        "abort the upload of",
+        upload.key(),
+        () ->
+            client.abortMultipartUpload(
+                request ->
+                    request
+                        .bucket(location.bucket())
+                        .key(location.toObjectKey(upload.key()))
+                        .uploadId(upload.id())));
+  }
+
+  /** Filters the uploads of the whole bucket, because MinIO takes a prefix for a complete key. */
+  List<Upload> listUploadsBefore(Instant cutoff) throws IOException {
+    var pages = client.listMultipartUploadsPaginator(request -> request.bucket(location.bucket()));
+    return send(
+        "list the incomplete uploads in",
+        "",
+        () ->
+            pages.uploads().stream()
+                .filter(upload -> upload.key().startsWith(location.prefix()))
+                .filter(upload -> upload.initiated().isBefore(cutoff))
+                .map(upload -> new Upload(location.toKey(upload.key()), upload.uploadId()))
+                .toList());
+  }
+
+  private <T> T send(String operation, String key, Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw S3Errors.convertFailure(operation, location.toUri(key), e);
+    }
+  }
+
+  /** Returns null if S3 answers with {@code errorCode}. */
+  private <T> @Nullable T sendUnless(
+      String errorCode, String operation, String key, Supplier<T> request) throws IOException {
+    try {
+      return send(operation, key, request);
+    } catch (IOException e) {
+      if (S3Errors.hasCode(e.getCause(), errorCode)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** The SDK takes any XML document, such as a proxy's welcome page, for an empty listing. */
+  private static ListObjectsV2Response checkListing(ListObjectsV2Response page) {
+    if (page.isTruncated() == null) {
+      throw SdkClientException.create("the response is not a listing; check AWS_ENDPOINT_URL");
+    }
+    return page;
+  }
+
+  /** {@link RequestBody#fromBytes} would copy the array. */
+  private static RequestBody wrapContent(byte[] content) {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+  }
+}

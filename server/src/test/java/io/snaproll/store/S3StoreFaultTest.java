@@ -1,0 +1,263 @@
+package io.snaproll.store;
+
+import static io.snaproll.store.FaultProxy.LOST_RESPONSE;
+import static io.snaproll.store.FaultProxy.TRUNCATED_RESPONSE;
+import static io.snaproll.store.FaultProxy.respond;
+import static io.snaproll.store.FaultProxy.respondWithError;
+import static io.snaproll.store.ObjectStoreContract.createContent;
+import static io.snaproll.store.ObjectStoreContract.formatMarker;
+import static io.snaproll.store.S3Transfers.PART_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3Client;
+
+/** {@code store} reaches MinIO through a proxy that injects faults, and {@code peer} directly. */
+class S3StoreFaultTest {
+  private static final int ALWAYS = Integer.MAX_VALUE;
+
+  @TempDir static Path serverDirectory;
+  @AutoClose static MinioServer server;
+
+  @TempDir Path directory;
+  @AutoClose FaultProxy proxy;
+  @AutoClose S3Client client;
+  private S3Bucket peerBucket;
+  private ObjectStore store;
+  private ObjectStore peer;
+
+  @BeforeAll
+  static void startServer() throws Exception {
+    server = new MinioServer(serverDirectory);
+  }
+
+  @BeforeEach
+  void openStores() throws IOException {
+    proxy = new FaultProxy(server.getPort());
+    client = MinioServer.configureClient(proxy.getPort()).build();
+    peerBucket = new S3Bucket(server.getClient(), MinioServer.allocateLocation());
+    store = new S3Store(new S3Bucket(client, peerBucket.location()));
+    peer = new S3Store(peerBucket);
+  }
+
+  @Test
+  void retryThatIsRefusedForItsOwnWriteReportsSuccess() throws IOException {
+    proxy.inject("^PUT", 1, LOST_RESPONSE);
+
+    assertThat(store.putIfAbsent("log/1", new byte[] {1})).isTrue();
+    assertThat(proxy.takeRequestLines())
+        .map(line -> line.substring(0, line.indexOf(' ')))
+        .containsExactly("PUT", "PUT", "HEAD");
+  }
+
+  @Test
+  void retryThatIsRefusedForAnEqualWriteOfAPeerReportsARefusal() throws IOException {
+    proxy.inject(
+        "^PUT",
+        1,
+        request -> {
+          peer.putIfAbsent("log/1", new byte[] {1});
+          return LOST_RESPONSE.respond(request);
+        });
+
+    assertThat(store.putIfAbsent("log/1", new byte[] {1})).isFalse();
+  }
+
+  @Test
+  void outcomeIsUnknownIfTheWriterCannotBeIdentified() {
+    proxy.inject("^PUT .*/log/1 ", 1, LOST_RESPONSE);
+    proxy.inject("^HEAD .*/log/1 ", ALWAYS, respond(500, ""));
+    proxy.inject("^PUT .*/log/2 ", 1, LOST_RESPONSE);
+    proxy.inject(
+        "^HEAD .*/log/2 ",
+        1,
+        request -> {
+          peer.delete("log/2");
+          return request.forward();
+        });
+
+    assertThatIOException().isThrownBy(() -> store.putIfAbsent("log/1", new byte[1]));
+    assertThatIOException().isThrownBy(() -> store.putIfAbsent("log/2", new byte[1]));
+  }
+
+  @Test
+  void conflictIsRetriedAndNeverTakenForARefusal() throws IOException {
+    proxy.inject("/log/1 ", 2, respondWithError(409, "ConditionalRequestConflict"));
+    proxy.inject("/log/2 ", ALWAYS, respondWithError(409, "ConditionalRequestConflict"));
+
+    assertThat(store.putIfAbsent("log/1", new byte[1])).isTrue();
+    assertThatIOException()
+        .isThrownBy(() -> store.putIfAbsent("log/2", new byte[1]))
+        .withMessageEndingWith("(HTTP 409 ConditionalRequestConflict)");
+  }
+
+  @Test
+  void retriesServerErrorsAndThrottling() throws IOException {
+    for (String method : new String[] {"^PUT", "^GET .*/a/1 ", "^GET .*list-type", "^DELETE"}) {
+      proxy.inject(method, 1, respondWithError(500, "InternalError"));
+      proxy.inject(method, 1, respondWithError(503, "SlowDown"));
+    }
+
+    store.put("a/1", new byte[] {1});
+    assertThat(store.get("a/1")).containsExactly(1);
+    assertThat(store.list("a/")).containsExactly("a/1");
+    store.delete("a/1");
+    assertThat(peer.get("a/1")).isNull();
+    assertThat(proxy.takeRequestLines()).hasSize(12);
+  }
+
+  @Test
+  void writeThatHangsIsRetried() throws IOException {
+    proxy.inject(
+        "^PUT",
+        1,
+        request -> {
+          new CountDownLatch(1).await();
+          return request.forward();
+        });
+
+    assertThat(store.putIfAbsent("log/1", new byte[1])).isTrue();
+  }
+
+  @Test
+  void onlyNoSuchKeyMeansThatAnObjectIsMissing() {
+    proxy.inject("/log/1 ", ALWAYS, respond(404, ""));
+    proxy.inject("/log/2 ", ALWAYS, respond(404, "<html>Not Found</html>"));
+    proxy.inject("/log/3 ", ALWAYS, respondWithError(403, "AccessDenied"));
+
+    assertThatIOException().isThrownBy(() -> store.get("log/1")).withMessageContaining("HTTP 404");
+    assertThatIOException().isThrownBy(() -> store.get("log/2")).withMessageContaining("HTTP 404");
+    assertThatIOException()
+        .isThrownBy(() -> store.get("log/3"))
+        .withMessageContaining("access is denied");
+  }
+
+  @Test
+  void responseThatIsNoListingIsNotTakenForAnEmptyOne() {
+    proxy.inject("list-type", ALWAYS, respond(200, "<html>Welcome</html>"));
+
+    assertThatIOException().isThrownBy(() -> store.list("boundary/"));
+  }
+
+  @Test
+  void truncatedResponseIsReadAgain() throws IOException {
+    byte[] content = createContent(PART_BYTES + 100);
+    peer.put("data/1", content);
+
+    proxy.inject("^GET", 1, TRUNCATED_RESPONSE);
+    assertThat(Arrays.mismatch(store.get("data/1"), content)).isEqualTo(-1);
+    proxy.inject("bytes=0-", 1, TRUNCATED_RESPONSE);
+    proxy.inject("bytes=" + PART_BYTES, 1, TRUNCATED_RESPONSE);
+    assertThat(store.getFile("data/1", directory.resolve("copy"))).isTrue();
+    assertThat(Arrays.mismatch(Files.readAllBytes(directory.resolve("copy")), content))
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void downloadDoesNotMixAnObjectWithItsReplacement() throws IOException {
+    peer.put("data/1", createContent(PART_BYTES + 1));
+    proxy.inject(
+        "bytes=" + PART_BYTES,
+        1,
+        request -> {
+          peer.put("data/1", createContent(PART_BYTES + 2));
+          return request.forward();
+        });
+
+    assertThatIOException().isThrownBy(() -> store.getFile("data/1", directory.resolve("copy")));
+    assertThat(directory.resolve("copy")).doesNotExist();
+  }
+
+  @Test
+  void failedPartIsRetriedOrAbortsTheUpload() throws IOException {
+    Path source = Files.write(directory.resolve("source"), createContent(PART_BYTES + 1));
+    proxy.inject("/data/1\\?.*partNumber=2", 1, LOST_RESPONSE);
+    proxy.inject("/data/2\\?.*partNumber=2", ALWAYS, respondWithError(500, "InternalError"));
+    // S3 can report the failure of a completion in a response with status 200.
+    proxy.inject("^POST .*/data/3\\?uploadId", ALWAYS, respondWithError(200, "InternalError"));
+
+    store.putFile("data/1", source);
+    assertThatIOException().isThrownBy(() -> store.putFile("data/2", source));
+    assertThatIOException().isThrownBy(() -> store.putFile("data/3", source));
+
+    assertThat(peer.list("data/")).containsExactly("data/1");
+    assertThat(peer.get("data/1")).hasSize(PART_BYTES + 1);
+    assertThat(peerBucket.listUploadsBefore(Instant.MAX)).isEmpty();
+  }
+
+  @Test
+  void delayedMarkerDoesNotLowerTheLastOne() throws IOException {
+    assertThat(peer.findLastMarker("boundary/")).isEmpty();
+    for (int number : new int[] {10, 20}) {
+      proxy.inject(
+          "^PUT .*/boundary/last",
+          1,
+          request -> {
+            peer.putMarker(formatMarker(number + 1));
+            return request.forward();
+          });
+      store.putMarker(formatMarker(number));
+      assertThat(peer.findLastMarker("boundary/")).isEqualTo(formatMarker(number + 1));
+    }
+  }
+
+  @Test
+  void pollOfAnUnchangedLogTakesTwoReadsAndNoListing() throws IOException {
+    store.findLastMarker("boundary/");
+    proxy.takeRequestLines();
+
+    store.getDurableSeries(i -> "log/" + i, 64);
+    store.findLastMarker("boundary/");
+
+    assertThat(proxy.takeRequestLines()).hasSize(2).noneMatch(line -> line.contains("list-type"));
+  }
+
+  @Test
+  void startupCheckRefusesAServerThatIgnoresACondition() {
+    proxy.inject("If-Match", ALWAYS, respond(200, ""));
+    assertThatIOException()
+        .isThrownBy(store::checkConditionalWrites)
+        .withMessageContaining("If-Match");
+
+    proxy.inject("If-None-Match", ALWAYS, respond(200, ""));
+    assertThatIOException()
+        .isThrownBy(store::checkConditionalWrites)
+        .withMessageContaining("put-if-absent");
+  }
+
+  @Test
+  void logWriteDoesNotWaitForAConnection() throws Exception {
+    int transferCount = 200;
+    CountDownLatch started = new CountDownLatch(transferCount);
+    CountDownLatch written = new CountDownLatch(1);
+    proxy.inject(
+        "/data/",
+        transferCount,
+        request -> {
+          started.countDown();
+          written.await();
+          return request.forward();
+        });
+    try (var transfers = new ConcurrentRequests<byte[]>(transferCount)) {
+      for (int i = 0; i < transferCount; i++) {
+        transfers.submit(() -> store.get("data/1"));
+      }
+      assertThat(started.await(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(store.putIfAbsent("log/1", new byte[1])).isTrue();
+      written.countDown();
+      assertThat(transfers.awaitResults()).hasSize(transferCount);
+    }
+  }
+}
