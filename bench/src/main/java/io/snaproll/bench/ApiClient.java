@@ -37,21 +37,22 @@ final class ApiClient implements AutoCloseable {
 
   private final List<URI> nodeUrls;
   private final @Nullable String token;
-  private final HttpClient httpClient =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(2))
-          .build();
-
+  private final HttpClient httpClient;
   private final Map<Integer, Long> responseCountsByStatus = new ConcurrentHashMap<>();
   private volatile List<URI> activeUrls;
 
   ApiClient(List<URI> nodeUrls) {
-    this(nodeUrls, null);
+    this(nodeUrls, Credentials.NONE);
   }
 
-  ApiClient(List<URI> nodeUrls, @Nullable String token) {
-    this.token = token;
+  ApiClient(List<URI> nodeUrls, Credentials credentials) {
+    token = credentials.token();
+    httpClient =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(2))
+            .sslContext(credentials.tlsContext().context())
+            .build();
     this.nodeUrls = nodeUrls;
     activeUrls = nodeUrls;
   }

@@ -86,6 +86,6 @@ record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<Loca
       nodes.add(new LocalNode(nodeId, index, dataDirectory, builder, processes));
     }
     pinning.pinGenerator(processes, out);
-    return new BenchCluster(new ClusterEndpoints(nodeUrls, nodeUrls, null), lake, nodes);
+    return new BenchCluster(ClusterEndpoints.createForLocalCluster(nodeUrls), lake, nodes);
   }
 }

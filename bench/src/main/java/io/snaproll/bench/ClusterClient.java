@@ -15,11 +15,11 @@ final class ClusterClient implements EventSink, FinalStateCheck.Exporter, AutoCl
   private final String idempotencyKeyPrefix = UUID.randomUUID() + "-";
 
   ClusterClient(ClusterEndpoints endpoints, Marketplace marketplace) {
-    servingClient = new ApiClient(endpoints.servingUrls(), endpoints.token());
+    servingClient = new ApiClient(endpoints.servingUrls(), endpoints.credentials());
     ingestClient =
         endpoints.ingestUrls().equals(endpoints.servingUrls())
             ? servingClient
-            : new ApiClient(endpoints.ingestUrls(), endpoints.token());
+            : new ApiClient(endpoints.ingestUrls(), endpoints.credentials());
     probeTarget = Tile.formatProbeTarget(marketplace);
   }
 

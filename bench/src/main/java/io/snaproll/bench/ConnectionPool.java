@@ -8,20 +8,15 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,18 +44,14 @@ final class ConnectionPool {
   private final URI nodeUrl;
   private final RunMonitor monitor;
   private final int size;
-  private final Supplier<TileCodec> codecFactory;
+  private final TileServer server;
   private final List<Connection> connections = new ArrayList<>();
   private final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
   private int activeCount;
 
   ConnectionPool(
-      Bootstrap bootstrap,
-      URI nodeUrl,
-      int size,
-      Supplier<TileCodec> codecFactory,
-      RunMonitor monitor) {
+      Bootstrap bootstrap, TileServer server, URI nodeUrl, int size, RunMonitor monitor) {
     this.bootstrap =
         bootstrap
             .clone()
@@ -68,7 +59,7 @@ final class ConnectionPool {
     this.nodeUrl = nodeUrl;
     this.monitor = monitor;
     this.size = size;
-    this.codecFactory = codecFactory;
+    this.server = server;
   }
 
   boolean isReachable() {
@@ -117,28 +108,20 @@ final class ConnectionPool {
   private ChannelInitializer<Channel> createInitializer(Connection connection) {
     return new ChannelInitializer<>() {
       @Override
-      protected void initChannel(Channel channel) throws NoSuchAlgorithmException {
+      protected void initChannel(Channel channel) {
         if (nodeUrl.getScheme().equals("https")) {
-          channel.pipeline().addLast(new SslHandler(createTlsEngine()));
+          SslContext tls = server.getTlsContext();
+          channel
+              .pipeline()
+              .addLast(tls.newHandler(channel.alloc(), nodeUrl.getHost(), nodeUrl.getPort()));
         }
         channel.pipeline().addLast(connection);
       }
     };
   }
 
-  /** Trusts what the JVM's trust store does, and checks the host name. */
-  private SSLEngine createTlsEngine() throws NoSuchAlgorithmException {
-    SSLEngine engine =
-        SSLContext.getDefault().createSSLEngine(nodeUrl.getHost(), nodeUrl.getPort());
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    engine.setUseClientMode(true);
-    return engine;
-  }
-
   private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    private final TileCodec codec = codecFactory.get();
+    private final TileCodec codec = server.createCodec(nodeUrl);
     private @Nullable Channel channel;
     private @Nullable Request request;
     private long sentNanos;

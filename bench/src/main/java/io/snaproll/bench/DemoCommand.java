@@ -69,7 +69,7 @@ final class DemoCommand implements Callable<Integer> {
     var marketplace = new Marketplace(0, SELLER_COUNT, DAY_COUNT, LocalDate.now(ZoneOffset.UTC));
     try (ProcessGroup processes = new ProcessGroup(monitor);
         ClusterClient client =
-            new ClusterClient(new ClusterEndpoints(nodeUrls, nodeUrls, null), marketplace);
+            new ClusterClient(ClusterEndpoints.createForLocalCluster(nodeUrls), marketplace);
         Workload workload =
             new Workload(client, marketplace, HISTORY_ORDER_COUNT, random, monitor)) {
       Path clusterDirectory = directory == null ? processes.getDirectory() : directory;

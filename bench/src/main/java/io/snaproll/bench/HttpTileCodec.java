@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import java.net.URI;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ final class HttpTileCodec implements TileCodec {
   private static final int STATUS_OFFSET = "HTTP/1.1 ".length();
 
   private final String requestSuffix;
+  private final Function<Tile, @Nullable String> tokenChooser;
   private byte[] buffer = new byte[1024];
   private int length;
   private int lineStart;
@@ -22,9 +24,10 @@ final class HttpTileCodec implements TileCodec {
   private long contentLength = -1;
   private long snapshotId = -1;
 
-  HttpTileCodec(URI nodeUrl, @Nullable String token) {
-    String authorization = token == null ? "" : "\r\nAuthorization: Bearer " + token;
-    requestSuffix = " HTTP/1.1\r\nHost: " + nodeUrl.getAuthority() + authorization + "\r\n\r\n";
+  /** {@code tokenChooser} returns the bearer token of a tile, or null for none. */
+  HttpTileCodec(URI nodeUrl, Function<Tile, @Nullable String> tokenChooser) {
+    requestSuffix = " HTTP/1.1\r\nHost: " + nodeUrl.getAuthority() + "\r\n";
+    this.tokenChooser = tokenChooser;
   }
 
   @Override
@@ -34,9 +37,13 @@ final class HttpTileCodec implements TileCodec {
     bodyStart = -1;
     contentLength = -1;
     snapshotId = -1;
-    StringBuilder request = tile.appendTarget(new StringBuilder(256).append("GET "));
+    StringBuilder request = tile.appendTarget(new StringBuilder(512).append("GET "));
     request.append("&min_snapshot=").append(minSnapshotId).append(requestSuffix);
-    output.writeBytes(request.toString().getBytes(ISO_8859_1));
+    String token = tokenChooser.apply(tile);
+    if (token != null) {
+      request.append("Authorization: Bearer ").append(token).append("\r\n");
+    }
+    output.writeBytes(request.append("\r\n").toString().getBytes(ISO_8859_1));
   }
 
   @Override

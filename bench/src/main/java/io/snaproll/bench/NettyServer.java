@@ -91,7 +91,7 @@ final class NettyServer implements Server {
 
   @Override
   public TileCodec createCodec(URI tileUrl) {
-    return new HttpTileCodec(tileUrl, null);
+    return new HttpTileCodec(tileUrl, _ -> null);
   }
 
   @Override

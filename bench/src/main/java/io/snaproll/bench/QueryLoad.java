@@ -75,10 +75,7 @@ final class QueryLoad implements AutoCloseable {
               .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 2000);
       List<ConnectionPool> pools =
           nodeUrls.stream()
-              .map(
-                  url ->
-                      new ConnectionPool(
-                          bootstrap, url, poolSize, () -> server.createCodec(url), monitor))
+              .map(url -> new ConnectionPool(bootstrap, server, url, poolSize, monitor))
               .toList();
       groups.add(new SessionGroup(settings, groupCount, eventLoop, pools, random.split()));
     }

@@ -1,5 +1,6 @@
 package io.snaproll.bench;
 
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -48,6 +49,11 @@ final class SnaprollServer implements Server {
   @Override
   public List<URI> getTileUrls() {
     return cluster.endpoints().servingUrls();
+  }
+
+  @Override
+  public SslContext getTlsContext() {
+    return cluster.endpoints().getTlsContext();
   }
 
   @Override

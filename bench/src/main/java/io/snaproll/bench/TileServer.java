@@ -1,11 +1,17 @@
 package io.snaproll.bench;
 
+import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.util.List;
 
 /** The read path of the server under test. Called on the event loops. */
 interface TileServer {
   List<URI> getTileUrls();
+
+  /** Used for https URLs. */
+  default SslContext getTlsContext() {
+    return Credentials.NONE.tlsContext();
+  }
 
   TileCodec createCodec(URI tileUrl);
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -75,6 +76,12 @@ final class TilesCommand implements Callable<Integer> {
   @Option(names = "--routing", description = "Choice of a tile's node: ${COMPLETION-CANDIDATES}.")
   private SessionGroup.Routing routing = SessionGroup.Routing.RANDOM;
 
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      description = "The cluster's secret. A tile of one seller then has that seller's own token.")
+  private @Nullable Path secretFile;
+
   private volatile Recording.@Nullable Step currentStep;
 
   @Override
@@ -87,11 +94,14 @@ final class TilesCommand implements Callable<Integer> {
     Main.requireOption(
         spec, startTime.isAfter(Instant.now()), "--start-at=" + startTime + " is in the past");
     Marketplace.Definition definition = options.createDefinition(spec);
+    var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of());
     RunMonitor monitor = new RunMonitor();
     try (Recording recording = options.createRecording(definition)) {
       var settings =
           new SessionGroup.Settings(
-              ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of()),
+              secretFile == null
+                  ? endpoints
+                  : endpoints.withSellerTokens(new SellerTokens(secretFile)),
               definition.createMarketplace(),
               tileMix,
               routing,

@@ -14,7 +14,8 @@ class HttpTileCodecTest {
   private static final String RESPONSE =
       "HTTP/1.1 200 OK\r\nSNAPSHOT-ID:9812\r\ncontent-length: 1506\r\n\r\n" + BODY;
 
-  private final HttpTileCodec codec = new HttpTileCodec(URI.create("http://127.0.0.1:1"), null);
+  private final HttpTileCodec codec =
+      new HttpTileCodec(URI.create("http://127.0.0.1:1"), _ -> null);
 
   @Test
   void framesAResponseThatIsSplitAtAnyByte() {
