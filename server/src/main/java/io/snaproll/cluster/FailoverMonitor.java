@@ -83,7 +83,9 @@ final class FailoverMonitor {
     tickCount++;
     Member leader = follower.getState().getLeader();
     if (!Objects.equals(leader, knownLeader)) {
-      LOG.info("The leader is {}", leader == null ? null : leader.nodeId());
+      LOG.atInfo()
+          .addKeyValue("leader_id", leader == null ? null : leader.nodeId())
+          .log("The leader changed");
       knownLeader = leader;
       leaderFailureTickCount = 0;
       termStartTickCount = tickCount;
@@ -145,7 +147,7 @@ final class FailoverMonitor {
     for (Member member : membership.members()) {
       if (!peers.isLive(member)
           && unreachableTickCounts.merge(member, 1, Integer::sum) % REMOVAL_TICKS == 0) {
-        LOG.warn("Removing node {}, which is unreachable", member.nodeId());
+        LOG.atWarn().addKeyValue("member_id", member.nodeId()).log("Removing an unreachable node");
         proposer.propose(new Command.RemoveMember(member), _ -> {});
       }
     }

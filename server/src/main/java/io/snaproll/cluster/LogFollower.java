@@ -241,7 +241,10 @@ public final class LogFollower {
     } catch (IOException e) {
       return () -> {
         if (!lastPollFailed) {
-          LOG.warn("Cannot read log entry {}: {}", nextId, e.toString());
+          LOG.atWarn()
+              .addKeyValue("snapshot_id", nextId)
+              .addKeyValue("error", e)
+              .log("Cannot read a log entry");
         }
         lastPollFailed = true;
         completeAll(pollCallbacks, false);
@@ -256,7 +259,9 @@ public final class LogFollower {
 
   private void replaceState(LakeState loaded) {
     if (loaded.getLatest().id() > state.getLatest().id()) {
-      LOG.info("Skipping expired log entries up to snapshot {}", loaded.getLatest().id());
+      LOG.atInfo()
+          .addKeyValue("snapshot_id", loaded.getLatest().id())
+          .log("Skipping expired log entries");
       state = loaded;
       outcomeListeners.forEach(OutcomeListener::onEntriesSkipped);
       onAdvanced();

@@ -9,14 +9,13 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Proposal;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Appends log entries while this node leads. One write is in flight, and the next entry takes every
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
  * entry, so the old leader's next put-if-absent fails. State belongs to the log executor.
  */
 final class Sequencer {
-  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final int MAX_QUEUED_PROPOSAL_COUNT = 10_000;
   private static final long RETRY_DELAY_MILLIS = 100;
 
@@ -35,6 +33,7 @@ final class Sequencer {
   private static final int MAX_PUSHES_PER_MILLISECOND = 4;
 
   private final Environment environment;
+  private final FailureLog failureLog;
   private final Transport transport;
   private final CommitLog commitLog;
   private final LogFollower follower;
@@ -56,6 +55,7 @@ final class Sequencer {
       LakeConfig config,
       Executor logExecutor) {
     this.environment = environment;
+    failureLog = new FailureLog(environment);
     this.transport = transport;
     this.commitLog = commitLog;
     this.follower = follower;
@@ -144,10 +144,7 @@ final class Sequencer {
               return;
             }
           } catch (IOException e) {
-            LOG.atWarn()
-                .addKeyValue("snapshot_id", entry.snapshotId())
-                .addKeyValue("error", e)
-                .log("Cannot append a log entry");
+            failureLog.report("append a log entry", e);
           }
           // The proposers send again whatever the log turns out not to hold.
           follower.sync(_ -> environment.schedule(RETRY_DELAY_MILLIS, logExecutor, this::resume));

@@ -189,10 +189,10 @@ public final class TcpTransport implements Transport, AutoCloseable {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (!(cause instanceof IOException) && WARNING_LIMITER.tryAcquire()) {
-        LOG.warn(
-            "Closing the link with {}: {}",
-            context.channel().remoteAddress(),
-            Throwables.getRootCause(cause).toString());
+        LOG.atWarn()
+            .addKeyValue("address", context.channel().remoteAddress())
+            .addKeyValue("error", Throwables.getRootCause(cause))
+            .log("Closing a link with a peer");
       }
       var _ = context.close();
     }

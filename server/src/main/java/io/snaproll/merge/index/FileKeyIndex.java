@@ -177,7 +177,10 @@ final class FileKeyIndex implements KeyIndex {
       runSet.add(Run.open(getFile(range), getIdentity(range)));
       return true;
     } catch (CorruptDataException e) {
-      LOG.warn("Discarding a part of the index of bucket {}: {}", bucketId, e.getMessage());
+      LOG.atWarn()
+          .addKeyValue("bucket_id", bucketId)
+          .addKeyValue("error", e.getMessage())
+          .log("Discarding a part of the key index");
       return false;
     }
   }

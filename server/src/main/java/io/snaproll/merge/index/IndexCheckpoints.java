@@ -115,7 +115,10 @@ public final class IndexCheckpoints {
           return;
         }
       } catch (CorruptDataException e) {
-        LOG.warn("Deleting index checkpoint {}: {}", key, e.getMessage());
+        LOG.atWarn()
+            .addKeyValue("key", key)
+            .addKeyValue("error", e.getMessage())
+            .log("Deleting an index checkpoint");
       }
       store.delete(key);
     }
@@ -193,7 +196,7 @@ public final class IndexCheckpoints {
           ? manifest
           : null;
     } catch (CorruptDataException e) {
-      LOG.warn("Ignoring an index checkpoint: {}", e.getMessage());
+      LOG.atWarn().addKeyValue("error", e.getMessage()).log("Ignoring an index checkpoint");
       return null;
     }
   }
