@@ -77,9 +77,11 @@ final class Cells {
     }
   }
 
-  /** Stores a cell whose undo record is published, and returns its page. */
+  /**
+   * Stores a cell whose undo record is published, and returns its page; see {@link Page#setCell}.
+   */
   @SuppressWarnings("ReferenceEquality") // A page that had room is modified in place.
-  Page setCell(int seriesIndex, long time, long[] cell, long snapshotId) {
+  Page setCell(int seriesIndex, long time, long[] cell, long snapshotId, long[] totals) {
     long startTime = layout.computeStartTime(time);
     Page page = findPage(startTime);
     if (page == null) {
@@ -87,7 +89,7 @@ final class Cells {
       addPage(page);
     }
     countBlocks(page, -1);
-    Page updated = page.setCell(seriesIndex, layout.computeSlot(time), cell, snapshotId);
+    Page updated = page.setCell(seriesIndex, layout.computeSlot(time), cell, snapshotId, totals);
     if (updated == page) {
       countBlocks(page, 1);
     } else {

@@ -142,10 +142,10 @@ final class CoarseColumns {
   private void visitCells(Page page, int width, CellVisitor visitor) {
     for (int entry = 0; entry < page.entryCapacity(); entry++) {
       long location = page.getLocation(entry);
-      int index = Blocks.getOffset(location) + accumulatorIndex;
+      int index = accumulatorIndex;
       long previousTotal = 0;
       for (int slots = Blocks.getSlotMask(location); slots != 0; slots &= slots - 1) {
-        long total = page.slab()[index];
+        long total = Blocks.getTotal(page.slab(), location, index);
         int slot = Integer.numberOfTrailingZeros(slots);
         visitor.visitCell(page.getSeriesIndex(entry), slot, total - previousTotal);
         previousTotal = total;

@@ -2,7 +2,6 @@ package io.snaproll.rollup;
 
 import static io.snaproll.rollup.Blocks.SLOT_COUNT;
 
-import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,12 +56,8 @@ final class ModifiedBlocks {
     int fromSlot = Integer.numberOfTrailingZeros(block.selectedSlots);
     block.slotMask = slice.page().copyCells(entry, fromSlot, slice.toSlot(), buffer);
     block.cells = Arrays.copyOf(buffer, Integer.bitCount(block.slotMask) * width);
-    long startTime = slice.page().startTime();
-    firstTime = Math.min(firstTime, layout.computeTime(startTime, slice.fromSlot()));
-    lastTime =
-        Math.max(
-            lastTime,
-            LongMath.saturatedAdd(startTime, (slice.toSlot() - 1) * layout.bucketWidth()));
+    firstTime = Math.min(firstTime, slice.computeFirstTime(layout));
+    lastTime = Math.max(lastTime, slice.computeLastTime(layout));
   }
 
   /** A cell keeps its first image. The last log must be newer than the last {@link #addBlock}. */

@@ -31,7 +31,7 @@ final class Page {
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final CoarseColumns[] NO_COLUMNS = {};
   private static final int ENTRY_LENGTH = 2;
-  private static final int CACHE_LINE_LENGTH = 8;
+  private static final int CACHE_LINE_LENGTH = 16;
   private static final int GOLDEN_RATIO = 0x9E3779B9;
   private static final int OBJECT_BYTES = 160;
 
@@ -39,12 +39,12 @@ final class Page {
   private final int width;
   private final long[] directory;
   private final int entryCapacity;
-  private final long[] slab;
+  private final int[] slab;
   private final SeriesBounds bounds;
   private volatile CoarseColumns[] columns = NO_COLUMNS;
   private volatile int freedBlockCount;
 
-  /** By row capacity, 1 + the offset of a free block, whose first element continues the list. */
+  /** By size class, 1 + the offset of a free block, whose first element continues the list. */
   private int[] freeLists = IntArrays.EMPTY_ARRAY;
 
   private int entryCount;
@@ -60,14 +60,14 @@ final class Page {
     this.bounds = bounds;
     entryCapacity = blockCount + blockCount / 2 + 1;
     directory = new long[Math.multiplyExact(entryCapacity, ENTRY_LENGTH)];
-    slab = new long[slabLength];
+    slab = new int[slabLength];
   }
 
   long startTime() {
     return startTime;
   }
 
-  long[] slab() {
+  int[] slab() {
     return slab;
   }
 
@@ -142,8 +142,8 @@ final class Page {
       return 0;
     }
     int fromRow = countRowsBefore(getSlotMask(location), fromSlot);
-    int first = getOffset(location) + Math.max(0, fromRow - 1) * width;
-    int last = getOffset(location) + toRow * width - 1;
+    int first = Blocks.getSlabIndex(location, Math.max(0, fromRow - 1) * width);
+    int last = Blocks.getSlabIndex(location, toRow * width) - 1;
     long bits = slab[last] | slab[fromRow > 0 || allCells ? first : last];
     for (int index = first + CACHE_LINE_LENGTH;
         allCells && index < last;
@@ -209,38 +209,57 @@ final class Page {
   /**
    * Stores a cell; zeros free the slot. Returns this page, or its replacement if it was full.
    * Writer only.
+   *
+   * @param totals a buffer for the totals of a block
    */
-  Page setCell(int seriesIndex, int slot, long[] cell, long snapshotId) {
+  Page setCell(int seriesIndex, int slot, long[] cell, long snapshotId, long[] totals) {
     int entry = findEntry(seriesIndex);
     long location = entry == ABSENT ? 0 : getLocation(entry);
     int oldMask = getSlotMask(location);
     int newMask = Blocks.isZero(cell, 0, width) ? oldMask & ~(1 << slot) : oldMask | (1 << slot);
-    int rowCapacity = computeRowCapacity(Integer.bitCount(newMask));
-    boolean inPlace =
-        newMask >>> slot == 1 && rowCapacity == computeRowCapacity(countRows(location));
-    boolean directoryFull = entry == ABSENT && entryCount >= entryCapacity - entryCapacity / 5 - 1;
-    if (directoryFull || !(inPlace || canAllocate(rowCapacity))) {
-      Page replacement = copy(IntUnaryOperator.identity(), rowCapacity * width, bounds);
-      replacement.columns = columns;
-      return replacement.setCell(seriesIndex, slot, cell, snapshotId);
+    int row = countRowsBefore(oldMask, slot);
+    if (newMask >>> slot == 1 && row < computeRowCapacity(countRows(location))) {
+      for (int i = 0; i < width; i++) {
+        totals[i] = Blocks.sumAccumulator(slab, location, width, 0, row, i) + cell[i];
+      }
+      boolean wide = Blocks.isWide(location);
+      if (wide || !Blocks.needsWideBlock(totals, width)) {
+        stampEntry(entry, seriesIndex, snapshotId);
+        Blocks.setTotals(slab, location, row * width, totals, width);
+        setLocation(entry, Blocks.createLocation(newMask, wide, getOffset(location)));
+        return this;
+      }
     }
-    entry = entry == ABSENT ? claimEntry(seriesIndex) : entry;
-    ELEMENTS.setRelease(directory, entry * ENTRY_LENGTH, createKey(seriesIndex, snapshotId));
-    VarHandle.storeStoreFence();
-    int offset = inPlace ? getOffset(location) : allocateBlock(rowCapacity);
-    writeBlock(location, newMask, offset, slot, cell, inPlace);
-    ELEMENTS.setRelease(
-        directory, entry * ENTRY_LENGTH + 1, Blocks.createLocation(newMask, offset));
-    if (!inPlace && location != 0) {
-      freeBlock(location);
+    if (location != 0) {
+      Blocks.readCells(slab, location, width, 0, countRows(location), totals);
     }
-    cellCount += Integer.bitCount(newMask) - Integer.bitCount(oldMask);
-    return this;
+    int oldEnd = countRowsBefore(oldMask, slot + 1) * width;
+    int newEnd = countRowsBefore(newMask, slot + 1) * width;
+    System.arraycopy(totals, oldEnd, totals, newEnd, countRows(location) * width - oldEnd);
+    System.arraycopy(cell, 0, totals, row * width, newEnd - row * width);
+    return setBlock(seriesIndex, newMask, totals, snapshotId);
   }
 
-  /** Adds the block of a new series to an unpublished page that has room for it. */
-  void addBlock(int seriesIndex, int slotMask, long[] rows, long snapshotId) {
-    addBlock(createKey(seriesIndex, snapshotId), slotMask, rows, 0);
+  /**
+   * Stores a series' block in a new location, and overwrites {@code cells}. Returns this page, or
+   * its replacement if it was full. Writer only.
+   */
+  Page setBlock(int seriesIndex, int slotMask, long[] cells, long snapshotId) {
+    int totalCount = Integer.bitCount(slotMask) * width;
+    Blocks.accumulateCells(cells, totalCount, width);
+    boolean wide = Blocks.needsWideBlock(cells, totalCount);
+    Page page = ensureRoom(seriesIndex, Blocks.computeSizeClass(slotMask, wide));
+    int entry = page.findEntry(seriesIndex);
+    entry = entry == ABSENT ? page.claimEntry(seriesIndex) : entry;
+    long oldLocation = page.getLocation(entry);
+    page.stampEntry(entry, seriesIndex, snapshotId);
+    long location = page.allocateBlock(slotMask, wide);
+    Blocks.setTotals(page.slab, location, 0, cells, totalCount);
+    page.setLocation(entry, location);
+    if (oldLocation != 0) {
+      page.freeBlock(oldLocation);
+    }
+    return page;
   }
 
   /**
@@ -254,33 +273,32 @@ final class Page {
 
   long estimateSizeBytes() {
     return OBJECT_BYTES
-        + ((long) directory.length + slab.length) * Long.BYTES
+        + (long) directory.length * Long.BYTES
+        + (long) slab.length * Integer.BYTES
         + bounds.estimateSizeBytes()
         + Arrays.stream(columns).mapToLong(CoarseColumns::estimateSizeBytes).sum();
   }
 
-  /** Writes the rows of the block at {@code location}, with a new cell, at {@code offset}. */
-  private void writeBlock(
-      long location, int newMask, int offset, int slot, long[] cell, boolean inPlace) {
-    int oldMask = getSlotMask(location);
-    int source = getOffset(location);
-    int start = countRowsBefore(oldMask, slot) * width;
-    int oldEnd = countRowsBefore(oldMask, slot + 1) * width;
-    int newEnd = countRowsBefore(newMask, slot + 1) * width;
-    int oldLength = countRows(location) * width;
-    if (!inPlace) {
-      System.arraycopy(slab, source, slab, offset, start);
+  private Page ensureRoom(int seriesIndex, int sizeClass) {
+    boolean directoryFull =
+        entryCount >= entryCapacity - entryCapacity / 5 - 1 && findEntry(seriesIndex) == ABSENT;
+    if (!directoryFull
+        && (hasFreeBlock(sizeClass) || sizeClass * width <= slab.length - usedLength)) {
+      return this;
     }
-    for (int i = 0; i < width; i++) {
-      long newTotal = (start == 0 ? 0 : slab[source + start - width + i]) + cell[i];
-      long change = newTotal - (oldEnd == 0 ? 0 : slab[source + oldEnd - width + i]);
-      if (newEnd > start) {
-        slab[offset + start + i] = newTotal;
-      }
-      for (int index = oldEnd + i; index < oldLength; index += width) {
-        slab[offset + index + newEnd - oldEnd] = slab[source + index] + change;
-      }
-    }
+    Page replacement = copy(IntUnaryOperator.identity(), sizeClass * width, bounds);
+    replacement.columns = columns;
+    return replacement;
+  }
+
+  private void stampEntry(int entry, int seriesIndex, long snapshotId) {
+    ELEMENTS.setRelease(directory, entry * ENTRY_LENGTH, createKey(seriesIndex, snapshotId));
+    VarHandle.storeStoreFence();
+  }
+
+  private void setLocation(int entry, long location) {
+    cellCount += countRows(location) - countRows(getLocation(entry));
+    ELEMENTS.setRelease(directory, entry * ENTRY_LENGTH + 1, location);
   }
 
   /** The copy has a quarter more room than its contents need, and {@code extraLength} beyond. */
@@ -291,21 +309,17 @@ final class Page {
       int oldIndex = getSeriesIndex(entry);
       int newIndex = oldIndex == ABSENT ? ABSENT : mapping.applyAsInt(oldIndex);
       if (newIndex != ABSENT) {
-        long key = createKey(newIndex, directory[entry * ENTRY_LENGTH] >>> Integer.SIZE);
         long location = getLocation(entry);
-        page.addBlock(key, getSlotMask(location), slab, getOffset(location));
+        long newLocation = page.allocateBlock(getSlotMask(location), Blocks.isWide(location));
+        int length =
+            Blocks.getSlabIndex(location, countRows(location) * width) - getOffset(location);
+        System.arraycopy(slab, getOffset(location), page.slab, getOffset(newLocation), length);
+        int newEntry = page.claimEntry(newIndex);
+        page.stampEntry(newEntry, newIndex, directory[entry * ENTRY_LENGTH] >>> Integer.SIZE);
+        page.setLocation(newEntry, newLocation);
       }
     }
     return page;
-  }
-
-  private void addBlock(long key, int slotMask, long[] rows, int rowsOffset) {
-    int entry = claimEntry((int) key - 1);
-    int offset = allocateBlock(computeRowCapacity(Integer.bitCount(slotMask)));
-    System.arraycopy(rows, rowsOffset, slab, offset, Integer.bitCount(slotMask) * width);
-    directory[entry * ENTRY_LENGTH] = key;
-    directory[entry * ENTRY_LENGTH + 1] = Blocks.createLocation(slotMask, offset);
-    cellCount += Integer.bitCount(slotMask);
   }
 
   private int claimEntry(int seriesIndex) {
@@ -317,39 +331,38 @@ final class Page {
     return entry;
   }
 
-  private boolean canAllocate(int rowCapacity) {
-    return hasFreeBlock(rowCapacity) || rowCapacity * width <= slab.length - usedLength;
+  private boolean hasFreeBlock(int sizeClass) {
+    return sizeClass < freeLists.length && freeLists[sizeClass] != 0;
   }
 
-  private boolean hasFreeBlock(int rowCapacity) {
-    return rowCapacity < freeLists.length && freeLists[rowCapacity] != 0;
-  }
-
-  private int allocateBlock(int rowCapacity) {
-    if (rowCapacity == 0) {
+  /** Returns the location of the new block. */
+  private long allocateBlock(int slotMask, boolean wide) {
+    if (slotMask == 0) {
       return 0;
     }
+    int sizeClass = Blocks.computeSizeClass(slotMask, wide);
     blockCount++;
-    liveLength += rowCapacity * width;
-    if (hasFreeBlock(rowCapacity)) {
-      int offset = freeLists[rowCapacity] - 1;
-      freeLists[rowCapacity] = (int) slab[offset];
-      return offset;
+    liveLength += sizeClass * width;
+    int offset = usedLength;
+    if (hasFreeBlock(sizeClass)) {
+      offset = freeLists[sizeClass] - 1;
+      freeLists[sizeClass] = slab[offset];
+    } else {
+      usedLength += sizeClass * width;
     }
-    usedLength += rowCapacity * width;
-    return usedLength - rowCapacity * width;
+    return Blocks.createLocation(slotMask, wide, offset);
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
   private void freeBlock(long location) {
-    int rowCapacity = computeRowCapacity(countRows(location));
+    int sizeClass = Blocks.computeSizeClass(getSlotMask(location), Blocks.isWide(location));
     blockCount--;
-    liveLength -= rowCapacity * width;
+    liveLength -= sizeClass * width;
     freedBlockCount++;
     VarHandle.storeStoreFence();
-    freeLists = IntArrays.ensureCapacity(freeLists, rowCapacity + 1);
-    slab[getOffset(location)] = freeLists[rowCapacity];
-    freeLists[rowCapacity] = getOffset(location) + 1;
+    freeLists = IntArrays.ensureCapacity(freeLists, sizeClass + 1);
+    slab[getOffset(location)] = freeLists[sizeClass];
+    freeLists[sizeClass] = getOffset(location) + 1;
   }
 
   private static long createKey(int seriesIndex, long snapshotId) {

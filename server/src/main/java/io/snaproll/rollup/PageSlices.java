@@ -10,6 +10,14 @@ import java.util.List;
 final class PageSlices {
   /** The slots from {@code fromSlot} up to {@code toSlot} of every block of a page. */
   record Slice(Page page, int fromSlot, int toSlot) {
+    long computeFirstTime(TableLayout layout) {
+      return layout.computeTime(page.startTime(), fromSlot);
+    }
+
+    long computeLastTime(TableLayout layout) {
+      return LongMath.saturatedAdd(page.startTime(), (toSlot - 1) * layout.bucketWidth());
+    }
+
     int getSlotMask() {
       return Blocks.createSlotMask(fromSlot, toSlot);
     }

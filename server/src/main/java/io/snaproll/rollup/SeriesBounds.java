@@ -90,14 +90,15 @@ final class SeriesBounds {
     if (location == 0) {
       return;
     }
-    long[] slab = page.slab();
-    int first = Blocks.getOffset(location);
-    int last = first + (Blocks.countRows(location) - 1) * width;
+    int rowCount = Blocks.countRows(location);
     long[] array = getPartition(partition);
     int maxLeaderCount =
         partition < LARGE_PARTITION_COUNT ? MAX_LEADER_COUNT : MAX_SMALL_LEADER_COUNT;
     for (int i = 0; i < width; i++) {
-      long bound = hasNegativeCell ? sumPositiveCells(slab, first + i, last + i) : slab[last + i];
+      long bound =
+          hasNegativeCell
+              ? sumPositiveCells(page.slab(), location, i)
+              : Blocks.sumAccumulator(page.slab(), location, width, 0, rowCount, i);
       while (bound > (array.length == 0 ? 0 : array[i])
           && !tryRaiseBound(array, i, createLeader(seriesIndex, bound), maxLeaderCount)) {
         array = growPartition(partition);
@@ -131,10 +132,11 @@ final class SeriesBounds {
     return partition < current.length ? current[partition] : LongArrays.EMPTY_ARRAY;
   }
 
-  private long sumPositiveCells(long[] slab, int first, int last) {
-    long sum = Math.max(0, slab[first]);
-    for (int index = first + width; index <= last; index += width) {
-      sum += Math.max(0, slab[index] - slab[index - width]);
+  private long sumPositiveCells(int[] slab, long location, int accumulatorIndex) {
+    long sum = 0;
+    for (int row = 0; row < Blocks.countRows(location); row++) {
+      sum +=
+          Math.max(0, Blocks.sumAccumulator(slab, location, width, row, row + 1, accumulatorIndex));
     }
     return sum;
   }

@@ -90,7 +90,7 @@ final class TableCheckpoint {
     long startTime = reader.readSigned();
     int blockCount = reader.readUnsignedInt();
     int rowCapacity = reader.readUnsignedInt();
-    // The spare rows spare the page a copy at its first changes.
+    // The spare rows are for a few wide blocks, and spare the page a copy at its first changes.
     int slabLength = Math.multiplyExact(rowCapacity + rowCapacity / 16, width);
     SeriesBounds bounds = new SeriesBounds(width);
     Page page = new Page(startTime, width, blockCount, slabLength, bounds);
@@ -103,10 +103,7 @@ final class TableCheckpoint {
         rows[i] = reader.readSigned();
       }
       bounds.recordCells(rows, length);
-      for (int i = width; i < length; i++) {
-        rows[i] += rows[i - width];
-      }
-      page.addBlock(seriesIndex, slotMask, rows, snapshotId);
+      page = page.setBlock(seriesIndex, slotMask, rows, snapshotId);
       if (hasBounds) {
         bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
       }

@@ -133,6 +133,16 @@ public final class TableReader {
     return page.isModifiedAfter(entry, snapshotId) || hasAmbiguousStamps();
   }
 
+  /** Like {@link #isModified}, for the snapshot that was the newest when this was opened. */
+  boolean isModifiedSinceOpening(Page page, int entry) {
+    return page.isModifiedAfter(entry, initialNewestId) || hasAmbiguousStamps();
+  }
+
+  /** Passes undo records from the snapshot up to at least the opening; see {@link UndoLog}. */
+  void scanInitialUndoLog(UndoRuns.Selection selection, UndoRuns.RecordConsumer consumer) {
+    initialUndoLog.scanRecords(snapshotId, selection, consumer);
+  }
+
   /**
    * Returns the series that have changed since the snapshot. Returns null if it cannot tell, or if
    * there were more than {@code maxChangeCount} changes.

@@ -13,12 +13,14 @@ final class TableWriter {
   private final Deltas deltas;
   private final Deltas excessDeltas;
   private final long[] cell;
+  private final long[] totals;
   private Table table;
   private long retainedGarbageCount;
 
   TableWriter(Table table) {
     this.table = table;
     cell = new long[table.layout().accumulatorCount()];
+    totals = new long[Blocks.SLOT_COUNT * cell.length];
     deltas = new Deltas(cell.length);
     excessDeltas = new Deltas(cell.length);
   }
@@ -169,7 +171,7 @@ final class TableWriter {
     for (int number = 0; number < source.size(); number++) {
       int seriesIndex = source.getSeriesIndex(number);
       System.arraycopy(values, number * cell.length, cell, 0, cell.length);
-      Page page = cells.setCell(seriesIndex, source.getTime(number), cell, snapshotId);
+      Page page = cells.setCell(seriesIndex, source.getTime(number), cell, snapshotId, totals);
       CoarseColumnSet.setCell(
           table, page, seriesIndex, table.layout().computeSlot(source.getTime(number)), cell);
       if (hasBounds) {

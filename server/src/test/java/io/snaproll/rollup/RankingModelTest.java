@@ -100,8 +100,8 @@ final class RankingModelTest {
       Sale sale = sales.remove(random.nextInt(sales.size()));
       fixture.retractRow(sale.seller, sale.day, sale.currency, sale.cents);
     }
-    for (int i = random.nextInt(3) == 0 ? 1_000 : 20; i > 0; i--) {
-      int seller = 1 + random.nextInt(100 + 4 * (int) snapshotId);
+    for (int i = random.nextInt(3) == 0 ? 1_500 : 20; i > 0; i--) {
+      int seller = 1 + random.nextInt(100 + 16 * (int) snapshotId);
       String currency = "C" + (random.nextInt(4) > 0 ? 0 : random.nextInt(currencyCount));
       Sale sale =
           new Sale(seller, random.nextInt(DAY_COUNT), currency, drawCents(seller, snapshotId));
