@@ -21,7 +21,7 @@ public final class ChangeReader {
 
   /** Moves to the next record, or returns false at the end. */
   public boolean nextRecord() {
-    reader.skip(recordEnd - reader.position());
+    reader.seek(recordEnd);
     if (!reader.hasRemaining()) {
       return false;
     }
@@ -31,6 +31,17 @@ public final class ChangeReader {
     shardId = reader.readUnsignedInt();
     header = reader.readUnsignedInt();
     return true;
+  }
+
+  /** Returns the offset of the current record, for {@link #seekRecord}. */
+  public int recordOffset() {
+    return recordStart;
+  }
+
+  /** Makes a record that was passed earlier the current one again. */
+  public void seekRecord(int offset) {
+    recordEnd = offset;
+    nextRecord();
   }
 
   public int shardId() {

@@ -46,6 +46,10 @@ public final class ByteReader {
     position = Objects.checkFromIndexSize(position, byteCount, bytes.length) + byteCount;
   }
 
+  public void seek(int newPosition) {
+    position = newPosition;
+  }
+
   public int position() {
     return position;
   }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /** Numbers pairs of a series and a time from 0, in order of insertion. One thread owns it. */
 final class CellIndex {
-  private static final int INITIAL_CAPACITY = 8;
+  private static final int INITIAL_CAPACITY = 16;
 
   /** A hash table of 1 + a pair's number, at most half full. */
   private int[] buckets = new int[2 * INITIAL_CAPACITY];

@@ -62,6 +62,9 @@ final class Cells {
         bits |=
             page.prefetchRows(
                 page.findLocation(deltas.getSeriesIndex(number)), slot, slot + 1, false);
+        for (CoarseColumns columns : page.listColumns()) {
+          bits |= columns.prefetchCell(deltas.getSeriesIndex(number), slot);
+        }
       }
     }
     prefetchedBits = bits;

@@ -74,6 +74,11 @@ final class CoarseColumns {
     return true;
   }
 
+  /** Loads the cache line that {@link #trySetCell} would change. */
+  long prefetchCell(int seriesIndex, int slot) {
+    return words[slot * columnLength + Math.min(seriesIndex / LANE_COUNT, columnLength - 1)];
+  }
+
   /** Returns whether the columns were read since the last call. */
   boolean takeRecentlyRead() {
     boolean result = recentlyRead;

@@ -57,7 +57,7 @@ public final class LeaderSelector {
 
   /** Returns a total that no matching series exceeds. */
   public long findMaxBound(TableReader reader) {
-    long maxBound = hasBounds(reader) ? 0 : Long.MAX_VALUE;
+    long maxBound = filter.allowsRankingIndexes(reader) ? 0 : Long.MAX_VALUE;
     for (int partition = fromPartition; partition < toPartition; partition++) {
       long bound = 0;
       for (Slice slice : reader.slices()) {
@@ -70,7 +70,7 @@ public final class LeaderSelector {
   }
 
   public Leaders findLeaders(TableReader reader, long threshold) {
-    if (!hasBounds(reader)) {
+    if (!filter.allowsRankingIndexes(reader)) {
       return UNBOUNDED;
     }
     selected.clear();
@@ -83,12 +83,6 @@ public final class LeaderSelector {
     selected.removeIf(seriesIndex -> seriesIndex >= seriesCount);
     return new Leaders(
         reader.catalog().retainMatches(selected.toIntArray(), filter.filters(), -1), otherBound);
-  }
-
-  private boolean hasBounds(TableReader reader) {
-    return reader.hasOneTermPerCell()
-        && !reader.table().layout().totals()
-        && !filter.listsShardValues();
   }
 
   /**

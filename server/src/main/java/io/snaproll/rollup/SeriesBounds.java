@@ -27,7 +27,12 @@ final class SeriesBounds {
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long[][] NO_PARTITIONS = {};
   private static final int HEADER_ROW_COUNT = 2;
-  private static final int FRACTION_BITS = 24;
+
+  /**
+   * Bounds are rounded up by less than 2%, so most changes of a leader leave its bound as it is.
+   */
+  private static final int FRACTION_BITS = 6;
+
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
   private final int width;
@@ -73,7 +78,7 @@ final class SeriesBounds {
     return array.length == 0 ? 0 : (long) ELEMENTS.getOpaque(array, width + accumulatorIndex);
   }
 
-  /** Must be called for each cell that is stored, before {@link #raiseBounds}. Writer only. */
+  /** Must be called for the cells of a new block, before {@link #raiseBounds}. Writer only. */
   void recordCells(long[] cells, int length) {
     long bits = 0;
     for (int i = 0; i < length; i++) {
@@ -87,21 +92,23 @@ final class SeriesBounds {
   /** Makes the bounds of a series cover its block in {@code page}. Writer only. */
   void raiseBounds(int partition, int seriesIndex, Page page) {
     long location = page.findLocation(seriesIndex);
-    if (location == 0) {
-      return;
-    }
-    int rowCount = Blocks.countRows(location);
-    long[] array = getPartition(partition);
-    int maxLeaderCount =
-        partition < LARGE_PARTITION_COUNT ? MAX_LEADER_COUNT : MAX_SMALL_LEADER_COUNT;
     for (int i = 0; i < width; i++) {
-      long bound =
-          hasNegativeCell
-              ? sumPositiveCells(page.slab(), location, i)
-              : Blocks.sumAccumulator(page.slab(), location, width, 0, rowCount, i);
-      while (bound > (array.length == 0 ? 0 : array[i])
-          && !tryRaiseBound(array, i, createLeader(seriesIndex, bound), maxLeaderCount)) {
-        array = growPartition(partition);
+      raiseBound(partition, seriesIndex, i, computeBound(page, location, i));
+    }
+  }
+
+  /** Like {@link #raiseBounds}, for a block in which only one cell has changed. Writer only. */
+  void recordChange(
+      SeriesDictionary dictionary, int seriesIndex, Page page, long[] oldCell, long[] newCell) {
+    recordCells(newCell, width);
+    long location = page.findLocation(seriesIndex);
+    for (int i = 0; i < width; i++) {
+      long increase = Math.max(0, newCell[i]) - Math.max(0, oldCell[i]);
+      if (increase > 0) {
+        long bound = computeBound(page, location, i);
+        if (bound == increase || createLeader(0, bound) != createLeader(0, bound - increase)) {
+          raiseBound(dictionary.getPartition(seriesIndex), seriesIndex, i, bound);
+        }
       }
     }
   }
@@ -132,13 +139,31 @@ final class SeriesBounds {
     return partition < current.length ? current[partition] : LongArrays.EMPTY_ARRAY;
   }
 
-  private long sumPositiveCells(int[] slab, long location, int accumulatorIndex) {
+  /** Returns the sum of a block's positive cells. */
+  private long computeBound(Page page, long location, int accumulatorIndex) {
+    int rowCount = Blocks.countRows(location);
+    if (!hasNegativeCell) {
+      return Blocks.sumAccumulator(page.slab(), location, width, 0, rowCount, accumulatorIndex);
+    }
     long sum = 0;
-    for (int row = 0; row < Blocks.countRows(location); row++) {
+    for (int row = 0; row < rowCount; row++) {
       sum +=
-          Math.max(0, Blocks.sumAccumulator(slab, location, width, row, row + 1, accumulatorIndex));
+          Math.max(
+              0,
+              Blocks.sumAccumulator(page.slab(), location, width, row, row + 1, accumulatorIndex));
     }
     return sum;
+  }
+
+  private void raiseBound(int partition, int seriesIndex, int accumulatorIndex, long bound) {
+    long[] array = getPartition(partition);
+    int maxLeaderCount =
+        partition < LARGE_PARTITION_COUNT ? MAX_LEADER_COUNT : MAX_SMALL_LEADER_COUNT;
+    while (bound > (array.length == 0 ? 0 : array[accumulatorIndex])
+        && !tryRaiseBound(
+            array, accumulatorIndex, createLeader(seriesIndex, bound), maxLeaderCount)) {
+      array = growPartition(partition);
+    }
   }
 
   /** Returns false if the array has to grow first. Leaders compare as their bounds do. */

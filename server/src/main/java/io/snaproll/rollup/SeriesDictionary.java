@@ -57,12 +57,11 @@ final class SeriesDictionary {
   }
 
   int intern(byte[] key) {
-    return intern(key, 0, key.length);
+    return intern(key, 0, key.length, hashKey(key, 0, key.length));
   }
 
-  /** Returns the index of the series, which is added if it is new. */
-  int intern(byte[] bytes, int offset, int length) {
-    int hash = hashKey(bytes, offset, length);
+  /** Returns the index of the series, which is added if it is new; see {@link #hashKey}. */
+  int intern(byte[] bytes, int offset, int length, int hash) {
     int bucket = HashBuckets.getHomeBucket(buckets, hash);
     for (; buckets[bucket] != 0; bucket = HashBuckets.getNextBucket(buckets, bucket)) {
       int keyOffset = HashBuckets.getValue(buckets[bucket]) + Integer.BYTES;

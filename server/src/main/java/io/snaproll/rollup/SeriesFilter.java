@@ -67,6 +67,11 @@ public final class SeriesFilter {
     return (int) (value.computeShardHash() >>> (Integer.SIZE + 1));
   }
 
+  /** Returns whether the bounds and coarse columns of the reader's table apply to a ranking. */
+  boolean allowsRankingIndexes(TableReader reader) {
+    return reader.hasOneTermPerCell() && !totals && !listsShardValues();
+  }
+
   View view() {
     return view;
   }

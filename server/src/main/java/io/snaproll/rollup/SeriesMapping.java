@@ -1,44 +1,47 @@
 package io.snaproll.rollup;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the series of one table to those of a table with the same or fewer dimensions. It is filled
- * on demand, and starts over when either table has a new dictionary. Writer only.
+ * Maps the series of one table to those of its totals, which have the same or fewer dimensions. It
+ * is filled on demand, and starts over when the totals have a new dictionary. Writer only.
  */
 final class SeriesMapping {
-  private final TableWriter source;
+  private final SeriesDictionary source;
 
   /** By source series, 1 + the target series, or 0 if it is not known yet. */
   private int[] targetIndexes = IntArrays.EMPTY_ARRAY;
 
-  private @Nullable SeriesDictionary sourceDictionary;
   private @Nullable SeriesDictionary targetDictionary;
 
-  SeriesMapping(TableWriter source) {
+  SeriesMapping(SeriesDictionary source) {
     this.source = source;
+  }
+
+  long prefetchIndexes() {
+    return targetIndexes.length;
   }
 
   /** Returns the series of each delta in {@code target}, to which new ones are added. */
   @SuppressWarnings("ReferenceEquality")
-  int[] mapSeries(Deltas deltas, TableWriter target) {
-    SeriesDictionary from = source.table().dictionary();
-    SeriesDictionary to = target.table().dictionary();
-    if (sourceDictionary != from || targetDictionary != to) {
-      sourceDictionary = from;
-      targetDictionary = to;
+  int[] mapSeries(Deltas deltas, Table target) {
+    if (targetDictionary != target.dictionary()) {
+      targetDictionary = target.dictionary();
       targetIndexes = IntArrays.EMPTY_ARRAY;
     }
-    targetIndexes = IntArrays.grow(targetIndexes, from.catalog().seriesCount());
+    if (targetIndexes.length < source.catalog().seriesCount()) {
+      targetIndexes = IntArrays.grow(targetIndexes, source.catalog().seriesCount());
+    }
     int[] result = new int[deltas.size()];
-    Arrays.setAll(result, number -> targetIndexes[deltas.getSeriesIndex(number)] - 1);
+    for (int number = 0; number < result.length; number++) {
+      result[number] = targetIndexes[deltas.getSeriesIndex(number)] - 1;
+    }
     for (int number = 0; number < result.length; number++) {
       if (result[number] < 0) {
         int sourceIndex = deltas.getSeriesIndex(number);
-        int[] dimensions = target.table().layout().seriesDimensions();
-        result[number] = to.intern(from.catalog().encodeKey(sourceIndex, dimensions));
+        byte[] key = source.catalog().encodeKey(sourceIndex, target.layout().seriesDimensions());
+        result[number] = target.dictionary().intern(key);
         targetIndexes[sourceIndex] = result[number] + 1;
       }
     }

@@ -38,10 +38,7 @@ public final class SeriesPruner {
    * unless every page has {@link CoarseColumns}, which it then requests for later queries.
    */
   public int[] findCandidates(TableReader reader, long threshold) {
-    int[] series =
-        reader.hasOneTermPerCell() && !filter.listsShardValues()
-            ? selectByColumns(reader, threshold)
-            : null;
+    int[] series = filter.allowsRankingIndexes(reader) ? selectByColumns(reader, threshold) : null;
     return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);
   }
 

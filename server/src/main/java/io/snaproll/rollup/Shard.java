@@ -6,7 +6,6 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +24,9 @@ public final class Shard {
   private static final int COMBINED_SHARD_ID = -1;
 
   /**
-   * @param heldSnapshotIds the readable snapshots before {@code oldestSnapshotId}, ascending
-   * @param tables for each view, its groups and then its totals
+   * @param heldSnapshotIds the readable snapshots that are held, ascending
    */
-  private record State(
-      long snapshotId, long oldestSnapshotId, long[] heldSnapshotIds, Table[] tables) {
+  private record State(long snapshotId, long oldestSnapshotId, long[] heldSnapshotIds) {
     boolean canRead(long id) {
       return id <= snapshotId
           && (id >= oldestSnapshotId || Arrays.binarySearch(heldSnapshotIds, id) >= 0);
@@ -37,9 +34,13 @@ public final class Shard {
   }
 
   private final int shardId;
-  private final TableWriter[] tableWriters;
-  private final ViewWriter[] viewWriters;
+  private final List<View> views;
   private volatile State state;
+
+  /** For each view, its groups and then its totals. A reader takes them after the state. */
+  private volatile Table[] tables;
+
+  private boolean applying;
 
   /** Creates an empty shard at snapshot 0. */
   public Shard(Schema schema, int shardId) {
@@ -49,16 +50,14 @@ public final class Shard {
   private Shard(
       Schema schema, int shardId, long snapshotId, Function<TableLayout, Table> tableLoader) {
     this.shardId = shardId;
-    viewWriters = new ViewWriter[schema.views().size()];
-    tableWriters = new TableWriter[TABLES_PER_VIEW * viewWriters.length];
-    for (View view : schema.views()) {
-      TableWriter groups = new TableWriter(tableLoader.apply(TableLayout.of(view, false)));
-      TableWriter totals = new TableWriter(tableLoader.apply(TableLayout.of(view, true)));
-      tableWriters[getTableIndex(view, false)] = groups;
-      tableWriters[getTableIndex(view, true)] = totals;
-      viewWriters[view.id()] = new ViewWriter(groups, totals);
+    views = schema.views();
+    Table[] loaded = new Table[TABLES_PER_VIEW * views.size()];
+    for (View view : views) {
+      loaded[getTableIndex(view, false)] = tableLoader.apply(TableLayout.of(view, false));
+      loaded[getTableIndex(view, true)] = tableLoader.apply(TableLayout.of(view, true));
     }
-    state = new State(snapshotId, snapshotId, new long[0], listTables());
+    tables = loaded;
+    state = new State(snapshotId, snapshotId, new long[0]);
   }
 
   /** Creates a shard from the result of {@link #writeCheckpoint} at {@code snapshotId}. */
@@ -118,34 +117,20 @@ public final class Shard {
    * @param shardsById has one element for each shard id, null for a shard that is not held
    * @param combinedTotals null, or the result of {@link #combineTotals} for these shards, which has
    *     been passed to each of their applies since
-   * @throws IllegalStateException if a shard is further behind or a row count would be negative, in
-   *     which case no shard changes
+   * @throws IllegalStateException if a shard is further behind, in which case no shard changes, or
+   *     if a row count would be negative, after which that shard stays at its snapshot for good
    */
   public static void apply(
       @Nullable Shard[] shardsById,
       @Nullable Shard combinedTotals,
       long snapshotId,
       List<byte[]> changes) {
-    @Nullable Shard[] targets = new Shard[shardsById.length + 1];
+    @Nullable Shard[] targets = new Shard[shardsById.length];
     for (int i = 0; i < targets.length; i++) {
-      Shard shard = i < shardsById.length ? shardsById[i] : combinedTotals;
-      if (shard != null && shard.snapshotId() < snapshotId) {
-        if (shard.snapshotId() != snapshotId - 1) {
-          throw new IllegalStateException(
-              "cannot apply snapshot=%d to shard_id=%d, which is at snapshot=%d"
-                  .formatted(snapshotId, shard.shardId, shard.snapshotId()));
-        }
-        targets[i] = shard;
-      }
+      targets[i] = selectIfPreceding(shardsById[i], snapshotId);
     }
-    List<Shard> changed = Arrays.stream(targets).filter(Objects::nonNull).toList();
-    try {
-      collectChanges(changes, targets, targets[shardsById.length]);
-      changed.forEach(Shard::checkRowCounts);
-      changed.forEach(Shard::applyChanges);
-    } finally {
-      changed.forEach(Shard::discardChanges);
-    }
+    SnapshotApplier.apply(
+        targets, selectIfPreceding(combinedTotals, snapshotId), snapshotId, changes);
   }
 
   public int shardId() {
@@ -170,19 +155,19 @@ public final class Shard {
     long oldestId =
         Math.clamp(oldestRetainedSnapshotId, current.oldestSnapshotId, current.snapshotId);
     LongStream stillRetainedIds =
-        Arrays.stream(current.heldSnapshotIds).filter(id -> id >= oldestRetainedSnapshotId);
+        Arrays.stream(current.heldSnapshotIds)
+            .filter(id -> id >= oldestRetainedSnapshotId && id < oldestId);
     long[] heldIds =
         LongStream.concat(Arrays.stream(heldSnapshotIds), stillRetainedIds)
-            .filter(id -> id < oldestId && current.canRead(id))
+            .filter(current::canRead)
             .sorted()
             .distinct()
             .toArray();
     // A reader checks its snapshot after it takes an undo log, so the state changes first.
-    state = new State(current.snapshotId, oldestId, heldIds, current.tables);
-    for (TableWriter writer : tableWriters) {
-      writer.release(oldestId, heldIds);
-    }
-    state = new State(current.snapshotId, oldestId, heldIds, listTables());
+    state = new State(current.snapshotId, oldestId, heldIds);
+    Table[] released = tables.clone();
+    Arrays.setAll(released, i -> released[i].release(oldestId, heldIds));
+    tables = released;
   }
 
   /**
@@ -193,8 +178,8 @@ public final class Shard {
    */
   public TableReader openReader(View view, boolean totals, TimeRanges timeRanges, long snapshotId) {
     State current = getReadableState(snapshotId);
-    Table table = current.tables[getTableIndex(view, totals)];
-    return new TableReader(this, table, snapshotId, current.snapshotId, timeRanges);
+    return new TableReader(
+        this, getTable(view, totals), snapshotId, current.snapshotId, timeRanges);
   }
 
   /**
@@ -207,7 +192,7 @@ public final class Shard {
     ByteWriter writer = new ByteWriter();
     writer.writeUnsigned(shardId);
     writer.writeUnsigned(snapshotId);
-    Arrays.stream(current.tables)
+    Arrays.stream(tables)
         .map(
             table ->
                 new TableReader(this, table, snapshotId, current.snapshotId, TimeRanges.of(null)))
@@ -225,11 +210,31 @@ public final class Shard {
 
   /** Estimates the heap that all readable snapshots occupy. */
   public long estimateSizeBytes() {
-    return Arrays.stream(state.tables).mapToLong(Table::estimateSizeBytes).sum();
+    return Arrays.stream(tables).mapToLong(Table::estimateSizeBytes).sum();
   }
 
   Table getTable(View view, boolean totals) {
-    return state.tables[getTableIndex(view, totals)];
+    return tables[getTableIndex(view, totals)];
+  }
+
+  List<View> views() {
+    return views;
+  }
+
+  void startApply() {
+    if (applying) {
+      throw new IllegalStateException(
+          "shard_id=%d stopped at snapshot=%d after a failed apply"
+              .formatted(shardId, snapshotId()));
+    }
+    applying = true;
+  }
+
+  /** Publishes the next snapshot. */
+  void finishApply() {
+    applying = false;
+    State current = state;
+    state = new State(current.snapshotId + 1, current.oldestSnapshotId, current.heldSnapshotIds);
   }
 
   void checkReadable(long snapshotId) {
@@ -240,47 +245,14 @@ public final class Shard {
     return TABLES_PER_VIEW * view.id() + (totals ? 1 : 0);
   }
 
-  /** The last of {@code targets} is {@code combinedTotals}. */
-  private static void collectChanges(
-      List<byte[]> changes, @Nullable Shard[] targets, @Nullable Shard combinedTotals) {
-    ViewWriter[] @Nullable [] writers = new ViewWriter[targets.length - 1][];
-    for (int i = 0; i < writers.length; i++) {
-      Shard shard = targets[i];
-      writers[i] = shard == null ? null : shard.viewWriters;
+  /** Returns {@code shard} if {@code snapshotId} is its next snapshot, and null if it has it. */
+  private static @Nullable Shard selectIfPreceding(@Nullable Shard shard, long snapshotId) {
+    if (shard != null && shard.snapshotId() < snapshotId - 1) {
+      throw new IllegalStateException(
+          "cannot apply snapshot=%d to shard_id=%d, which is at snapshot=%d"
+              .formatted(snapshotId, shard.shardId, shard.snapshotId()));
     }
-    changes.forEach(new ChangeRouter(writers)::routeChanges);
-    for (ViewWriter[] shardWriters : writers) {
-      for (int viewId = 0; shardWriters != null && viewId < shardWriters.length; viewId++) {
-        shardWriters[viewId].sumChanges(
-            combinedTotals == null ? null : combinedTotals.viewWriters[viewId]);
-      }
-    }
-  }
-
-  private Table[] listTables() {
-    return Arrays.stream(tableWriters).map(TableWriter::table).toArray(Table[]::new);
-  }
-
-  private void checkRowCounts() {
-    for (TableWriter writer : tableWriters) {
-      writer.checkRowCounts();
-    }
-  }
-
-  private void applyChanges() {
-    State current = state;
-    long snapshotId = current.snapshotId + 1;
-    for (TableWriter writer : tableWriters) {
-      writer.applyChanges(snapshotId);
-    }
-    state =
-        new State(snapshotId, current.oldestSnapshotId, current.heldSnapshotIds, current.tables);
-  }
-
-  private void discardChanges() {
-    for (TableWriter writer : tableWriters) {
-      writer.discardChanges();
-    }
+    return shard != null && shard.snapshotId() < snapshotId ? shard : null;
   }
 
   private State getReadableState(long snapshotId) {

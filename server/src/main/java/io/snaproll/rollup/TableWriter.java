@@ -3,23 +3,25 @@ package io.snaproll.rollup;
 import static io.snaproll.rollup.Blocks.CELL_BITS;
 
 import io.snaproll.change.ChangeReader;
-import java.util.Arrays;
 
-/** Collects the changes of one snapshot to a table, and applies them. Writer only. */
+/**
+ * Collects the changes of one snapshot to a table and applies them, table after table. Writer only.
+ */
 final class TableWriter {
-  private static final int MIN_COMPACTED_GARBAGE_COUNT = 64;
+
   private static final long CELL_MASK = (1L << CELL_BITS) - 1;
 
   private final Deltas deltas;
   private final Deltas excessDeltas;
   private final long[] cell;
+  private final long[] oldCell;
   private final long[] totals;
   private Table table;
-  private long retainedGarbageCount;
 
   TableWriter(Table table) {
     this.table = table;
     cell = new long[table.layout().accumulatorCount()];
+    oldCell = new long[cell.length];
     totals = new long[Blocks.SLOT_COUNT * cell.length];
     deltas = new Deltas(cell.length);
     excessDeltas = new Deltas(cell.length);
@@ -29,27 +31,29 @@ final class TableWriter {
     return table;
   }
 
-  void addChange(ChangeReader change) {
+  /** Moves to another table of the same layout, once the collected changes are applied. */
+  void setTable(Table newTable) {
+    table = newTable;
+  }
+
+  void addChange(ChangeReader change, int keyHash) {
     int keyLength = change.readSeriesKey();
     int seriesIndex =
-        table.dictionary().intern(change.array(), change.seriesKeyOffset(), keyLength);
+        table.dictionary().intern(change.array(), change.seriesKeyOffset(), keyLength, keyHash);
     long time = change.readTime();
     change.readAddends(cell);
     addDelta(seriesIndex, time, cell, 0, change.isRetraction() ? -1 : 1);
   }
 
   /** Adds the collected changes to those of {@code target}. */
-  void copyChanges(SeriesMapping mapping, TableWriter target) {
-    if (deltas.size() == 0) {
-      return;
-    }
-    int[] targetIndexes = mapping.mapSeries(deltas, target);
+  void copyChanges(TableWriter target) {
+    int[] targetIndexes = table.totalsMapping().mapSeries(deltas, target.table);
     for (int number = 0; number < targetIndexes.length; number++) {
       target.addDelta(
           targetIndexes[number], deltas.getTime(number), deltas.addends(), number * cell.length, 1);
     }
     if (excessDeltas.size() > 0) {
-      targetIndexes = mapping.mapSeries(excessDeltas, target);
+      targetIndexes = table.totalsMapping().mapSeries(excessDeltas, target.table);
       for (int number = 0; number < targetIndexes.length; number++) {
         target.excessDeltas.add(
             targetIndexes[number],
@@ -82,58 +86,18 @@ final class TableWriter {
   }
 
   /**
-   * Checks the collected changes without modifying the table.
+   * Applies and forgets the collected changes.
    *
    * @throws IllegalStateException if a row count would become negative
    */
-  void checkRowCounts() {
-    for (int number = 0; number < deltas.size(); number++) {
-      long addend = deltas.addends()[number * cell.length];
-      if (addend < 0) {
-        table.cells().readCell(deltas.getSeriesIndex(number), deltas.getTime(number), cell);
-        if (cell[0] + addend < 0) {
-          throw new IllegalStateException(
-              "a group of view=%s at time=%d would have row_count=%d"
-                  .formatted(
-                      table.layout().view().name(), deltas.getTime(number), cell[0] + addend));
-        }
-      }
-    }
-  }
-
   void applyChanges(long snapshotId) {
     if (deltas.size() > 0) {
       applyDeltas(deltas, false, snapshotId);
+      deltas.clear();
     }
     if (excessDeltas.size() > 0) {
       applyDeltas(excessDeltas, true, snapshotId);
-    }
-  }
-
-  void discardChanges() {
-    deltas.clear();
-    excessDeltas.clear();
-  }
-
-  /** See {@link UndoLog#release}. The work that need not be part of an apply is done here too. */
-  void release(long oldestSnapshotId, long[] heldSnapshotIds) {
-    for (Cells cells : new Cells[] {table.cells(), table.excess()}) {
-      cells.publishUndoLog(cells.undoLog().release(oldestSnapshotId, heldSnapshotIds));
-    }
-    compactIfSparse();
-    table.columnSet().updateColumns(table);
-  }
-
-  /**
-   * Replaces the table by its compaction once most of its series or blocks have vanished, which
-   * costs no more than the changes that led to it.
-   */
-  private void compactIfSparse() {
-    long threshold =
-        MIN_COMPACTED_GARBAGE_COUNT + table.cells().blockCount() + 2 * retainedGarbageCount;
-    if (table.estimateGarbageCount() >= threshold) {
-      table = table.compact();
-      retainedGarbageCount = table.estimateGarbageCount();
+      excessDeltas.clear();
     }
   }
 
@@ -146,10 +110,27 @@ final class TableWriter {
     }
   }
 
-  /** Logs each old cell and turns its delta into the new cell; then stores the new cells. */
   private void applyDeltas(Deltas source, boolean isExcess, long snapshotId) {
     Cells cells = isExcess ? table.excess() : table.cells();
     cells.prefetchCells(source);
+    int firstRecord = cells.undoLog().end();
+    logOldCells(source, cells, snapshotId);
+    boolean hasBounds = !isExcess && !table.layout().totals();
+    for (int number = 0; number < source.size(); number++) {
+      int seriesIndex = source.getSeriesIndex(number);
+      long time = source.getTime(number);
+      System.arraycopy(source.addends(), number * cell.length, cell, 0, cell.length);
+      Page page = cells.setCell(seriesIndex, time, cell, snapshotId, totals);
+      if (hasBounds) {
+        CoarseColumnSet.setCell(table, page, seriesIndex, table.layout().computeSlot(time), cell);
+        cells.undoLog().copyImage(firstRecord + number, oldCell);
+        page.bounds().recordChange(table.dictionary(), seriesIndex, page, oldCell, cell);
+      }
+    }
+  }
+
+  /** Publishes an undo record of each cell, and turns its delta into the new cell. */
+  private void logOldCells(Deltas source, Cells cells, long snapshotId) {
     long[] values = source.addends();
     int firstRecord = cells.undoLog().end();
     UndoLog undoLog = cells.undoLog().extend(source.size());
@@ -162,23 +143,13 @@ final class TableWriter {
         // An excess is at most 2^7 for each row of the group, so it never carries.
         values[index] = addWithCarry(cell[i], values[index], 1, seriesIndex, time, i);
       }
-    }
-    cells.publishUndoLog(undoLog);
-    boolean hasBounds = !isExcess && !table.layout().totals();
-    int[] partitions = new int[hasBounds ? source.size() : 0];
-    Arrays.setAll(
-        partitions, number -> table.dictionary().getPartition(source.getSeriesIndex(number)));
-    for (int number = 0; number < source.size(); number++) {
-      int seriesIndex = source.getSeriesIndex(number);
-      System.arraycopy(values, number * cell.length, cell, 0, cell.length);
-      Page page = cells.setCell(seriesIndex, source.getTime(number), cell, snapshotId, totals);
-      CoarseColumnSet.setCell(
-          table, page, seriesIndex, table.layout().computeSlot(source.getTime(number)), cell);
-      if (hasBounds) {
-        page.bounds().recordCells(cell, cell.length);
-        page.bounds().raiseBounds(partitions[number], seriesIndex, page);
+      if (values[number * cell.length] < 0) {
+        throw new IllegalStateException(
+            "a group of view=%s at time=%d would have row_count=%d"
+                .formatted(table.layout().view().name(), time, values[number * cell.length]));
       }
     }
+    cells.publishUndoLog(undoLog);
   }
 
   /** Returns {@code value + sign * addend}, less a carry that goes to the excess of the cell. */

@@ -5,10 +5,8 @@ import static io.snaproll.rollup.UndoRuns.TIME_OFFSET;
 
 import io.snaproll.rollup.UndoRuns.RecordConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,29 +14,25 @@ import org.jspecify.annotations.Nullable;
  * image in its first record after S, or its current value if there is no such record.
  *
  * <p>Records after {@code baseSnapshotId} are in fixed-size chunks, in snapshot order, with the low
- * 32 bits of the snapshot id above the series index. Earlier records matter only to held snapshots,
- * so they are consolidated into segments of {@link UndoRuns}, none of which spans a held snapshot.
+ * 32 bits of the snapshot id above the series index. The records after the first held snapshot are
+ * also consolidated into {@link UndoSegments}, which alone keep those up to {@code baseSnapshotId}.
  *
  * <p>A <em>span</em> is a fixed number of consecutive chunks. Readers that pass over a whole span
  * cache it as a run, which later readers search; the writer does nothing for it.
  *
  * <p>An instance is immutable up to {@code end} once it is published. The writer appends beyond it
- * in the shared last chunk, which no reader of this instance accesses.
+ * in the shared last chunk and array of chunks, where no reader of this instance looks.
  *
- * @param segments in snapshot order
+ * @param chunks may have unused elements at the end
  * @param start the index of the first record, counted from the start of the first chunk
  */
 record UndoLog(
-    int stride, List<Segment> segments, long baseSnapshotId, Chunk[] chunks, int start, int end) {
+    int stride, UndoSegments segments, long baseSnapshotId, Chunk[] chunks, int start, int end) {
   private static final int CHUNK_RECORD_COUNT = 128;
   private static final int SPAN_CHUNK_COUNT = 32;
   private static final int SPAN_RECORD_COUNT = SPAN_CHUNK_COUNT * CHUNK_RECORD_COUNT;
 
-  /** A segment joins its predecessor at 1/4 of its length, so duplicates add at most a third. */
-  private static final int MERGE_RATIO = 4;
-
-  /** The run that undoes the snapshots from {@code firstSnapshotId} to {@code lastSnapshotId}. */
-  record Segment(long firstSnapshotId, long lastSnapshotId, long[] run) {}
+  private static final int SPARE_CHUNK_COUNT = 16;
 
   /** Chunks are numbered consecutively; a multiple of the span's length starts a span. */
   static final class Chunk {
@@ -63,15 +57,17 @@ record UndoLog(
   }
 
   static UndoLog createEmpty(int accumulatorCount, long snapshotId) {
-    return new UndoLog(IMAGE_OFFSET + accumulatorCount, List.of(), snapshotId, new Chunk[0], 0, 0);
+    return new UndoLog(
+        IMAGE_OFFSET + accumulatorCount, UndoSegments.NONE, snapshotId, new Chunk[0], 0, 0);
   }
 
   /** Returns a log with {@code recordCount} more records, for {@link #setRecord} to fill. */
   UndoLog extend(int recordCount) {
     int newEnd = Math.addExact(end, recordCount);
     int chunkCount = Math.ceilDiv(newEnd, CHUNK_RECORD_COUNT);
-    Chunk[] newChunks = chunkCount > chunks.length ? Arrays.copyOf(chunks, chunkCount) : chunks;
-    for (int i = chunks.length; i < chunkCount; i++) {
+    Chunk[] newChunks =
+        chunkCount > chunks.length ? Arrays.copyOf(chunks, chunkCount + SPARE_CHUNK_COUNT) : chunks;
+    for (int i = countChunks(); i < chunkCount; i++) {
       newChunks[i] = new Chunk(i == 0 ? 0 : newChunks[i - 1].number + 1, stride);
     }
     return new UndoLog(stride, segments, baseSnapshotId, newChunks, start, newEnd);
@@ -86,20 +82,31 @@ record UndoLog(
     System.arraycopy(image, 0, chunk.records, offset + IMAGE_OFFSET, image.length);
   }
 
+  void copyImage(int index, long[] image) {
+    System.arraycopy(
+        chunks[index / CHUNK_RECORD_COUNT].records,
+        getOffset(index) + IMAGE_OFFSET,
+        image,
+        0,
+        image.length);
+  }
+
+  /** Loads the objects that {@link #setRecord} needs for the next record. */
+  long prefetchEnd() {
+    Chunk chunk = end == 0 ? null : chunks[(end - 1) / CHUNK_RECORD_COUNT];
+    return chunk == null ? 0 : chunk.records.length | chunk.seriesIndexes.length;
+  }
+
   /**
    * Passes at least the first record after a snapshot of each selected cell, and before the cell's
    * other records.
    */
   void scanRecords(long snapshotId, UndoRuns.Selection selection, RecordConsumer consumer) {
-    for (Segment segment : segments) {
-      if (segment.firstSnapshotId > snapshotId) {
-        UndoRuns.scanRun(segment.run, stride, selection, consumer);
-      }
-    }
+    long scannedId = segments.scanRecords(snapshotId, stride, selection, consumer);
     long[] words = selection.series().toLongArray();
     // Creating a span's run costs about as much as scanning the log, so a scan creates one.
     boolean mayCreateRun = true;
-    for (int index = findFirstAfter(snapshotId); index < end; ) {
+    for (int index = findFirstAfter(scannedId); index < end; ) {
       Chunk chunk = chunks[index / CHUNK_RECORD_COUNT];
       int from = index % CHUNK_RECORD_COUNT;
       if (from == 0 && chunk.number % SPAN_CHUNK_COUNT == 0 && end - index >= SPAN_RECORD_COUNT) {
@@ -128,11 +135,7 @@ record UndoLog(
   }
 
   void scanAllRecords(RecordConsumer consumer) {
-    for (Segment segment : segments) {
-      for (int offset = 0; offset < segment.run.length; offset += stride) {
-        UndoRuns.passRecord(segment.run, offset, consumer);
-      }
-    }
+    segments.scanAllRecords(stride, consumer);
     for (int index = start; index < end; index++) {
       UndoRuns.passRecord(chunks[index / CHUNK_RECORD_COUNT].records, getOffset(index), consumer);
     }
@@ -140,12 +143,12 @@ record UndoLog(
 
   /**
    * Returns the series that have a record after a snapshot, or null if there are more than {@code
-   * maxRecordCount} such records or some are in segments.
+   * maxRecordCount} such records or some may be in segments alone.
    */
   @Nullable BitSet findSeries(long snapshotId, int maxRecordCount) {
     int first = findFirstAfter(snapshotId);
     if (end - first > maxRecordCount
-        || (!segments.isEmpty() && segments.getLast().firstSnapshotId > snapshotId)) {
+        || (snapshotId < baseSnapshotId && segments.hasRecordsAfter(snapshotId))) {
       return null;
     }
     BitSet series = new BitSet();
@@ -157,30 +160,16 @@ record UndoLog(
 
   /**
    * Returns a log that serves only the snapshots from {@code oldestSnapshotId} on and the held
-   * ones, which are ascending, distinct, older than that and readable.
+   * ones, which are ascending, distinct and readable.
    */
   UndoLog release(long oldestSnapshotId, long[] heldSnapshotIds) {
-    List<Segment> retained = new ArrayList<>();
-    for (int i = 0; i < heldSnapshotIds.length; i++) {
-      long afterId = heldSnapshotIds[i];
-      long throughId = i + 1 < heldSnapshotIds.length ? heldSnapshotIds[i + 1] : oldestSnapshotId;
-      List<Segment> interval = new ArrayList<>();
-      for (Segment segment : segments) {
-        if (segment.firstSnapshotId > afterId && segment.lastSnapshotId <= throughId) {
-          pushSegment(interval, segment);
-        }
-      }
-      long[] records = copyRecords(findFirstAfter(afterId), findFirstAfter(throughId));
-      long firstId = Math.max(afterId, baseSnapshotId) + 1;
-      pushSegment(interval, new Segment(firstId, throughId, UndoRuns.createRun(records, stride)));
-      retained.addAll(interval);
-    }
+    UndoSegments retained = consolidateRecords(oldestSnapshotId, heldSnapshotIds);
     int newStart = findFirstAfter(oldestSnapshotId);
     int droppedChunkCount = newStart / CHUNK_RECORD_COUNT;
     int droppedRecordCount = droppedChunkCount * CHUNK_RECORD_COUNT;
     return new UndoLog(
         stride,
-        List.copyOf(retained),
+        retained,
         oldestSnapshotId,
         droppedChunkCount == 0
             ? chunks
@@ -191,11 +180,7 @@ record UndoLog(
 
   /** Returns a copy with new series indexes, which must be in the order of the old ones. */
   UndoLog renumberSeries(SeriesRenumbering renumbering) {
-    List<Segment> newSegments = new ArrayList<>();
-    for (Segment segment : segments) {
-      long[] run = renumberRecords(segment.run, renumbering);
-      newSegments.add(new Segment(segment.firstSnapshotId, segment.lastSnapshotId, run));
-    }
+    UndoSegments newSegments = segments.mapRuns(run -> renumberRecords(run, renumbering));
     long[] records = renumberRecords(copyRecords(start, end), renumbering);
     UndoLog result =
         new UndoLog(stride, newSegments, baseSnapshotId, new Chunk[0], 0, 0)
@@ -213,12 +198,10 @@ record UndoLog(
 
   long estimateSizeBytes() {
     long sizeBytes =
-        (long) chunks.length * CHUNK_RECORD_COUNT * (stride * (long) Long.BYTES + Integer.BYTES);
-    for (Segment segment : segments) {
-      sizeBytes += (long) segment.run.length * Long.BYTES;
-    }
-    for (Chunk chunk : chunks) {
-      long[] spanRun = chunk.spanRun;
+        (long) countChunks() * CHUNK_RECORD_COUNT * (stride * (long) Long.BYTES + Integer.BYTES)
+            + segments.estimateSizeBytes();
+    for (int i = 0; i < countChunks(); i++) {
+      long[] spanRun = chunks[i].spanRun;
       sizeBytes += spanRun == null ? 0 : (long) spanRun.length * Long.BYTES;
     }
     return sizeBytes;
@@ -237,16 +220,28 @@ record UndoLog(
     return result.toLongArray();
   }
 
-  private void pushSegment(List<Segment> interval, Segment segment) {
-    while (!interval.isEmpty()
-        && (long) segment.run.length * MERGE_RATIO >= interval.getLast().run.length) {
-      Segment older = interval.removeLast();
-      long[] run = UndoRuns.mergeRuns(older.run, segment.run, stride);
-      segment = new Segment(older.firstSnapshotId, segment.lastSnapshotId, run);
+  private int countChunks() {
+    return Math.ceilDiv(end, CHUNK_RECORD_COUNT);
+  }
+
+  /**
+   * Consolidates the records that leave the chunks, and one or two spans of later ones if there are
+   * so many. A short-lived pin thus costs nothing, and a pin of an old snapshot no long pause.
+   */
+  private UndoSegments consolidateRecords(long oldestSnapshotId, long[] heldSnapshotIds) {
+    if (heldSnapshotIds.length == 0) {
+      return UndoSegments.NONE;
     }
-    if (segment.run.length > 0) {
-      interval.add(segment);
+    UndoSegments valid = segments.truncateFor(heldSnapshotIds);
+    long throughId = Math.max(oldestSnapshotId, valid.lastSnapshotId());
+    int first = findFirstAfter(throughId);
+    if (end - first >= SPAN_RECORD_COUNT) {
+      throughId = getSnapshotId(Math.min(end, first + 2 * SPAN_RECORD_COUNT) - 1);
     }
+    return valid.extend(
+        throughId,
+        stride,
+        (afterId, lastId) -> copyRecords(findFirstAfter(afterId), findFirstAfter(lastId)));
   }
 
   /** Returns the index of the first chunk record that belongs to a later snapshot, or the end. */

@@ -32,18 +32,26 @@ final class ShardTest {
             "daily?currency=USD&group_by=seller_id&order_by=-net_cents&limit=5");
     List<List<String>> answersBySnapshot = new ArrayList<>(List.of(List.of()));
     long oldestId = 1;
-    for (long snapshotId = 1; snapshotId <= 150; snapshotId++) {
+    List<Long> heldIds = new ArrayList<>(List.of(1L));
+    for (long snapshotId = 1; snapshotId <= 300; snapshotId++) {
       for (int i = 0; i < 500; i++) {
         String currency = random.nextInt(4) == 0 ? "EUR" : "USD";
-        fixture.addRow(random.nextInt(200), random.nextInt(40), currency, random.nextInt(-50, 999));
+        fixture.addRow(random.nextInt(500), random.nextInt(40), currency, random.nextInt(-50, 999));
       }
       long newestId = fixture.commitSnapshot();
       answersBySnapshot.add(queries.stream().map(q -> fixture.readRows(q, newestId)).toList());
       if (snapshotId % 7 == 0) {
         oldestId = Math.max(1, snapshotId - 70);
-        fixture.release(oldestId, 1);
+        heldIds.removeIf(_ -> heldIds.size() > 1 && random.nextInt(6) == 0);
+        if (heldIds.isEmpty() || random.nextBoolean()) {
+          heldIds.add(random.nextLong(oldestId, snapshotId + 1));
+        }
+        fixture.release(oldestId, heldIds.stream().mapToLong(Long::longValue).toArray());
       }
-      long oldId = random.nextInt(4) == 0 ? 1 : random.nextLong(oldestId, snapshotId + 1);
+      long oldId =
+          random.nextInt(3) > 0
+              ? heldIds.get(random.nextInt(heldIds.size()))
+              : random.nextLong(oldestId, snapshotId + 1);
       assertThat(queries.stream().map(q -> fixture.readRows(q, oldId)).toList())
           .as("snapshot %d, read at snapshot %d", oldId, snapshotId)
           .isEqualTo(answersBySnapshot.get((int) oldId));
@@ -68,7 +76,9 @@ final class ShardTest {
   }
 
   @Test
-  void negativeRowCountChangesNoShard() {
+  void negativeRowCountStopsTheShardAtItsSnapshot() {
+    fixture.addRow(1, 0, "EUR", 7);
+    long id = fixture.commitSnapshot();
     for (int seller = 0; seller < 10; seller++) {
       fixture.addRow(seller, 0, "USD", 1);
     }
@@ -76,8 +86,10 @@ final class ShardTest {
     assertThatThrownBy(fixture::commitSnapshot)
         .isInstanceOf(IllegalStateException.class)
         .hasMessageContaining("row_count=-1");
-    fixture.addRow(1, 0, "EUR", 7);
-    assertThat(fixture.readRows(TOTAL, fixture.commitSnapshot())).isEqualTo("[[\"EUR\",1,7]]");
+    assertThatThrownBy(fixture::commitSnapshot).hasMessageContaining("after a failed apply");
+    assertThat(fixture.readRows(TOTAL, id)).isEqualTo("[[\"EUR\",1,7]]");
+    assertThatThrownBy(() -> fixture.readRows(TOTAL, id + 1))
+        .isInstanceOf(SnapshotUnavailableException.class);
   }
 
   @Test

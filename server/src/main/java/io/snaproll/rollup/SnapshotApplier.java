@@ -1,0 +1,112 @@
+package io.snaproll.rollup;
+
+import io.snaproll.schema.View;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one snapshot, shard by shard. The same few writers serve all shards, so their arrays stay
+ * in the CPU caches, and each table is visited once. Writer only.
+ */
+final class SnapshotApplier {
+  private final long snapshotId;
+  private final List<View> views;
+  private final ChangeIndex changes;
+  private final TableWriter[] groupWriters;
+  private final TableWriter[] totalWriters;
+
+  @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
+  private long prefetchedBits;
+
+  private SnapshotApplier(Shard anyShard, long snapshotId, ChangeIndex changes) {
+    this.snapshotId = snapshotId;
+    this.changes = changes;
+    views = anyShard.views();
+    groupWriters = createWriters(anyShard, false);
+    totalWriters = createWriters(anyShard, true);
+  }
+
+  /** Applies {@code changes} to the shards that are not null, which all precede the snapshot. */
+  static void apply(
+      @Nullable Shard[] shardsById,
+      @Nullable Shard combinedTotals,
+      long snapshotId,
+      List<byte[]> changes) {
+    Shard[] shards = Arrays.stream(shardsById).filter(Objects::nonNull).toArray(Shard[]::new);
+    if (shards.length > 0) {
+      ChangeIndex index = new ChangeIndex(changes, shardsById, shards[0].views().size());
+      new SnapshotApplier(shards[0], snapshotId, index).applyToShards(shards, combinedTotals);
+    }
+  }
+
+  private void applyToShards(Shard[] shards, @Nullable Shard combinedTotals) {
+    prefetchTables(shards);
+    TableWriter[] combinedWriters =
+        combinedTotals == null ? null : createWriters(combinedTotals, true);
+    if (combinedTotals != null) {
+      combinedTotals.startApply();
+    }
+    for (Shard shard : shards) {
+      shard.startApply();
+      for (int viewId = 0; viewId < views.size(); viewId++) {
+        if (changes.hasChanges(shard.shardId(), viewId)) {
+          applyToView(
+              shard, views.get(viewId), combinedWriters == null ? null : combinedWriters[viewId]);
+        }
+      }
+      shard.finishApply();
+    }
+    if (combinedTotals != null && combinedWriters != null) {
+      for (TableWriter writer : combinedWriters) {
+        writer.applyChanges(snapshotId);
+      }
+      combinedTotals.finishApply();
+    }
+  }
+
+  private void applyToView(Shard shard, View view, @Nullable TableWriter combined) {
+    TableWriter groups = groupWriters[view.id()];
+    TableWriter totals = totalWriters[view.id()];
+    groups.setTable(shard.getTable(view, false));
+    totals.setTable(shard.getTable(view, true));
+    changes.passChanges(shard.shardId(), view.id(), groups);
+    groups.copyChanges(totals);
+    if (combined != null) {
+      totals.copyChanges(combined);
+    }
+    groups.applyChanges(snapshotId);
+    totals.applyChanges(snapshotId);
+  }
+
+  /** Loads the objects of the tables, in one loop for each level of indirection. */
+  private void prefetchTables(Shard[] shards) {
+    Table[] tables = new Table[2 * views.size() * shards.length];
+    int count = 0;
+    for (int viewId = 0; viewId < views.size(); viewId++) {
+      for (Shard shard : shards) {
+        if (changes.hasChanges(shard.shardId(), viewId)) {
+          tables[count++] = shard.getTable(views.get(viewId), false);
+          tables[count++] = shard.getTable(views.get(viewId), true);
+        }
+      }
+    }
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= tables[i].dictionary().catalog().seriesCount() | tables[i].cells().undoLog().end();
+    }
+    for (int i = 0; i < count; i++) {
+      bits |= tables[i].cells().pages().prefetchPages(Long.MAX_VALUE);
+      bits |=
+          tables[i].cells().undoLog().prefetchEnd() | tables[i].totalsMapping().prefetchIndexes();
+    }
+    prefetchedBits = bits;
+  }
+
+  private TableWriter[] createWriters(Shard shard, boolean totals) {
+    TableWriter[] writers = new TableWriter[views.size()];
+    Arrays.setAll(writers, viewId -> new TableWriter(shard.getTable(views.get(viewId), totals)));
+    return writers;
+  }
+}
