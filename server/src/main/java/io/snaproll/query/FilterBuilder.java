@@ -44,17 +44,19 @@ final class FilterBuilder {
   }
 
   /**
-   * Adds a condition.
+   * Adds a condition whose value is a part of {@code text}.
    *
    * @throws IllegalArgumentException with the reason
    */
-  void addCondition(Operator operator, String text) {
+  void addCondition(Operator operator, char[] text, int start, int end) {
     switch (operator) {
-      case EQUAL -> addValues(text);
-      case AT_LEAST, ABOVE -> lower = narrow(lower, text, operator == Operator.AT_LEAST, 1);
-      case AT_MOST, BELOW -> upper = narrow(upper, text, operator == Operator.AT_MOST, -1);
+      case EQUAL -> addValues(text, start, end);
+      case AT_LEAST, ABOVE ->
+          lower = narrow(lower, parseValue(text, start, end), operator == Operator.AT_LEAST, 1);
+      case AT_MOST, BELOW ->
+          upper = narrow(upper, parseValue(text, start, end), operator == Operator.AT_MOST, -1);
       case IS_NULL -> {
-        if (ValueText.parse(ColumnType.BOOLEAN, text) != 0) {
+        if (ValueText.parse(ColumnType.BOOLEAN, text, start, end - start) != 0) {
           addValue(DimensionValue.NULL);
         } else {
           hasRange = true;
@@ -73,7 +75,9 @@ final class FilterBuilder {
     if (valueCount == 0) {
       return range;
     }
-    Arrays.sort(values, 0, valueCount);
+    if (valueCount > 1) {
+      Arrays.sort(values, 0, valueCount);
+    }
     int count = 0;
     for (int i = 0; i < valueCount; i++) {
       boolean repeated = count > 0 && values[i].equals(values[count - 1]);
@@ -85,18 +89,16 @@ final class FilterBuilder {
         count == values.length ? values : Arrays.copyOf(values, count));
   }
 
-  private void addValues(String text) {
-    if (!type.isInteger() && type.kind() != ColumnType.Kind.DATE) {
-      addValue(parseValue(text));
-      return;
-    }
-    char[] characters = text.toCharArray();
-    for (int start = 0, end = 0; end <= characters.length; end++) {
-      if (end == characters.length || characters[end] == ',') {
-        addValue(DimensionValue.ofNumber(ValueText.parse(type, characters, start, end - start)));
-        start = end + 1;
+  private void addValues(char[] text, int start, int end) {
+    boolean splits = type.isInteger() || type.kind() == ColumnType.Kind.DATE;
+    int valueStart = start;
+    for (int index = start; splits && index < end; index++) {
+      if (text[index] == ',') {
+        addValue(parseValue(text, valueStart, index));
+        valueStart = index + 1;
       }
     }
+    addValue(parseValue(text, valueStart, end));
   }
 
   private void addValue(DimensionValue value) {
@@ -107,9 +109,10 @@ final class FilterBuilder {
   }
 
   /** Returns the stricter bound; {@code direction} is 1 for lower bounds and -1 for upper. */
-  private Bound narrow(@Nullable Bound current, String text, boolean inclusive, int direction) {
+  private Bound narrow(
+      @Nullable Bound current, DimensionValue value, boolean inclusive, int direction) {
     hasRange = true;
-    Bound added = new Bound(parseValue(text), inclusive);
+    Bound added = new Bound(value, inclusive);
     if (current == null) {
       return added;
     }
@@ -117,9 +120,9 @@ final class FilterBuilder {
     return order > 0 || (order == 0 && !inclusive) ? added : current;
   }
 
-  private DimensionValue parseValue(String text) {
+  private DimensionValue parseValue(char[] text, int start, int end) {
     return type.isVarchar()
-        ? DimensionValue.ofText(text.getBytes(UTF_8))
-        : DimensionValue.ofNumber(ValueText.parse(type, text));
+        ? DimensionValue.ofText(new String(text, start, end - start).getBytes(UTF_8))
+        : DimensionValue.ofNumber(ValueText.parse(type, text, start, end - start));
   }
 }

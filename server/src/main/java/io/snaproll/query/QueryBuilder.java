@@ -5,10 +5,11 @@ import io.snaproll.common.RequestException;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the decoded parameters of one query and assembles the {@link Query}. */
@@ -16,7 +17,7 @@ final class QueryBuilder {
 
   private final ViewColumns columns;
   private final @Nullable FilterBuilder[] filterBuilders;
-  private final List<String> seenNames = new ArrayList<>(4);
+  private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.class);
   private @Nullable String groupBy;
   private String orderBy = "";
   private long limit = Long.MAX_VALUE;
@@ -31,36 +32,40 @@ final class QueryBuilder {
     filterBuilders = new FilterBuilder[columns.dimensions().size()];
   }
 
-  static boolean isReadOption(String name) {
-    return switch (name) {
-      case "min_snapshot", "snapshot", "tag", "max_staleness_ms", "format" -> true;
-      default -> false;
-    };
+  /** Returns the parameter of that name. */
+  Parameter addParameter(String name, String value) {
+    Parameter parameter = columns.findParameter(name, 0, name.length());
+    if (parameter == null) {
+      throw createError(name, value, describeUnknownParameter(name));
+    }
+    addParameter(parameter, value.toCharArray(), 0, value.length());
+    return parameter;
   }
 
-  void addParameter(String name, String value) {
+  /** Adds a parameter whose value is a part of {@code text}. */
+  void addParameter(Parameter parameter, char[] text, int start, int end) {
     try {
-      switch (name) {
-        case "group_by" -> groupBy = value;
-        case "order_by" -> orderBy = value;
-        case "limit" -> limit = parseCount(value);
-        case "min_snapshot" -> minSnapshot = parseCount(value);
-        case "snapshot" -> snapshot = OptionalLong.of(parseCount(value));
-        case "tag" -> tag = Optional.of(parseTag(value));
-        case "max_staleness_ms" -> maxStalenessMillis = OptionalLong.of(parseCount(value));
-        case "format" -> csv = parseFormat(value);
-        default -> {
-          addFilter(findFilterParameter(name), value);
-          return;
-        }
+      switch (parameter.kind()) {
+        case GROUP_BY -> groupBy = new String(text, start, end - start);
+        case ORDER_BY -> orderBy = new String(text, start, end - start);
+        case LIMIT -> limit = parseCount(text, start, end);
+        case MIN_SNAPSHOT -> minSnapshot = parseCount(text, start, end);
+        case SNAPSHOT -> snapshot = OptionalLong.of(parseCount(text, start, end));
+        case TAG -> tag = Optional.of(parseTag(new String(text, start, end - start)));
+        case MAX_STALENESS_MS -> maxStalenessMillis = OptionalLong.of(parseCount(text, start, end));
+        case FORMAT -> csv = parseFormat(new String(text, start, end - start));
+        case FILTER ->
+            getFilterBuilder(Objects.requireNonNull(parameter.dimension()))
+                .addCondition(parameter.operator(), text, start, end);
       }
+      if (parameter.kind() != Parameter.Kind.FILTER && !seenKinds.add(parameter.kind())) {
+        throw new IllegalArgumentException("the parameter is repeated");
+      }
+
     } catch (IllegalArgumentException e) {
-      throw createError(name, value, String.valueOf(e.getMessage()));
+      throw createError(
+          parameter.name(), new String(text, start, end - start), String.valueOf(e.getMessage()));
     }
-    if (seenNames.contains(name)) {
-      throw createError(name, value, "the parameter is repeated");
-    }
-    seenNames.add(name);
   }
 
   /**
@@ -77,7 +82,8 @@ final class QueryBuilder {
     }
     FilterBuilder admitted = new FilterBuilder(dimension.type());
     try {
-      admitted.addCondition(FilterBuilder.Operator.EQUAL, filter.valueText());
+      char[] value = filter.valueText().toCharArray();
+      admitted.addCondition(FilterBuilder.Operator.EQUAL, value, 0, value.length);
     } catch (IllegalArgumentException e) {
       throw RequestException.forbidden(
           "the token's filter %s is invalid: %s".formatted(filter, e.getMessage()));
@@ -122,30 +128,24 @@ final class QueryBuilder {
     return query;
   }
 
-  private void addFilter(ViewColumns.FilterParameter parameter, String value) {
-    ResultColumn dimension = parameter.dimension();
+  private FilterBuilder getFilterBuilder(ResultColumn dimension) {
     FilterBuilder builder = filterBuilders[dimension.index()];
     if (builder == null) {
       builder = new FilterBuilder(dimension.type());
       filterBuilders[dimension.index()] = builder;
     }
-    builder.addCondition(parameter.operator(), value);
+    return builder;
   }
 
-  private ViewColumns.FilterParameter findFilterParameter(String name) {
-    ViewColumns.FilterParameter parameter = columns.filterParametersByName().get(name);
-    if (parameter != null) {
-      return parameter;
-    }
+  private String describeUnknownParameter(String name) {
     String columnName = name.contains(".") ? name.substring(0, name.lastIndexOf('.')) : name;
-    throw new IllegalArgumentException(
-        columns.findDimension(columnName) == null
-            ? columns.describeUnknownDimension(columnName)
-            : "unknown operator; expected .gte, .gt, .lte, .lt or .is_null");
+    return columns.findDimension(columnName) == null
+        ? columns.describeUnknownDimension(columnName)
+        : "unknown operator; expected .gte, .gt, .lte, .lt or .is_null";
   }
 
-  private static long parseCount(String text) {
-    long count = ValueText.parse(ColumnType.BIGINT, text);
+  private static long parseCount(char[] text, int start, int end) {
+    long count = ValueText.parse(ColumnType.BIGINT, text, start, end - start);
     if (count < 0) {
       throw new IllegalArgumentException("expected an integer that is not negative");
     }

@@ -55,28 +55,43 @@ public final class QueryParser {
           "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
     }
     QueryBuilder builder = new QueryBuilder(columns);
-    StringBuilder cacheKey = new StringBuilder(text.length()).append(text, 0, end);
+    char[] characters = text.toCharArray();
+    // The cache key is the start of the array, to which each of its parameters moves once it is
+    // read.
+    int keyLength = end;
     for (int start = end + 1; start < text.length(); start = end + 1) {
       end = findDelimiter(text, '&', start, text.length());
       if (end > start) {
         int nameEnd = findDelimiter(text, '=', start, end);
-        String name = decode(text.substring(start, nameEnd), encoded);
-        String value = decode(text.substring(Math.min(nameEnd + 1, end), end), encoded);
-        builder.addParameter(name, value);
-        if (!QueryBuilder.isReadOption(name)) {
-          cacheKey.append('&').append(text, start, end);
+        int valueStart = Math.min(nameEnd + 1, end);
+        Parameter parameter = encoded ? null : columns.findParameter(text, start, nameEnd);
+        if (parameter != null) {
+          builder.addParameter(parameter, characters, valueStart, end);
+        } else {
+          parameter =
+              builder.addParameter(
+                  decode(text.substring(start, nameEnd), encoded),
+                  decode(text.substring(valueStart, end), encoded));
+        }
+        if (!parameter.kind().isReadOption) {
+          characters[keyLength++] = '&';
+          if (keyLength < start) {
+            System.arraycopy(characters, start, characters, keyLength, end - start);
+          }
+          keyLength += end - start;
         }
       }
     }
+    String cacheKey = new String(characters, 0, keyLength);
     if (filter != null && builder.restrict(filter)) {
       String parameter =
           URLEncoder.encode(filter.column(), UTF_8)
               + '='
               + URLEncoder.encode(filter.valueText(), UTF_8);
-      cacheKey.append('&').append(parameter);
+      cacheKey += '&' + parameter;
       text += (text.indexOf('?') < 0 ? '?' : '&') + parameter;
     }
-    return builder.build(text, cacheKey.toString());
+    return builder.build(text, cacheKey);
   }
 
   private static int findDelimiter(String text, char delimiter, int start, int end) {

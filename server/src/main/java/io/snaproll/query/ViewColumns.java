@@ -14,12 +14,9 @@ record ViewColumns(
     List<ResultColumn> dimensions,
     List<ResultColumn> measures,
     Map<String, ResultColumn> columnsByName,
-    Map<String, FilterParameter> filterParametersByName,
+    Parameter[][] parametersByNameLength,
     Map<ShapeText, ResultShape> shapesByText) {
   private static final int MAX_CACHED_SHAPE_COUNT = 1_024;
-
-  /** A parameter name such as {@code day.gte}. */
-  record FilterParameter(ResultColumn dimension, FilterBuilder.Operator operator) {}
 
   private record ShapeText(@Nullable String groupBy, String orderBy) {}
 
@@ -32,15 +29,13 @@ record ViewColumns(
     Map<String, ResultColumn> columnsByName = new HashMap<>();
     dimensions.forEach(column -> columnsByName.put(column.name(), column));
     measures.forEach(column -> columnsByName.put(column.name(), column));
-    Map<String, FilterParameter> filterParameters = new HashMap<>();
-    for (FilterBuilder.Operator operator : FilterBuilder.Operator.values()) {
-      for (ResultColumn dimension : dimensions) {
-        filterParameters.putIfAbsent(
-            dimension.name() + operator.suffix, new FilterParameter(dimension, operator));
-      }
-    }
     return new ViewColumns(
-        view, dimensions, measures, columnsByName, filterParameters, new ConcurrentHashMap<>());
+        view,
+        dimensions,
+        measures,
+        columnsByName,
+        Parameter.listByNameLength(dimensions),
+        new ConcurrentHashMap<>());
   }
 
   /** Returns the result of {@link ResultShape#parse}; dashboards repeat a few shapes. */
@@ -55,6 +50,18 @@ record ViewColumns(
       shapesByText.put(text, shape);
     }
     return shape;
+  }
+
+  /** Returns the parameter whose name is a part of {@code text}, or null. */
+  @Nullable Parameter findParameter(String text, int start, int end) {
+    if (end - start < parametersByNameLength.length) {
+      for (Parameter parameter : parametersByNameLength[end - start]) {
+        if (text.startsWith(parameter.name(), start)) {
+          return parameter;
+        }
+      }
+    }
+    return null;
   }
 
   @Nullable ResultColumn findDimension(String name) {

@@ -68,6 +68,7 @@ final class QueryParserTest {
             new ReadOptions(7, OptionalLong.empty(), Optional.of("a b"), OptionalLong.of(9), true));
     assertThat(query.cacheKey())
         .isEqualTo(PARSER.parse("daily?seller_id=1&snapshot=3").cacheKey())
+        .isEqualTo(PARSER.parse("daily?&snapshot=3&&seller_id=1&").cacheKey())
         .isNotEqualTo(PARSER.parse("daily?seller_id=2").cacheKey());
   }
 
