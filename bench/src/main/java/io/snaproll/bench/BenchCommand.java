@@ -70,6 +70,11 @@ final class BenchCommand implements Callable<Integer> {
       converter = Main.PositiveInt.class)
   private int historyEventCount = 6_000_000;
 
+  @Option(
+      names = "--uniform-amendments",
+      description = "Amends any order with equal probability, instead of mostly recent ones.")
+  private boolean amendsUniformly;
+
   @Option(names = "--tiles", description = "The tile mix: ${COMPLETION-CANDIDATES}.")
   private TileMix tileMix = TileMix.STANDARD;
 
@@ -150,17 +155,22 @@ final class BenchCommand implements Callable<Integer> {
     RunMonitor monitor = new RunMonitor();
     SplittableRandom random = new SplittableRandom(definition.seed()).split();
     Marketplace marketplace = definition.createMarketplace();
-    String summary;
+    StringJoiner summary = new StringJoiner(System.lineSeparator());
     try (PartitionProxy proxy = new PartitionProxy();
         ProcessGroup processes = new ProcessGroup(monitor);
         Server server = startServer(marketplace, proxy, processes, out);
         Workload workload =
             new Workload(server.getEventSink(), marketplace, historyEventCount, random, monitor)) {
       server.loadHistory(workload, out);
-      summary =
-          ingestRequestSizes.isEmpty()
-              ? measureTiles(server, workload, proxy, random, out)
-              : measureIngest(server, workload, out);
+      if (amendsUniformly) {
+        workload.generator.amendUniformly();
+      }
+      if (!ingestRequestSizes.isEmpty()) {
+        summary.add(measureIngest(server, workload, out));
+      }
+      if (ingestRequestSizes.isEmpty() || queryRate != null) {
+        summary.add(measureTiles(server, workload, proxy, random, out));
+      }
       out.println();
       server.checkFinalState(workload, out);
     } catch (RunFailedException e) {
@@ -211,9 +221,11 @@ final class BenchCommand implements Callable<Integer> {
         ingestRequestSizes.stream().allMatch(size -> size <= MAX_EVENTS_PER_REQUEST),
         "--ingest=%s must be at most %d".formatted(ingestRequestSizes, MAX_EVENTS_PER_REQUEST));
     requireOption(
-        ingestRequestSizes.isEmpty()
-            || (queryRate == null && drills.isEmpty() && serverKind != Server.Kind.NETTY),
-        "--ingest=" + ingestRequestSizes + " excludes --query-rate, --drills and --server=netty");
+        ingestRequestSizes.isEmpty() || (drills.isEmpty() && serverKind != Server.Kind.NETTY),
+        "--ingest=" + ingestRequestSizes + " excludes --drills and --server=netty");
+    requireOption(
+        ingestRequestSizes.isEmpty() || queryRate == null || serverKind == Server.Kind.SNAPROLL,
+        "--ingest=" + ingestRequestSizes + " with --query-rate needs --server=snaproll");
     requireOption(
         bulkOperations.isEmpty() || (queryRate != null && drills.isEmpty()),
         "--bulk=" + bulkOperations + " needs --query-rate, and no --drills");

@@ -18,9 +18,15 @@ final class EventGenerator {
   private final long[] recentEvents = new long[1 << 15];
   private long eventCount;
   private int orderCount;
+  private boolean amendsUniformly;
 
   EventGenerator(SplittableRandom random) {
     this.random = random;
+  }
+
+  /** Makes every order equally likely to be amended, instead of favoring the recent ones. */
+  synchronized void amendUniformly() {
+    amendsUniformly = true;
   }
 
   synchronized long[] generateNewOrders(int count) {
@@ -53,7 +59,9 @@ final class EventGenerator {
 
   private long amendOrder() {
     int candidateCount =
-        random.nextInt(3) == 0 ? orderCount : Math.min(orderCount, RECENT_ORDER_COUNT);
+        amendsUniformly || random.nextInt(3) == 0
+            ? orderCount
+            : Math.min(orderCount, RECENT_ORDER_COUNT);
     int orderIndex = orderCount - 1 - random.nextInt(candidateCount);
     int version = amendmentCounts.get(orderIndex) + 2;
     if (version > Orders.MAX_VERSION) {

@@ -7,6 +7,7 @@ final class Workload implements AutoCloseable {
   final Marketplace marketplace;
   final RunMonitor monitor;
   final AnswerChecker checker;
+  final EventGenerator generator;
   final EventStream events;
 
   /** May be read only after {@link AnswerChecker#catchUp}, while no events are sent. */
@@ -26,7 +27,7 @@ final class Workload implements AutoCloseable {
     Orders orders = new Orders(random.nextLong(), marketplace, historyOrderCount);
     model = new Model(orders);
     checker = new AnswerChecker(model, monitor);
-    EventGenerator generator = new EventGenerator(random.split());
+    generator = new EventGenerator(random.split());
     events = new EventStream(sink, orders, generator, checker, monitor);
   }
 

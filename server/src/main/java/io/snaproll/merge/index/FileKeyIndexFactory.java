@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A {@link FileKeyIndex} for each bucket, in {@code <dataDirectory>/index/<bucket>/}. */
 public final class FileKeyIndexFactory implements KeyIndexFactory {
-  private static final long JVM_OVERHEAD_BYTES = 256L << 20;
+  private static final long JVM_OVERHEAD_BYTES = 512L << 20;
   private static final long MIN_DIRECTORY_CACHE_BYTES = 64L << 20;
 
   private final DirectoryCache directoryCache;
