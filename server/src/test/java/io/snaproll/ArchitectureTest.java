@@ -1,5 +1,9 @@
 package io.snaproll;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +12,9 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.snaproll.ingest.IngestService;
+import io.snaproll.query.QueryExecutor;
+import io.snaproll.query.QueryParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -80,6 +87,24 @@ final class ArchitectureTest {
             "io.snaproll.rollup..",
             "io.snaproll.query..",
             "io.snaproll.serve..")
+        .check(CLASSES);
+  }
+
+  /** A new protocol cannot forget the caller, because these are its only ways to the data. */
+  @Test
+  void protocolsReachQueriesAndCommitsOnlyWithACaller() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("io.snaproll.query..", "io.snaproll.serve..")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(QueryParser.class, QueryExecutor.class)
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .doNotHaveSimpleName("IngestPath")
+        .should()
+        .callMethodWhere(target(name("submit")).and(target(owner(type(IngestService.class)))))
         .check(CLASSES);
   }
 

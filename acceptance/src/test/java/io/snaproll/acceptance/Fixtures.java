@@ -26,14 +26,26 @@ public final class Fixtures {
   private static final AtomicLong NEXT_SELLER_ID = new AtomicLong(1_000_000);
   private static final Map<Integer, String> ERROR_CODES =
       Map.of(
-          400, "invalid_request",
-          404, "not_found",
-          409, "conflict",
-          410, "snapshot_expired",
-          413, "too_large",
-          422, "unprocessable",
-          429, "overloaded",
-          503, "unavailable");
+          400,
+          "invalid_request",
+          401,
+          "unauthenticated",
+          403,
+          "forbidden",
+          404,
+          "not_found",
+          409,
+          "conflict",
+          410,
+          "snapshot_expired",
+          413,
+          "too_large",
+          422,
+          "unprocessable",
+          429,
+          "overloaded",
+          503,
+          "unavailable");
 
   private Fixtures() {}
 

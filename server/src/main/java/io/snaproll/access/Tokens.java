@@ -1,14 +1,16 @@
 package io.snaproll.access;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.MACVerifier;
-import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.snaproll.common.RequestException;
+import java.security.MessageDigest;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.Arrays;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Issues JWTs with the first secret and verifies them with any. Thread-safe. */
 public final class Tokens {
-  private static final JWSAlgorithm ALGORITHM = JWSAlgorithm.HS256;
+  private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
   private static final String ROLE_CLAIM = "role";
   private static final String FILTER_CLAIM = "filter";
 
@@ -47,40 +49,45 @@ public final class Tokens {
             .claim(FILTER_CLAIM, Objects.toString(caller.filter(), null))
             .expirationTime(Date.from(expiryTime))
             .build();
-    SignedJWT token = new SignedJWT(new JWSHeader(ALGORITHM), claims);
-    try {
-      token.sign(new MACSigner(keys.getFirst()));
-    } catch (JOSEException e) {
-      throw new IllegalStateException("cannot sign a token", e);
-    }
-    return token.serialize();
+    byte[] content = new SignedJWT(HEADER, claims).getSigningInput();
+    return new String(content, UTF_8) + "." + computeSignature(keys.getFirst(), content);
   }
 
-  /** Throws UNAUTHENTICATED unless a secret signed {@code text}. Reads no claim before that. */
+  /** Throws UNAUTHENTICATED unless a secret signed {@code text}. */
   Claims verify(String text) {
+    if (!hasValidSignature(text)) {
+      throw RequestException.unauthenticated(
+          "the token is not a JWT signed with HS256 and this node's secret");
+    }
     try {
       SignedJWT token = SignedJWT.parse(text);
-      if (!token.getHeader().getAlgorithm().equals(ALGORITHM) || !hasValidSignature(token)) {
-        throw RequestException.unauthenticated(
-            "the token is not signed with " + ALGORITHM + " and this node's secret");
-      }
+      JWSHeader header = token.getHeader();
+      checkArgument(
+          header.getAlgorithm().equals(HEADER.getAlgorithm()) && header.getCriticalParams() == null,
+          "its header must have alg=HS256 and no crit");
       return readClaims(token.getJWTClaimsSet());
-    } catch (ParseException | JOSEException e) {
-      throw RequestException.unauthenticated("the token is not a signed JWT");
-    } catch (IllegalArgumentException e) {
-      throw RequestException.unauthenticated("the token is invalid: " + e.getMessage());
+    } catch (ParseException | IllegalArgumentException e) {
+      throw RequestException.unauthenticated("the token is an invalid JWT: " + e.getMessage());
     }
   }
 
-  /** The decoder skips foreign characters, which would give one token many spellings. */
-  private boolean hasValidSignature(SignedJWT token) throws JOSEException {
-    Base64URL signature = token.getSignature();
-    for (SecretKey key : keys) {
-      if (token.verify(new MACVerifier(key))) {
-        return Base64URL.encode(signature.decode()).equals(signature);
-      }
+  /** Compares texts, so that a stranger's bytes reach no parser and a token has one spelling. */
+  private boolean hasValidSignature(String text) {
+    int index = text.lastIndexOf('.');
+    byte[] content = text.substring(0, Math.max(0, index)).getBytes(UTF_8);
+    byte[] signature = text.substring(index + 1).getBytes(UTF_8);
+    return keys.stream()
+        .anyMatch(
+            key ->
+                MessageDigest.isEqual(computeSignature(key, content).getBytes(UTF_8), signature));
+  }
+
+  private static String computeSignature(SecretKey key, byte[] content) {
+    try {
+      return new MACSigner(key).sign(HEADER, content).toString();
+    } catch (JOSEException e) {
+      throw new IllegalStateException("the JDK lacks HMAC-SHA256", e);
     }
-    return false;
   }
 
   private static Claims readClaims(JWTClaimsSet claims) throws ParseException {
@@ -90,9 +97,7 @@ public final class Tokens {
             .filter(candidate -> candidate.wireName().equals(roleName))
             .findFirst()
             .orElseThrow(() -> new IllegalArgumentException("role=" + roleName + " is unknown"));
-    if (claims.getExpirationTime() == null) {
-      throw new IllegalArgumentException("it has no exp claim");
-    }
+    checkArgument(claims.getExpirationTime() != null, "it has no exp claim");
     String filterText = claims.getStringClaim(FILTER_CLAIM);
     return new Claims(
         new Caller(

@@ -1,6 +1,7 @@
 package io.snaproll.cli;
 
 import io.snaproll.access.Secrets;
+import io.snaproll.access.ServerCertificate;
 import io.snaproll.access.ServerCertificate.PemFiles;
 import io.snaproll.server.ListenerSettings;
 import java.io.IOException;
@@ -59,7 +60,9 @@ final class ListenerOptions {
             ? advertiseHost
             : address.isAnyLocalAddress() ? getMachineName() : host,
         secretFile == null ? null : Secrets.read(secretFile),
-        certificateFile == null || keyFile == null ? null : new PemFiles(certificateFile, keyFile));
+        certificateFile == null || keyFile == null
+            ? null
+            : new ServerCertificate(new PemFiles(certificateFile, keyFile)));
   }
 
   /** Returns the arguments that give a child process the same options. */

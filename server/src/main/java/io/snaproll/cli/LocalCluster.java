@@ -142,7 +142,8 @@ final class LocalCluster implements AutoCloseable {
 
   private URI formatUrl(String host, int port) {
     return URI.create(
-        (listener.tlsFiles() == null ? "http://" : "https://") + HostAndPort.fromParts(host, port));
+        (listener.certificate() == null ? "http://" : "https://")
+            + HostAndPort.fromParts(host, port));
   }
 
   /**

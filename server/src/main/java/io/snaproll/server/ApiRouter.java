@@ -37,6 +37,7 @@ import java.util.stream.Collectors;
 final class ApiRouter {
   static final long MAX_JSON_BODY_BYTES = 1 << 20;
   private static final String ROLLUPS_PREFIX = "/v1/rollups/";
+  private static final String SEGMENT_PATTERN = "([^/]+)";
   private static final String QUERIES_PATH = "/v1/queries";
 
   /** The second argument is the path's {@code *} segment, or empty. */
@@ -62,7 +63,7 @@ final class ApiRouter {
 
   private record Route(HttpMethod method, Pattern path, Permission permission, Handler handler) {
     Route(HttpMethod method, String path, Permission permission, Handler handler) {
-      this(method, Pattern.compile(path.replace("*", "([^/]+)")), permission, handler);
+      this(method, Pattern.compile(path.replace("*", SEGMENT_PATTERN)), permission, handler);
     }
   }
 
@@ -116,6 +117,13 @@ final class ApiRouter {
                 GET, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.getProgress(id).toFuture()),
             new Route(GET, "/v1/status", READ_STATUS, (_, _) -> status.getStatus().toFuture()),
             new Route(GET, "/metrics", READ_METRICS, (_, _) -> metrics.scrape()));
+  }
+
+  /** Returns the method and path of every route that needs a token. */
+  List<String> listRoutes() {
+    return routes.stream()
+        .map(route -> route.method() + " " + route.path().pattern().replace(SEGMENT_PATTERN, "*"))
+        .toList();
   }
 
   RequestMetrics getRequestMetrics() {

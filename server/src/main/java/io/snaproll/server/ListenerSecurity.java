@@ -25,9 +25,9 @@ record ListenerSecurity(
   static ListenerSecurity create(ListenerSettings settings, String lakeId, Environment environment)
       throws IOException {
     TlsContext clientTls =
-        settings.tlsFiles() == null
+        settings.certificate() == null
             ? null
-            : watchCertificate(new ServerCertificate(settings.tlsFiles()), environment);
+            : watchCertificate(settings.certificate(), environment);
     Secrets secrets = settings.secrets();
     if (secrets == null) {
       return new ListenerSecurity(
@@ -53,7 +53,9 @@ record ListenerSecurity(
               LOG.info("New connections get the renewed TLS certificate");
             }
           } catch (IOException e) {
-            LOG.warn("Keeping the previous TLS certificate: {}", e.getMessage());
+            LOG.atWarn()
+                .addKeyValue("error", e.getMessage())
+                .log("Keeping the previous TLS certificate");
           }
         });
     return certificate.getContext();

@@ -1,7 +1,7 @@
 package io.snaproll.server;
 
 import io.snaproll.access.Secrets;
-import io.snaproll.access.ServerCertificate.PemFiles;
+import io.snaproll.access.ServerCertificate;
 import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * Where a node listens, and how it protects its ports.
  *
  * @param secrets null if callers need no token; {@code address} is then a loopback address
- * @param tlsFiles null if clients use plain HTTP
+ * @param certificate null if clients use plain HTTP
  */
 public record ListenerSettings(
     InetAddress address,
     String advertiseHost,
     @Nullable Secrets secrets,
-    @Nullable PemFiles tlsFiles) {}
+    @Nullable ServerCertificate certificate) {}

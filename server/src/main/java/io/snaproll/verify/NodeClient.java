@@ -28,6 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -202,11 +203,17 @@ public final class NodeClient {
         }
       }
     } catch (ExecutionException e) {
-      throw new IOException(
-          prefix + (e.getCause() instanceof ConnectException ? "cannot connect" : e.getCause()), e);
+      throw new IOException(prefix + describeFailure(e.getCause()), e);
     } finally {
       response.cancel(true);
     }
+  }
+
+  private static String describeFailure(@Nullable Throwable cause) {
+    if (cause instanceof SSLHandshakeException) {
+      return cause.getMessage() + "; SNAPROLL_CA_FILE can name a private certificate authority";
+    }
+    return cause instanceof ConnectException ? "cannot connect" : String.valueOf(cause);
   }
 
   private static String describeError(HttpResponse<String> response) {

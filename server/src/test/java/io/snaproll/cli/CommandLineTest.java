@@ -104,6 +104,15 @@ final class CommandLineTest {
           node --lake LAKE --data-dir DIR --port 1 --node-id a --host 0.0.0.0 | not a loopback
           node --lake LAKE --data-dir DIR --port 1 --node-id a --roles cache  | cache
           node --lake LAKE --data-dir DIR --port 1 --node-id a      | lake
+          node --lake LAKE --data-dir DIR --port 1 --node-id a --secret-file DIR/none | --secret-file
+          node --lake LAKE --data-dir DIR --port 1 --node-id a --tls-cert DIR/none | --tls-key
+          cluster --dir DIR --host 0.0.0.0                          | not a loopback
+          cluster --dir DIR --tls-cert DIR/a --tls-key DIR/b        | cannot read --tls-cert
+          token --secret-file DIR/none --role admin                 | --secret-file
+          token --secret-file DIR/none --role seller                | needs a filter
+          token --secret-file DIR/none --role seller --filter 42    | filter '42'
+          token --secret-file DIR/none --role admin --filter a=1    | needs role seller
+          token --secret-file DIR/none --role admin --ttl 0s        | --ttl 0ms
           cluster --dir DIR --nodes 0                               | --nodes 0
           cluster --dir DIR --port 65520                            | --port 65520
           status --url nowhere                                      | --url 'nowhere'

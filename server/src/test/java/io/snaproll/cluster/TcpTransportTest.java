@@ -1,16 +1,20 @@
 package io.snaproll.cluster;
 
+import static io.snaproll.access.TestCredentials.createSecrets;
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.PeerTls;
 import io.snaproll.lake.Member;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +27,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TcpTransportTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -64,12 +71,52 @@ class TcpTransportTest {
     assertThat(senderIds).containsExactly("peer");
   }
 
+  /** Both a browser's HTTP and its TLS would otherwise begin a frame. */
+  @ParameterizedTest
+  @ValueSource(strings = {"POST / HTTP/1.1\r\n", "\26\3\1\2\0\1\0\1", "\0\3\0\10!\22\0B"})
+  void closesAConnectionOfAnotherProtocol(String firstBytes) throws Exception {
+    Member recipient = createMember("recipient");
+    startTransport("lake", recipient);
+    try (Socket socket = new Socket(LOOPBACK, recipient.clusterPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket.getOutputStream().write(firstBytes.getBytes(US_ASCII));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
   @Test
-  void dropsMessagesForAPeerThatDoesNotRead() throws Exception {
+  void refusesANodeWithoutTheSecret(@TempDir Path directory) throws Exception {
+    Member recipient = createMember("recipient");
+    List<String> senderIds = new CopyOnWriteArrayList<>();
+    PeerTls tls = PeerTls.create(createSecrets(directory, "secret"), "lake");
+    PeerTls otherTls = PeerTls.create(createSecrets(directory, "other"), "lake");
+    startTransport("lake", recipient, tls)
+        .register(Payload.class, Runnable::run, (sender, _) -> senderIds.add(sender.nodeId()));
+    List<TcpTransport> senders =
+        List.of(
+            startTransport("lake", createMember("plain")),
+            startTransport("lake", createMember("foreign"), otherTls),
+            startTransport("lake", createMember("peer"), tls));
+
+    waitUntil(
+        () -> {
+          senders.forEach(sender -> sender.send(recipient, new Payload(0, new byte[100_000])));
+          return senderIds.size() >= 50;
+        },
+        TIMEOUT);
+
+    assertThat(senderIds).containsOnly("peer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsMessagesForAPeerThatDoesNotRead(boolean usesTls, @TempDir Path directory)
+      throws Exception {
+    PeerTls tls = usesTls ? PeerTls.create(createSecrets(directory, "secret"), "lake") : null;
     Member recipient = createMember("recipient");
     Semaphore readPermits = new Semaphore(0);
     List<Integer> receivedIndexes = new CopyOnWriteArrayList<>();
-    startTransport("lake", recipient)
+    startTransport("lake", recipient, tls)
         .register(
             Payload.class,
             Runnable::run,
@@ -77,7 +124,7 @@ class TcpTransportTest {
               readPermits.acquireUninterruptibly();
               receivedIndexes.add(payload.index());
             });
-    TcpTransport sender = startTransport("lake", createMember("sender"));
+    TcpTransport sender = startTransport("lake", createMember("sender"), tls);
     Payload marker = new Payload(0, new byte[0]);
     waitUntil(() -> sendAndTest(sender, recipient, marker, readPermits::hasQueuedThreads), TIMEOUT);
 
@@ -155,7 +202,12 @@ class TcpTransportTest {
   }
 
   private TcpTransport startTransport(String lakeId, Member member) throws IOException {
-    transports.add(new TcpTransport(lakeId, member, LOOPBACK, null, 1));
+    return startTransport(lakeId, member, null);
+  }
+
+  private TcpTransport startTransport(String lakeId, Member member, PeerTls tls)
+      throws IOException {
+    transports.add(new TcpTransport(lakeId, member, LOOPBACK, tls, 1));
     return transports.getLast();
   }
 

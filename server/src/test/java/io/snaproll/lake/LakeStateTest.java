@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.snaproll.access.AccessRole;
 import io.snaproll.access.Caller;
+import io.snaproll.access.Principal;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.Json;
 import io.snaproll.lake.Command.CommitEvents;
@@ -176,6 +178,42 @@ class LakeStateTest {
     assertThat(((Outcome.Held) apply(new Command.CreateTag("close", 1L))).created()).isFalse();
     assertThat(((Outcome.Refused) apply(new Command.CreateTag("close", 2L))).code())
         .isEqualTo(ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void limitsThePinsOfEachPrincipal() {
+    Principal seller = new Principal(AccessRole.SELLER, "seller_id=1");
+    for (int i = 0; i < 4; i++) {
+      assertThat(apply(new Command.CreatePin("pin" + i, null, 1_000, seller)))
+          .isInstanceOf(Outcome.Held.class);
+    }
+    reloadFromManifest();
+
+    assertThat(apply(new Command.CreatePin("excess", null, 1_000, seller)))
+        .isEqualTo(
+            new Outcome.Refused(
+                ErrorCode.OVERLOADED, "seller/seller_id=1 has its limit of 4 pins; delete one"));
+    assertThat(apply(new Command.RenewPin("pin0", 1_000, seller))).isInstanceOf(Outcome.Held.class);
+    apply(new Command.DeletePin("pin0", seller));
+    assertThat(apply(new Command.CreatePin("next", null, 1_000, seller)))
+        .isInstanceOf(Outcome.Held.class);
+  }
+
+  @Test
+  void limitsThePinnedSnapshotsOfEachRole() {
+    for (int i = 0; i < 100; i++) {
+      apply(
+          new Command.CreatePin(
+              "pin" + i, null, 1_000, new Principal(AccessRole.SELLER, "id=" + i)));
+    }
+    assertThat(state.getRetention().listHeldSnapshotIds()).hasSize(64);
+
+    Principal seller = new Principal(AccessRole.SELLER, "id=100");
+    Principal analyst = new Principal(AccessRole.ANALYST, "audit");
+    assertThat(apply(new Command.CreatePin("shared", 5L, 1_000, seller)))
+        .isInstanceOf(Outcome.Held.class);
+    assertThat(apply(new Command.CreatePin("audit", null, 1_000, analyst)))
+        .isInstanceOf(Outcome.Held.class);
   }
 
   @Test

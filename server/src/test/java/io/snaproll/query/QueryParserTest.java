@@ -1,8 +1,10 @@
 package io.snaproll.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.snaproll.access.RowFilter;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class QueryParserTest {
+  private static final String VIEW = "daily";
   private static final QueryParser PARSER = new RollupFixture(RollupFixture.SALES_DDL, 1).parser;
 
   @ParameterizedTest
@@ -119,5 +122,49 @@ final class QueryParserTest {
     fixture.combineTotals();
     Query query = fixture.parser.parse("daily?" + parameters);
     assertThat(PointQuery.plan(query, fixture.getShardSet(), id) == null).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          seller_id=42 | '' | ?seller_id=42
+          seller_id=42 | ?group_by=currency&min_snapshot=1 | &seller_id=42
+          seller_id=42 | ?seller_id.gte=0&seller_id.is_null=false | &seller_id=42
+          seller_id=42 | ?seller%5Fid=042&seller_id=42,42 | ''
+          seller_id=42,43 | ?seller_id=43 | ''
+          seller_id=42,43 | ? | &seller_id=42%2C43
+          currency=a&b +% | ?group_by= | &currency=a%26b+%2B%25
+          """)
+  void writesARowFilterIntoTheTextAndTheCacheKey(String filter, String parameters, String suffix) {
+    Query query = PARSER.parse(VIEW + parameters, RowFilter.parse(filter));
+    Query unrestricted = PARSER.parse(VIEW + parameters + suffix);
+
+    assertThat(query.text()).isEqualTo(unrestricted.text());
+    assertThat(query.cacheKey()).isEqualTo(unrestricted.cacheKey());
+    assertThat(query.filters()).usingRecursiveComparison().isEqualTo(unrestricted.filters());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          seller_id=42 | seller_id=43
+          seller_id=42 | seller_id=42,43
+          seller_id=42 | seller_id=42&seller%5Fid=43
+          seller_id=42 | seller_id=43&seller_id.lte=42
+          seller_id=42 | seller_id.is_null=true
+          seller_id=abc | group_by=currency
+          tenant_id=42 | seller_id=42
+          net_cents=42 | seller_id=42
+          seller_id.gte=42 | seller_id=42
+          """)
+  void forbidsAQueryOutsideTheRowFilter(String filter, String parameters) {
+    assertThatThrownBy(() -> PARSER.parse(VIEW + "?" + parameters, RowFilter.parse(filter)))
+        .isInstanceOfSatisfying(
+            RequestException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.FORBIDDEN))
+        .hasMessageContaining(filter);
   }
 }

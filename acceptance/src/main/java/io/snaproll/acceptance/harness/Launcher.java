@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -66,6 +67,12 @@ public final class Launcher {
 
   static Result runCommandWithJavaOptions(List<String> javaOptions, List<?> arguments) {
     return runToCompletion(buildCommand(javaOptions, arguments));
+  }
+
+  public static Result runCommandWithEnvironment(Map<String, String> variables, List<?> arguments) {
+    ProcessBuilder command = buildCommand(SMALL_JVM_OPTIONS, arguments);
+    command.environment().putAll(variables);
+    return runToCompletion(command);
   }
 
   /** Runs {@code snaproll verify} with the URL and the token of {@code client}. */
