@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -168,10 +167,11 @@ record S3Bucket(S3Client client, S3Location location) {
                 .toList());
   }
 
+  /** A credential provider that fails throws unchecked exceptions of any type. */
   private <T> T send(String operation, String key, Supplier<T> request) throws IOException {
     try {
       return request.get();
-    } catch (SdkException e) {
+    } catch (RuntimeException e) {
       throw S3Errors.convertFailure(operation, location.toUri(key), e);
     }
   }

@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import java.net.URI;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class S3Clients {
   private static final Duration BASE_UPLOAD_TIMEOUT = Duration.ofSeconds(5);
   private static final int MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
 
-  /** S3 closes a connection that has been idle for about 20 seconds. */
+  /** Short, because a request on a connection that the server has closed needs a retry. */
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
 
   private static final int MAX_ATTEMPT_COUNT = 6;
@@ -41,11 +42,29 @@ final class S3Clients {
   private S3Clients() {}
 
   /**
-   * Returns a builder that takes the endpoint, region and credentials from the SDK's standard
-   * settings. The pool has no limit of its own: each request blocks a thread, so threads bound the
-   * connections, and a log write never queues behind transfers.
+   * Takes the endpoint, region and credentials from the SDK's standard settings.
    *
    * @param delay runs before each request, to imitate a distant endpoint
+   */
+  static S3Client createClient(@Nullable Runnable delay) {
+    S3Client client;
+    try {
+      client = createBuilder(delay).build();
+    } catch (RuntimeException e) {
+      // The SDK reports an endpoint without a scheme with a NullPointerException.
+      throw new IllegalArgumentException(
+          "the AWS settings are invalid: " + S3Errors.describeClientFailure(e), e);
+    }
+    URI endpoint = client.serviceClientConfiguration().endpointOverride().orElse(null);
+    if (endpoint != null && !endpoint.toString().matches("https?://.+")) {
+      throw new IllegalArgumentException(S3Errors.MALFORMED_ENDPOINT);
+    }
+    return client;
+  }
+
+  /**
+   * The pool has no limit of its own: each request blocks a thread, so threads bound the
+   * connections, and a log write never queues behind transfers.
    */
   static S3ClientBuilder createBuilder(@Nullable Runnable delay) {
     return S3Client.builder()

@@ -3,11 +3,12 @@ package io.snaproll.store;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
-import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Turns the SDK's unchecked exceptions into IOExceptions of one line that name the remedy. */
 final class S3Errors {
+  static final String MALFORMED_ENDPOINT = "AWS_ENDPOINT_URL must start with http:// or https://";
+
   private S3Errors() {}
 
   static boolean hasCode(@Nullable Throwable failure, String errorCode) {
@@ -20,7 +21,7 @@ final class S3Errors {
     return hasCode(failure.getCause(), "InvalidRange");
   }
 
-  static IOException convertFailure(String operation, String uri, SdkException failure) {
+  static IOException convertFailure(String operation, String uri, RuntimeException failure) {
     String reason =
         failure instanceof S3Exception response
             ? describeResponse(response)
@@ -50,14 +51,17 @@ final class S3Errors {
   }
 
   /** The SDK's message for a missing setting lists every provider, in over 1,000 characters. */
-  static String describeClientFailure(SdkException failure) {
-    String message = String.valueOf(failure.rawMessage());
+  static String describeClientFailure(RuntimeException failure) {
+    String message = String.valueOf(failure.getMessage());
     if (message.startsWith("Unable to load credentials from any")) {
-      return "no AWS credentials were found; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or"
+      return "no credentials were found; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or"
           + " AWS_PROFILE";
     }
-    return message.startsWith("Unable to load region from any")
-        ? "no AWS region was found; set AWS_REGION"
+    if (message.startsWith("Unable to load region from any")) {
+      return "no region was found; set AWS_REGION";
+    }
+    return message.startsWith("The URI scheme of endpointOverride")
+        ? MALFORMED_ENDPOINT
         : message.lines().findFirst().orElse("");
   }
 }

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -42,12 +41,7 @@ final class S3Store implements ObjectStore {
   /** Sends no request to S3. {@code delay} runs before each later one. */
   static S3Store open(String uri, @Nullable Runnable delay) {
     S3Location location = S3Location.parse(uri);
-    try {
-      return new S3Store(new S3Bucket(S3Clients.createBuilder(delay).build(), location));
-    } catch (SdkClientException e) {
-      throw new IllegalArgumentException(
-          "--lake %s: %s".formatted(uri, S3Errors.describeClientFailure(e)), e);
-    }
+    return new S3Store(new S3Bucket(S3Clients.createClient(delay), location));
   }
 
   @Override

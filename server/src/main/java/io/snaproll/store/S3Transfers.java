@@ -18,8 +18,8 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /**
- * Moves objects of any size in parts, several at a time, because one connection to S3 carries only
- * about 90 MB/s. Thread-safe.
+ * Moves objects of any size in parts, several at a time, because S3 limits the throughput of a
+ * connection. Thread-safe.
  */
 record S3Transfers(S3Bucket bucket) {
   /** S3 requires 5 MiB in every part but the last. */

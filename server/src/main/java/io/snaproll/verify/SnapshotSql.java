@@ -10,6 +10,7 @@ import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.schema.Table;
+import io.snaproll.store.ConcurrentRequests;
 import io.snaproll.verify.TableSql.Source;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the event files of one snapshot, past or present, for {@link TableSql}. Immutable. */
 public final class SnapshotSql {
+  private static final int MAX_CONCURRENT_READ_COUNT = 16;
+
   private final Lake lake;
   private final Manifest manifest;
   private final long snapshotId;
@@ -28,10 +31,13 @@ public final class SnapshotSql {
     this.lake = lake;
     this.manifest = manifest;
     this.snapshotId = snapshotId;
-    for (Pack pack : PackIndex.listRecursively(lake.store(), manifest.packs(), snapshotId)) {
-      if (pack.level() <= Pack.MAX_FILE_LEVEL) {
-        segments.addAll(PackIndex.read(lake.store(), pack).segments());
+    try (var reads = new ConcurrentRequests<PackIndex>(MAX_CONCURRENT_READ_COUNT)) {
+      for (Pack pack : PackIndex.listRecursively(lake.store(), manifest.packs(), snapshotId)) {
+        if (pack.level() <= Pack.MAX_FILE_LEVEL) {
+          reads.submit(() -> PackIndex.read(lake.store(), pack));
+        }
       }
+      reads.awaitResults().forEach(index -> segments.addAll(index.segments()));
     }
   }
 

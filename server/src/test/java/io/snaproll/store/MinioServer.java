@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -26,6 +27,10 @@ final class MinioServer implements AutoCloseable {
   static final String ACCESS_KEY = "snaproll";
   private static final String SECRET_KEY = "snaproll-secret";
   private static final Region REGION = Region.EU_WEST_1;
+
+  static {
+    System.setProperty(SdkSystemSetting.AWS_EC2_METADATA_DISABLED.property(), "true");
+  }
 
   private final int port;
   private final Process process;
