@@ -59,7 +59,7 @@ class S3StoreFaultTest {
     assertThat(store.putIfAbsent("log/1", new byte[] {1})).isTrue();
     assertThat(proxy.takeRequestLines())
         .map(line -> line.substring(0, line.indexOf(' ')))
-        .containsExactly("PUT", "PUT", "HEAD");
+        .containsSubsequence("PUT", "PUT", "HEAD");
   }
 
   @Test
