@@ -64,6 +64,11 @@ Every manifest still holds all of them: 21 MB at 500 keyed requests a second.
 
 ## FileCountTest on 2 cores
 
-At 96520b0 the test passes on 32 vCPUs, and it passed on 18 and on 4 at earlier commits. Pinned to 2, it timed out while more than 18 files of
-unmerged packs were older than 45 s; none was left after the run. With two busy loops on the same cores, it timed out on the age of the change log
-instead. The cause is not known: cleanup may lag, or the pin may hold more early packs after a slow start.
+At 96520b0 the test passed on 4 to 32 vCPUs and timed out on 2, while more than 18 files of unmerged packs were older than 45 s.
+The guess that cleanup lags was wrong. A listing every 10 s showed that the test's pin kept all three sources of the first merge on each
+level, which is 18 files by itself. On a slow machine the packs that await their merge also get older than 45 s.
+
+The defect was in the state: a merge made one record for all its sources, so a pin kept packs that start after its snapshot, in
+production up to 11 files of 455 MB. Each source now has its own records. With its limits unchanged, the test passes on 2 cores, and passed once
+with two busy loops on the same cores. There the change log exceeded its age limit for 40 s of the warm-up, so an earlier timeout on that limit
+was probably the low priority of the checkpoint writer on saturated cores.

@@ -82,8 +82,7 @@ The JDK 25 ahead-of-time cache works with ZGC. Trained on 30 s of the standard w
 listened after 2.2 to 2.9 s instead of 2.7 to 3.2 s and was ready after 13.1 to 14.9 s instead of 12.1 to 14.3 s, and
 page p99 in the next 5 s was 48 to 66 ms instead of 25 to 99 ms. That does not pay for a training run in the build.
 
-A self-warm-up before readiness was not built. At 20,000 queries/s a restarted node stays under 100 ms without it. It
-would matter at high rates, and would need representative queries for any schema.
+A node now [replays a peer's queries](warm-up.md) instead.
 
 ## What remains
 

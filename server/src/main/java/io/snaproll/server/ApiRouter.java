@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
  */
 final class ApiRouter {
   static final long MAX_JSON_BODY_BYTES = 1 << 20;
-  private static final String ROLLUPS_PREFIX = "/v1/rollups/";
+  static final String ROLLUPS_PREFIX = "/v1/rollups/";
   private static final String SEGMENT_PATTERN = "([^/]+)";
   private static final String QUERIES_PATH = "/v1/queries";
 

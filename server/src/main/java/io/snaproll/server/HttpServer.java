@@ -80,6 +80,10 @@ final class HttpServer implements AutoCloseable {
         Sockets.listen(eventLoops, address.getAddress(), address.getPort(), this::initialize);
   }
 
+  int getPort() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
   /** Stops accepting connections and waits for the requests in flight. */
   void drain(Duration timeout) throws InterruptedException {
     listener.close().awaitUninterruptibly();

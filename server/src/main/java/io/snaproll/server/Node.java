@@ -31,7 +31,9 @@ public final class Node {
   private final @Nullable MergeService merge;
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
+  private final QuerySample querySample;
   private volatile boolean ready;
+  private volatile boolean warmingUp;
   private volatile boolean stopping;
 
   public Node(Cluster cluster, KeyIndexFactory keyIndexFactory, MaintenanceSchedule schedule) {
@@ -41,6 +43,7 @@ public final class Node {
     merge =
         hasRole(Role.MERGE) ? new MergeService(cluster, keyIndexFactory, checkpointMillis) : null;
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, checkpointMillis) : null;
+    querySample = new QuerySample(cluster);
     maintenance =
         new Maintenance(
             cluster,
@@ -91,13 +94,25 @@ public final class Node {
     return service;
   }
 
+  public boolean isReady() {
+    return isCurrent() && !warmingUp;
+  }
+
+  void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
+  }
+
+  QuerySample getQuerySample() {
+    return querySample;
+  }
+
   /**
    * Returns whether the node has caught up, and has stayed a member, undrained and fresh since.
    * Catching up takes all of a node's processors, so the limit for becoming ready is tighter than
    * that for staying ready. A peer's failure alone does not end readiness, or a load balancer would
    * drop every node during a failover.
    */
-  public boolean isReady() {
+  boolean isCurrent() {
     ready =
         !stopping
             && cluster.isMember()

@@ -90,6 +90,14 @@ public final class NodeProcess {
               schedule);
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);
       ApiRouter router = new ApiRouter(node, metrics, security.authenticator());
+      WarmUp.start(
+          node,
+          () ->
+              new ApiRouter(
+                  node,
+                  new NodeMetrics(node, options.dataDirectory(), new PrometheusRegistry()),
+                  security.authenticator()),
+          listener.secrets());
       InetSocketAddress address = new InetSocketAddress(listener.address(), options.port());
       try (HttpServer server = new HttpServer(router, address, security.clientTls(), environment)) {
         node.start();
