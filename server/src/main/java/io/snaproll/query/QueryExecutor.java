@@ -105,8 +105,7 @@ public final class QueryExecutor {
       TableReader reader = readers[order[rank]];
       long threshold = getThreshold(measure);
       leadersByRank.add(selector.findLeaders(reader, threshold));
-      addCompleteRows(
-          reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
+      addCompleteRows(reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
     }
     for (int rank = 0; rank < leadersByRank.size(); rank++) {
       TableReader reader = readers[order[rank]];

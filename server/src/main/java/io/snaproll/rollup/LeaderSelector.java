@@ -33,7 +33,9 @@ public final class LeaderSelector {
 
   private static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
 
-  private final SeriesFilter filter;
+  private static final int MAX_USEFUL_SHARE_DIVISOR = 10;
+
+private final SeriesFilter filter;
   private final int accumulatorIndex;
   private final int fromPartition;
   private final int toPartition;
@@ -77,6 +79,10 @@ public final class LeaderSelector {
     long otherBound = 0;
     for (int partition = fromPartition; partition < toPartition; partition++) {
       otherBound = Math.max(otherBound, selectLeaders(reader.slices(), partition, threshold));
+    }
+    // So many leaders cost nearly as much as all series, which will probably be read anyway.
+    if (otherBound >= threshold && selected.size() > reader.catalog().seriesCount() / MAX_USEFUL_SHARE_DIVISOR + MAX_LEADER_COUNT) {
+      return UNBOUNDED;
     }
     // A leader that the writer has just added may be missing from the reader's catalog.
     int seriesCount = reader.catalog().seriesCount();

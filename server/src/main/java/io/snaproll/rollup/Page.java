@@ -301,10 +301,10 @@ final class Page {
     ELEMENTS.setRelease(directory, entry * ENTRY_LENGTH + 1, location);
   }
 
-  /** The copy has a quarter more room than its contents need, and {@code extraLength} beyond. */
+  /** The copy has an eighth more room than its contents need, and {@code extraLength} beyond. */
   private Page copy(IntUnaryOperator mapping, int extraLength, SeriesBounds newBounds) {
-    int slabLength = Math.addExact(liveLength, liveLength / 4 + extraLength);
-    Page page = new Page(startTime, width, entryCount + entryCount / 8 + 2, slabLength, newBounds);
+    int slabLength = Math.addExact(liveLength, liveLength / 8 + extraLength);
+    Page page = new Page(startTime, width, entryCount + 4, slabLength, newBounds);
     for (int entry = 0; entry < entryCapacity; entry++) {
       int oldIndex = getSeriesIndex(entry);
       int newIndex = oldIndex == ABSENT ? ABSENT : mapping.applyAsInt(oldIndex);

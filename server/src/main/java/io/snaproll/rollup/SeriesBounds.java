@@ -23,7 +23,7 @@ final class SeriesBounds {
   /** Units are numbered as they appear, so the later ones are rare and get fewer leaders. */
   private static final int LARGE_PARTITION_COUNT = 8;
 
-  private static final int MAX_SMALL_LEADER_COUNT = 4;
+  private static final int MAX_SMALL_LEADER_COUNT = 2;
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final long[][] NO_PARTITIONS = {};
   private static final int HEADER_ROW_COUNT = 2;

@@ -28,7 +28,9 @@ final class SeriesTotals {
   private final int accumulatorIndex;
   private final int[] batchEntries = new int[BATCH_SIZE];
   private final int[] batchPositions = new int[BATCH_SIZE];
-  private final long[] batchLocations = new long[BATCH_SIZE];
+  private final int[] lastIndexes = new int[BATCH_SIZE];
+private final int[] previousIndexes = new int[BATCH_SIZE];
+private final long[] terms = new long[BATCH_SIZE];
   private long[] totals = LongArrays.EMPTY_ARRAY;
   private byte[] flags = ByteArrays.EMPTY_ARRAY;
 
@@ -103,31 +105,41 @@ final class SeriesTotals {
     }
   }
 
-  /** The first loads from the slab have a short loop of their own, so that their misses overlap. */
+  /** The loads from the slab have a short loop of their own, so that their cache misses overlap. */
   private void addBatch(TableReader reader, Slice slice, int count) {
     Page page = slice.page();
+    int[] slab = page.slab();
     int width = reader.table().layout().accumulatorCount();
-    long bits = 0;
     for (int i = 0; i < count; i++) {
-      batchLocations[i] = page.getLocation(batchEntries[i]);
-      bits |= page.prefetchRows(batchLocations[i], slice.fromSlot(), slice.toSlot(), false);
-    }
-    prefetchedBits = bits;
-    for (int i = 0; i < count; i++) {
-      long location = batchLocations[i];
+      long location = page.getLocation(batchEntries[i]);
       int fromRow = countRowsBefore(Blocks.getSlotMask(location), slice.fromSlot());
       int toRow = countRowsBefore(Blocks.getSlotMask(location), slice.toSlot());
-      int position = batchPositions[i];
-      addTerm(
-          position,
-          Blocks.sumAccumulator(page.slab(), location, width, fromRow, toRow, accumulatorIndex));
-      flags[position] |= (byte) (fromRow < toRow ? HAS_CELLS : 0);
+      int emptyMask = (toRow - fromRow - 1) >> 31;
+      flags[batchPositions[i]] |= (byte) (HAS_CELLS & ~emptyMask);
+      terms[i] = 0;
+      if (Blocks.isWide(location)) {
+        terms[i] = Blocks.sumAccumulator(slab, location, width, fromRow, toRow, accumulatorIndex);
+        emptyMask = -1;
+      }
+      int base = Blocks.getOffset(location) - width + accumulatorIndex;
+      lastIndexes[i] = (base + toRow * width) | emptyMask;
+      previousIndexes[i] = (base + fromRow * width) | emptyMask | ((fromRow - 1) >> 31);
+    }
+    for (int i = 0; i < count && slab.length > 0; i++) {
+      terms[i] += readOrZero(slab, lastIndexes[i]) - readOrZero(slab, previousIndexes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      addTerm(batchPositions[i], terms[i]);
       if (reader.isModified(page, batchEntries[i])) {
         modifiedBlockCount++;
-        flags[position] |=
-            (byte) (reader.isModifiedSinceOpening(page, batchEntries[i]) ? UNKNOWN : NEEDS_UNDO);
+        flags[batchPositions[i]] |= (byte) (reader.isModifiedSinceOpening(page, batchEntries[i]) ? UNKNOWN : NEEDS_UNDO);
       }
     }
+  }
+
+  /** Returns 0 for an index of -1, without a branch. */
+  private static long readOrZero(int[] slab, int index) {
+    return slab[index & ~(index >> 31)] & ~(index >> 31);
   }
 
   /** A term is below 2^61, so a total below 2^62 cannot overflow in the next. */

@@ -1,5 +1,7 @@
 package io.snaproll.query;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import static io.snaproll.query.BenchmarkData.COMMITS_PER_SECOND;
 import static io.snaproll.query.BenchmarkData.COMMIT_EVENT_COUNT;
 import static io.snaproll.query.BenchmarkData.TODAY;
@@ -21,8 +23,8 @@ import javax.management.JMException;
 import javax.management.ObjectName;
 
 /**
- * Measures the rollup engine in one thread: memory, apply, and the execution and ordering of
- * queries, without parsing, formatting or any cache of answers. {@code bin/bench-rollup} runs it;
+ * Measures the rollup engine in one thread: memory, apply, and queries from their execution to
+ * their JSON, without parsing or any cache of answers. {@code bin/bench-rollup} runs it;
  * the arguments are names of {@link #SHAPES}.
  *
  * <p>A <em>warm</em> time is the mean CPU time of different queries of one type, in the median
@@ -48,7 +50,8 @@ final class RollupBenchmark {
   private static final String TOP = "currency=C0&group_by=seller_id&order_by=-net_cents&limit=";
 
   private final BenchmarkData data;
-  private final long pinnedId;
+  private final ByteBuf json = Unpooled.buffer();
+private final long pinnedId;
   private long readId;
 
   private RollupBenchmark(Shape shape) {
@@ -186,8 +189,7 @@ final class RollupBenchmark {
       evictCaches();
       byteCount -= THREADS.getCurrentThreadAllocatedBytes();
       long start = System.nanoTime();
-      data.fixture.runQuery(query, readId);
-      coldNanos[i] = System.nanoTime() - start;
+      runQuery(query); coldNanos[i] = System.nanoTime() - start;
       byteCount += THREADS.getCurrentThreadAllocatedBytes();
     }
     Arrays.sort(coldNanos);
@@ -209,9 +211,13 @@ final class RollupBenchmark {
       Arrays.setAll(queries, _ -> parse(parameters));
       nanos +=
           measureCpuNanos(
-              () -> Arrays.stream(queries).forEach(query -> data.fixture.runQuery(query, readId)));
+              () -> Arrays.stream(queries).forEach(this::runQuery));
     }
     return nanos / queryCount;
+  }
+
+  private void runQuery(Query query) {
+    data.fixture.runQuery(query, readId).writeJson(json.clear());
   }
 
   private Query parse(Supplier<String> parameters) {
