@@ -13,8 +13,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.snaproll.ingest.IngestService;
-import io.snaproll.query.QueryExecutor;
+import io.snaproll.query.PointQuery;
 import io.snaproll.query.QueryParser;
+import io.snaproll.query.ShardSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -98,7 +99,7 @@ final class ArchitectureTest {
         .resideOutsideOfPackages("io.snaproll.query..", "io.snaproll.serve..")
         .should()
         .dependOnClassesThat()
-        .belongToAnyOf(QueryParser.class, QueryExecutor.class)
+        .belongToAnyOf(QueryParser.class, PointQuery.class, ShardSet.class)
         .check(CLASSES);
     noClasses()
         .that()

@@ -1,6 +1,7 @@
 package io.snaproll.query;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a result as CSV, in chunks, so that the caller can wait for a slow client between them.
@@ -14,16 +15,25 @@ public final class CsvWriter extends RowFormatter {
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
   private static final String QUOTED_CHARACTERS = ",\"\r\n";
 
-  private final Rows rows;
-  private final int[] order;
-  private int writtenRowCount;
+  private static final int MAX_CHUNK_PART_COUNT = 64;
 
-  CsvWriter(RowLayout layout, Rows rows, int[] order) {
+  private final Query query;
+  private final @Nullable RowStream stream;
+  private Rows rows;
+  private int[] order;
+  private int nextOrderIndex;
+  private int nextPartIndex;
+  private long writtenRowCount;
+
+  /** Writes {@code rows} in {@code order}, and then the parts of {@code stream}. */
+  CsvWriter(Query query, Rows rows, int[] order, @Nullable RowStream stream) {
     super(false);
+    this.query = query;
     this.rows = rows;
     this.order = order;
-    startResult(layout, rows.keyValues());
-    ResultColumn[] columns = layout.columns();
+    this.stream = stream;
+    startRows(query.shape().layout(), rows.keyValues());
+    ResultColumn[] columns = query.shape().layout().columns();
     for (int i = 0; i < columns.length; i++) {
       appendText(columns[i].nameBytes());
       appendByte(i + 1 < columns.length ? ',' : '\n');
@@ -31,16 +41,29 @@ public final class CsvWriter extends RowFormatter {
   }
 
   /**
-   * Writes about 60 KiB of whole lines; the first chunk starts with the header.
+   * Writes up to about 60 KiB of whole lines; the first chunk starts with the header.
    *
    * @return whether another chunk follows
    */
   public boolean writeChunk(ByteBuf target) {
-    while (writtenRowCount < order.length && bufferedByteCount() < CHUNK_BYTE_COUNT) {
-      rows.formatRow(order[writtenRowCount++], this);
+    int partCount = stream == null ? 0 : stream.partCount();
+    int endPartIndex = Math.min(partCount, nextPartIndex + MAX_CHUNK_PART_COUNT);
+    while (bufferedByteCount() < CHUNK_BYTE_COUNT) {
+      if (nextOrderIndex < order.length) {
+        rows.formatRow(order[nextOrderIndex++], this);
+        writtenRowCount++;
+      } else if (stream != null && nextPartIndex < endPartIndex) {
+        rows = stream.readPart(nextPartIndex++);
+        order = query.order().sort(rows, query.limit() - writtenRowCount);
+        nextOrderIndex = 0;
+        startRows(query.shape().layout(), rows.keyValues());
+      } else {
+        break;
+      }
     }
     flush(target);
-    return writtenRowCount < order.length;
+    return nextOrderIndex < order.length
+        || (nextPartIndex < partCount && writtenRowCount < query.limit());
   }
 
   @Override

@@ -42,7 +42,8 @@ final class JsonWriter extends RowFormatter {
   /** Returns this thread's writer, positioned at the first row. */
   static JsonWriter startJson(ResultShape shape, DimensionValue[] keyValues) {
     JsonWriter writer = WRITERS.get();
-    writer.startResult(shape.layout(), keyValues);
+    writer.reset();
+    writer.startRows(shape.layout(), keyValues);
     writer.appendBytes(shape.jsonHeader());
     return writer;
   }
@@ -57,14 +58,14 @@ final class JsonWriter extends RowFormatter {
     }
     writer.endRows();
     writer.flush(target);
-    writer.releaseResult();
+    writer.reset();
   }
 
   /** Returns all that was written since {@link #startJson}. */
   byte[] finishJson() {
     endRows();
     byte[] json = copyBufferedBytes();
-    releaseResult();
+    reset();
     return json;
   }
 

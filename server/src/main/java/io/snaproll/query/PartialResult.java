@@ -3,6 +3,8 @@ package io.snaproll.query;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unordered rows that some shards contribute to a result. Immutable.
@@ -12,14 +14,22 @@ import io.snaproll.common.ByteWriter;
  * carries; and the sums.
  */
 public final class PartialResult {
-  private final Rows rows;
+  private final @Nullable Rows completeRows;
+  private final @Nullable RowStream stream;
 
   PartialResult(Rows rows) {
-    this.rows = rows;
+    completeRows = rows;
+    stream = null;
   }
 
+  PartialResult(RowStream stream) {
+    this.stream = stream;
+    completeRows = null;
+  }
+
+  /** Returns the number of rows, or of the parts of a stream, that are in memory. */
   public int rowCount() {
-    return rows.size();
+    return stream != null ? stream.partCount() : readRows().size();
   }
 
   /** Decodes the result of {@link #encode} for a query with the same text. */
@@ -48,6 +58,7 @@ public final class PartialResult {
   }
 
   public byte[] encode() {
+    Rows rows = readRows();
     ByteWriter writer = new ByteWriter(64 + 16 * Math.min(rows.size(), 1 << 20));
     writer.writeUnsigned(rows.size());
     int[] keyNumbersPlusOne = new int[rows.keyCount()];
@@ -66,17 +77,21 @@ public final class PartialResult {
       }
       writer.writeSigned(rows.getTime(row) - previousTime);
       previousTime = rows.getTime(row);
-      writeSums(rows.getSumIndex(row, 0), rows.getSumIndex(row + 1, 0), writer);
+      writeSums(rows.sums(), rows.getSumIndex(row, 0), rows.getSumIndex(row + 1, 0), writer);
     }
     return writer.toByteArray();
   }
 
-  Rows rows() {
-    return rows;
+  @Nullable RowStream stream() {
+    return stream;
   }
 
-  private void writeSums(int fromIndex, int toIndex, ByteWriter writer) {
-    Sums sums = rows.sums();
+  /** Returns all rows, which a stream has to compute. */
+  Rows readRows() {
+    return stream != null ? stream.readAllParts() : Objects.requireNonNull(completeRows);
+  }
+
+  private static void writeSums(Sums sums, int fromIndex, int toIndex, ByteWriter writer) {
     boolean hasCarries = false;
     for (int i = fromIndex; i < toIndex; i++) {
       hasCarries |= sums.getCarry(i) != 0;

@@ -101,7 +101,7 @@ final class PointFormatter implements CellConsumer {
     } else {
       writeTotals(writer);
     }
-    return new QueryResult(writer.finishJson(), rowCount);
+    return QueryResult.ofJson(query, writer.finishJson(), rowCount);
   }
 
   @Override

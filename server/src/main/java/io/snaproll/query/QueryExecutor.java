@@ -14,7 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Runs one query on local shards, in the calling thread and without blocking. */
-public final class QueryExecutor {
+final class QueryExecutor {
   private final Query query;
   private final SeriesFilter filter;
   private final Rows rows;
@@ -23,38 +23,59 @@ public final class QueryExecutor {
   /** The row that a later row must precede to be within the limit, or -1. */
   private int cutoffRow = -1;
 
-  private QueryExecutor(Query query) {
+  QueryExecutor(Query query, SeriesFilter filter, Rows rows) {
     this.query = query;
-    filter = query.createSeriesFilter();
-    rows = new Rows(query);
+    this.filter = filter;
+    this.rows = rows;
     seriesLocal = query.hasSeriesLocalRows();
   }
 
   /**
    * Returns the part of the result that {@code shards} hold.
    *
+   * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId} /** Returns
+   *     the part of the result that {@code shards} hold.
    * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId}
    */
-  public static PartialResult execute(Query query, List<Shard> shards, long snapshotId) {
-    QueryExecutor executor = new QueryExecutor(query);
-    TableReader[] readers = TableReader.openAll(shards, executor.filter, snapshotId);
+  static PartialResult execute(Query query, List<Shard> shards, long snapshotId) {
+    return execute(query, shards, snapshotId, Rows.computeMaxRowCount(query) / 4);
+  }
+
+  /** An export of at least {@code minStreamedCount} cells becomes a {@link RowStream} if it can. */
+  static PartialResult execute(
+      Query query, List<Shard> shards, long snapshotId, long minStreamedCount) {
+    SeriesFilter filter = query.createSeriesFilter();
+    TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
+    if (RowStream.canStream(query)
+        && !filter.listsShardValues()
+        && Math.min(
+                query.limit(),
+                Arrays.stream(readers).mapToLong(TableReader::estimateCellCount).sum())
+            >= minStreamedCount) {
+      return new PartialResult(new RowStream(query, filter, readers));
+    }
+    QueryExecutor executor = new QueryExecutor(query, filter, new Rows(query));
+    executor.readShards(readers);
+    return new PartialResult(executor.rows);
+  }
+
+  private void readShards(TableReader[] readers) {
     RowOrder.Key measure = query.order().findLeadingMeasure();
     if (!query.hasShardLocalRows() && readers.length == 1) {
-      executor.addRows(readers[0], readers[0].selectSeries(executor.filter));
+      addRows(readers[0], readers[0].selectSeries(filter));
     } else if (!query.hasShardLocalRows()) {
-      executor.sumShards(readers);
+      sumShards(readers);
     } else if (measure != null
-        && executor.seriesLocal
+        && seriesLocal
         && !query.isByTime()
         && query.limit() < Long.MAX_VALUE) {
-      executor.rankSeries(readers, measure);
+      rankSeries(readers, measure);
     } else {
-      executor.readEachShard(readers);
+      readEachShard(readers);
     }
-    if (query.hasShardLocalRows() && executor.rows.size() > query.limit()) {
-      executor.applyLimit();
+    if (query.hasShardLocalRows() && rows.size() > query.limit()) {
+      applyLimit();
     }
-    return new PartialResult(executor.rows);
   }
 
   private void sumShards(TableReader[] readers) {
@@ -105,7 +126,8 @@ public final class QueryExecutor {
       TableReader reader = readers[order[rank]];
       long threshold = getThreshold(measure);
       leadersByRank.add(selector.findLeaders(reader, threshold));
-      addCompleteRows(reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
+      addCompleteRows(
+          reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
     }
     for (int rank = 0; rank < leadersByRank.size(); rank++) {
       TableReader reader = readers[order[rank]];
@@ -154,7 +176,7 @@ public final class QueryExecutor {
   }
 
   /** Adds the rows of {@code series} that exist, apart from the rows that are already there. */
-  private void addRows(TableReader reader, int[] series) {
+  void addRows(TableReader reader, int[] series) {
     int firstRow = rows.size();
     if (seriesLocal && !query.isByTime()) {
       addTotalRows(reader, series);

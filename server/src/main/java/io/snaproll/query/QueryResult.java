@@ -6,31 +6,36 @@ import io.netty.buffer.ByteBufUtil;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The ordered and limited rows of a query, or only their JSON. Immutable. */
+/** The ordered and limited rows of a query, or only their JSON or their source. Immutable. */
 public final class QueryResult {
   private static final int MAX_JSON_ROW_COUNT = 1_000_000;
 
-  private record OrderedRows(ResultShape shape, Rows rows, int[] order) {}
-
+  private final Query query;
   private final int rowCount;
-  private final @Nullable OrderedRows orderedRows;
+  private final @Nullable Rows rows;
+  private final int[] order;
+  private final @Nullable RowStream stream;
   private volatile byte @Nullable [] retainedJson;
 
-  private QueryResult(Query query, Rows rows) {
-    orderedRows = new OrderedRows(query.shape(), rows, query.order().sort(rows, query.limit()));
-    rowCount = orderedRows.order.length;
+  private QueryResult(
+      Query query, int rowCount, @Nullable Rows rows, int[] order, @Nullable RowStream stream) {
+    this.query = query;
+    this.rowCount = rowCount;
+    this.rows = rows;
+    this.order = order;
+    this.stream = stream;
   }
 
-  /** Creates the result of a query whose format is JSON. */
-  QueryResult(byte[] json, int rowCount) {
-    this.rowCount = rowCount;
-    orderedRows = null;
-    retainedJson = json;
+  static QueryResult ofJson(Query query, byte[] json, int rowCount) {
+    QueryResult result = new QueryResult(query, rowCount, null, IntArrays.EMPTY_ARRAY, null);
+    result.retainedJson = json;
+    return result;
   }
 
   /**
@@ -39,16 +44,22 @@ public final class QueryResult {
    * @throws RequestException if the format is JSON and the result has too many rows for it
    */
   public static QueryResult merge(Query query, List<PartialResult> partials) {
-    Rows rows = partials.size() == 1 ? partials.getFirst().rows() : combine(query, partials);
+    RowStream stream = partials.size() == 1 ? partials.getFirst().stream() : null;
+    if (stream != null) {
+      return new QueryResult(query, stream.partCount(), null, IntArrays.EMPTY_ARRAY, stream);
+    }
+    Rows rows = partials.size() == 1 ? partials.getFirst().readRows() : combine(query, partials);
     if (exceedsJsonLimit(query, rows.size())) {
       throw new RequestException(
           ErrorCode.UNPROCESSABLE,
           "the result has more than %d rows; use format=csv, a limit or a narrower filter"
               .formatted(MAX_JSON_ROW_COUNT));
     }
-    return new QueryResult(query, rows);
+    int[] order = query.order().sort(rows, query.limit());
+    return new QueryResult(query, order.length, rows, order, null);
   }
 
+  /** Returns the number of rows, or of the parts of a streamed export, that are in memory. */
   public int rowCount() {
     return rowCount;
   }
@@ -59,8 +70,7 @@ public final class QueryResult {
     if (json != null) {
       target.writeBytes(json);
     } else {
-      OrderedRows source = Objects.requireNonNull(orderedRows);
-      JsonWriter.write(source.shape, source.rows, source.order, target);
+      JsonWriter.write(query.shape(), Objects.requireNonNull(rows), order, target);
     }
   }
 
@@ -80,8 +90,8 @@ public final class QueryResult {
 
   /** Returns a writer that is positioned before the header row, for a query with format=csv. */
   public CsvWriter createCsvWriter() {
-    OrderedRows source = Objects.requireNonNull(orderedRows);
-    return new CsvWriter(source.shape.layout(), source.rows, source.order);
+    return new CsvWriter(
+        query, stream == null ? Objects.requireNonNull(rows) : new Rows(query), order, stream);
   }
 
   static boolean exceedsJsonLimit(Query query, int rowCount) {
@@ -93,7 +103,7 @@ public final class QueryResult {
     boolean disjoint = query.hasShardLocalRows();
     Aggregator aggregator = new Aggregator(target, disjoint);
     for (PartialResult partial : partials) {
-      Rows source = partial.rows();
+      Rows source = partial.readRows();
       int[] keyIndexes = findKeys(source, aggregator);
       for (int row = 0; row < source.size(); row++) {
         int keyIndex = keyIndexes[source.getKeyIndex(row)];

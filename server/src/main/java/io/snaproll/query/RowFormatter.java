@@ -47,9 +47,8 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
 
   abstract void appendText(byte[] text);
 
-  /** Empties the buffer for a result whose keys are consecutive tuples in {@code newKeyValues}. */
-  final void startResult(RowLayout layout, DimensionValue[] newKeyValues) {
-    length = 0;
+  /** Prepares for rows whose keys are consecutive tuples in {@code newKeyValues}. */
+  final void startRows(RowLayout layout, DimensionValue[] newKeyValues) {
     keyValues = newKeyValues;
     firstKeyTag += 1L << Integer.SIZE;
     ColumnType timeType = layout.timeType();
@@ -59,8 +58,11 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
     }
   }
 
-  /** Drops what a large result would leave behind in a formatter that is reused. */
-  final void releaseResult() {
+  /**
+   * Empties the buffer, and drops what a large result would leave in a formatter that is reused.
+   */
+  final void reset() {
+    length = 0;
     keyValues = NO_VALUES;
     buffer = initialBuffer;
   }

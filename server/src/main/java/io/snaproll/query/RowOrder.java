@@ -62,6 +62,14 @@ final class RowOrder {
     return compareKeys(keyValues, 0, timePosition, leftKeyIndex, rightKeyIndex);
   }
 
+  /** Returns whether the first column is a dimension other than the time, in ascending order. */
+  boolean startsWithKey(int dimensionIndex) {
+    return keys.length > 0
+        && keys[0].column.kind() == Kind.KEY
+        && keys[0].column.index() == dimensionIndex
+        && !keys[0].descending;
+  }
+
   @Nullable Key findLeadingMeasure() {
     return keys.length > 0 && keys[0].column.kind() == Kind.MEASURE ? keys[0] : null;
   }

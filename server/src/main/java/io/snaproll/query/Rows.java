@@ -3,6 +3,8 @@ package io.snaproll.query;
 import static io.snaproll.change.Changes.NULL_TIME;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
 import io.snaproll.rollup.TableReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -16,6 +18,8 @@ import java.util.function.IntPredicate;
  * fills the rows; after safe publication any number may read them.
  */
 final class Rows {
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
   private final Query query;
   private final int keyWidth;
   private final int accumulatorCount;
@@ -36,6 +40,13 @@ final class Rows {
     keyIndexes = IntArrays.EMPTY_ARRAY;
     times = LongArrays.EMPTY_ARRAY;
     sums = new Sums();
+  }
+
+  /** Returns the number of rows that take half the heap while their arrays grow. */
+  static int computeMaxRowCount(Query query) {
+    int width = query.view().accumulatorCount();
+    long rowBytes = (width + 3L) * Long.BYTES;
+    return (int) Math.min(MAX_HEAP_BYTES / 4 / rowBytes, Integer.MAX_VALUE / 2 / width);
   }
 
   int size() {
@@ -122,7 +133,18 @@ final class Rows {
   /** Ensures the capacity for {@code rowCount} more rows. */
   void reserve(int rowCount) {
     if (times.length - size < rowCount) {
-      int capacity = Math.addExact(size, Math.max(rowCount, size < 1 << 20 ? size : size / 2));
+      int maxRowCount = computeMaxRowCount(query);
+      if (rowCount > maxRowCount - size) {
+        throw new RequestException(
+            ErrorCode.UNPROCESSABLE,
+            ("the query needs more than %d rows in memory; narrow its filters, or use format=csv"
+                    + " and an order that starts with %s on a node that has every shard")
+                .formatted(
+                    maxRowCount,
+                    query.view().dimensions().get(query.view().shardDimensionIndex()).name()));
+      }
+      int capacity =
+          Math.min(maxRowCount, size + Math.max(rowCount, size < 1 << 20 ? size : size / 2));
       sums.resize(Math.multiplyExact(capacity, accumulatorCount));
       keyIndexes = Arrays.copyOf(keyIndexes, capacity);
       times = Arrays.copyOf(times, capacity);

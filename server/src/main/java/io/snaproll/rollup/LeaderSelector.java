@@ -35,7 +35,7 @@ public final class LeaderSelector {
 
   private static final int MAX_USEFUL_SHARE_DIVISOR = 10;
 
-private final SeriesFilter filter;
+  private final SeriesFilter filter;
   private final int accumulatorIndex;
   private final int fromPartition;
   private final int toPartition;
@@ -81,7 +81,9 @@ private final SeriesFilter filter;
       otherBound = Math.max(otherBound, selectLeaders(reader.slices(), partition, threshold));
     }
     // So many leaders cost nearly as much as all series, which will probably be read anyway.
-    if (otherBound >= threshold && selected.size() > reader.catalog().seriesCount() / MAX_USEFUL_SHARE_DIVISOR + MAX_LEADER_COUNT) {
+    if (otherBound >= threshold
+        && selected.size()
+            > reader.catalog().seriesCount() / MAX_USEFUL_SHARE_DIVISOR + MAX_LEADER_COUNT) {
       return UNBOUNDED;
     }
     // A leader that the writer has just added may be missing from the reader's catalog.

@@ -29,8 +29,8 @@ final class SeriesTotals {
   private final int[] batchEntries = new int[BATCH_SIZE];
   private final int[] batchPositions = new int[BATCH_SIZE];
   private final int[] lastIndexes = new int[BATCH_SIZE];
-private final int[] previousIndexes = new int[BATCH_SIZE];
-private final long[] terms = new long[BATCH_SIZE];
+  private final int[] previousIndexes = new int[BATCH_SIZE];
+  private final long[] terms = new long[BATCH_SIZE];
   private long[] totals = LongArrays.EMPTY_ARRAY;
   private byte[] flags = ByteArrays.EMPTY_ARRAY;
 
@@ -132,7 +132,8 @@ private final long[] terms = new long[BATCH_SIZE];
       addTerm(batchPositions[i], terms[i]);
       if (reader.isModified(page, batchEntries[i])) {
         modifiedBlockCount++;
-        flags[batchPositions[i]] |= (byte) (reader.isModifiedSinceOpening(page, batchEntries[i]) ? UNKNOWN : NEEDS_UNDO);
+        flags[batchPositions[i]] |=
+            (byte) (reader.isModifiedSinceOpening(page, batchEntries[i]) ? UNKNOWN : NEEDS_UNDO);
       }
     }
   }

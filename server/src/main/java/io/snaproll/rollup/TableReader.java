@@ -4,6 +4,7 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.PageSlices.Slice;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,23 @@ public final class TableReader {
   /** Returns the indexes of the matching series. A series may have no cell at this snapshot. */
   public int[] selectSeries(SeriesFilter filter) {
     return catalog.selectSeries(filter);
+  }
+
+  /** Returns the matching series that have {@code shardValue} in the shard dimension. */
+  public int[] selectSeries(SeriesFilter filter, DimensionValue shardValue) {
+    int dimension = filter.view().shardDimensionIndex();
+    int[] series =
+        Objects.requireNonNull(catalog.findSeries(dimension, shardValue, Integer.MAX_VALUE));
+    return catalog.retainMatches(series, filter.filters(), dimension);
+  }
+
+  /** Estimates the cells of all series within the time ranges. */
+  public long estimateCellCount() {
+    long count = 0;
+    for (Slice slice : slices) {
+      count += (long) slice.page().cellCount() * (slice.toSlot() - slice.fromSlot());
+    }
+    return count / Blocks.SLOT_COUNT;
   }
 
   /** Stores a dimension's value for each of {@code series}, {@code stride} elements apart. */

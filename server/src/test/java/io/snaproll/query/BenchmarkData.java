@@ -1,7 +1,9 @@
 package io.snaproll.query;
 
 import io.snaproll.rollup.Shard;
+import io.snaproll.schema.View;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -72,12 +74,8 @@ final class BenchmarkData {
   }
 
   long countGroups() {
-    long count = 0;
-    for (Shard shard : fixture.shards) {
-      Query query = fixture.parser.parse("revenue?format=csv");
-      count += QueryExecutor.execute(query, List.of(shard), snapshotId).rowCount();
-    }
-    return count;
+    View view = fixture.schema.views().getFirst();
+    return Arrays.stream(fixture.shards).mapToLong(shard -> shard.countGroups(view)).sum();
   }
 
   private void addHistory(long day) {

@@ -60,6 +60,7 @@ final class QueryModelTest {
   private boolean extremeAmounts;
   private int combinedReadCount;
   private int formattedRowCount;
+  private int streamedExportCount;
   private final List<Object[]> liveRows = new ArrayList<>();
   private final NavigableMap<Long, List<Object[]>> readableSnapshots = new TreeMap<>();
   private final List<Long> heldIds = new ArrayList<>();
@@ -96,6 +97,7 @@ final class QueryModelTest {
       }
     }
     assertThat(combinedReadCount).isPositive();
+    assertThat(streamedExportCount).isPositive();
     assertThat(formattedRowCount).as("rows formatted straight from cells").isGreaterThan(50);
   }
 
@@ -190,7 +192,22 @@ final class QueryModelTest {
             .as("%s at snapshot %d of one node", model.getText(), snapshotId)
             .isEqualTo(expected);
         countPaths(query, snapshotId);
+        checkExport(model.getText(), snapshotId);
       }
+    }
+  }
+
+  /** Streams every export that can be streamed, whatever its size. */
+  private void checkExport(String text, long snapshotId) {
+    Query query = fixture.parser.parse(text + "&format=csv");
+    PartialResult streamed =
+        QueryExecutor.execute(query, fixture.selectShards(query), snapshotId, 0);
+    if (streamed.stream() != null) {
+      streamedExportCount++;
+      assertThat(List.of(streamed, PartialResult.decode(query, streamed.encode())))
+          .map(partial -> RollupFixture.formatCsv(QueryResult.merge(query, List.of(partial))))
+          .as("%s at snapshot %d", text, snapshotId)
+          .containsOnly(RollupFixture.formatCsv(fixture.runQuery(query, snapshotId)));
     }
   }
 

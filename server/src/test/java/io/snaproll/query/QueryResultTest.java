@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class QueryResultTest {
@@ -53,6 +54,44 @@ final class QueryResultTest {
             y",1,-5
             ,1,-5
             """);
+  }
+
+  @Test
+  void streamedExportKeepsItsSnapshotOrFails() {
+    for (int group = 0; group < 5_000; group++) {
+      fixture.addRow(group / 10, group % 10, "USD", group);
+    }
+    long id = fixture.commitSnapshot();
+    Query query = fixture.parser.parse("daily?format=csv");
+    String expected = RollupFixture.formatCsv(fixture.runQuery(query, id));
+    QueryResult streamed =
+        QueryResult.merge(
+            query, List.of(QueryExecutor.execute(query, List.of(fixture.shards), id, 0)));
+
+    for (int seller = 0; seller < 600; seller++) {
+      fixture.addRow(seller, seller % 40, "USD", 1);
+    }
+    long newestId = fixture.commitSnapshot();
+    fixture.release(newestId, id);
+    assertThat(RollupFixture.formatCsv(streamed)).isEqualTo(expected);
+
+    fixture.release(newestId);
+    RequestException error =
+        catchThrowableOfType(RequestException.class, () -> RollupFixture.formatCsv(streamed));
+    assertThat(error.code()).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+  }
+
+  @Test
+  void refusesRowsThatWouldFillTheHeap() {
+    Query query = fixture.parser.parse("daily?format=csv&order_by=day");
+
+    RequestException error =
+        catchThrowableOfType(
+            RequestException.class,
+            () -> new Rows(query).reserve(Rows.computeMaxRowCount(query) + 1));
+
+    assertThat(error.code()).isEqualTo(ErrorCode.UNPROCESSABLE);
+    assertThat(error.detail()).contains("starts with seller_id");
   }
 
   @Test

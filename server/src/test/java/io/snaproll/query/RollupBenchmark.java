@@ -1,12 +1,12 @@
 package io.snaproll.query;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import static io.snaproll.query.BenchmarkData.COMMITS_PER_SECOND;
 import static io.snaproll.query.BenchmarkData.COMMIT_EVENT_COUNT;
 import static io.snaproll.query.BenchmarkData.TODAY;
 
 import com.sun.management.ThreadMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.snaproll.query.BenchmarkData.Distribution;
 import io.snaproll.query.BenchmarkData.Shape;
 import io.snaproll.rollup.Shard;
@@ -24,8 +24,8 @@ import javax.management.ObjectName;
 
 /**
  * Measures the rollup engine in one thread: memory, apply, and queries from their execution to
- * their JSON, without parsing or any cache of answers. {@code bin/bench-rollup} runs it;
- * the arguments are names of {@link #SHAPES}.
+ * their JSON, without parsing or any cache of answers. {@code bin/bench-rollup} runs it; the
+ * arguments are names of {@link #SHAPES}.
  *
  * <p>A <em>warm</em> time is the mean CPU time of different queries of one type, in the median
  * round. A <em>cold</em> time is the median after a pass over a buffer of twice the L3 cache.
@@ -50,8 +50,8 @@ final class RollupBenchmark {
   private static final String TOP = "currency=C0&group_by=seller_id&order_by=-net_cents&limit=";
 
   private final BenchmarkData data;
-  private final ByteBuf json = Unpooled.buffer();
-private final long pinnedId;
+  private final ByteBuf output = Unpooled.buffer();
+  private final long pinnedId;
   private long readId;
 
   private RollupBenchmark(Shape shape) {
@@ -156,13 +156,20 @@ private final long pinnedId;
         measureCpuNanos(
             () ->
                 Arrays.setAll(shards, i -> Shard.restore(data.fixture.schema, i, id, payloads[i])));
-    long exportNanos = measureCpuNanos(() -> data.fixture.runQuery("revenue?format=csv", id));
+    long exportNanos = measureCpuNanos(() -> exportGroups(id));
     System.out.printf(
-        "200,000 events %d ms; checkpoint %d ms; restore %d ms; all groups in order %d ms%n",
+        "200,000 events %d ms; checkpoint %d ms; restore %d ms; CSV of all groups %d ms%n",
         applyNanos / 1_000_000,
         writeNanos / 1_000_000,
         restoreNanos / 1_000_000,
         exportNanos / 1_000_000);
+  }
+
+  private void exportGroups(long snapshotId) {
+    CsvWriter writer = data.fixture.runQuery("revenue?format=csv", snapshotId).createCsvWriter();
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = writer.writeChunk(output.clear());
+    }
   }
 
   private void timeQuery(String label, Supplier<String> parameters) {
@@ -189,7 +196,8 @@ private final long pinnedId;
       evictCaches();
       byteCount -= THREADS.getCurrentThreadAllocatedBytes();
       long start = System.nanoTime();
-      runQuery(query); coldNanos[i] = System.nanoTime() - start;
+      runQuery(query);
+      coldNanos[i] = System.nanoTime() - start;
       byteCount += THREADS.getCurrentThreadAllocatedBytes();
     }
     Arrays.sort(coldNanos);
@@ -209,15 +217,13 @@ private final long pinnedId;
         System.nanoTime() < end;
         queryCount += batchSize) {
       Arrays.setAll(queries, _ -> parse(parameters));
-      nanos +=
-          measureCpuNanos(
-              () -> Arrays.stream(queries).forEach(this::runQuery));
+      nanos += measureCpuNanos(() -> Arrays.stream(queries).forEach(this::runQuery));
     }
     return nanos / queryCount;
   }
 
   private void runQuery(Query query) {
-    data.fixture.runQuery(query, readId).writeJson(json.clear());
+    data.fixture.runQuery(query, readId).writeJson(output.clear());
   }
 
   private Query parse(Supplier<String> parameters) {

@@ -141,6 +141,15 @@ public final class RollupFixture {
     return json;
   }
 
+  static String formatCsv(QueryResult result) {
+    ByteBuf buffer = Unpooled.buffer();
+    CsvWriter writer = result.createCsvWriter();
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = writer.writeChunk(buffer);
+    }
+    return buffer.toString(UTF_8);
+  }
+
   private void appendChanges(Object[] values, boolean retraction) {
     for (View view : schema.views()) {
       Contribution contribution = evaluateRow(view, values);
