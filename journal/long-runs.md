@@ -1,8 +1,36 @@
 # Long runs
 
+## 45 minutes on 20 vCPUs
+
+Commit b40ee7e, "Record that FileCountTest fails on 2 cores"; seed 203702060, one run; `docs/testing.md` has the command. The nodes, the
+checker and `wrk` had 20 vCPUs. Builds and tests saturated the other 12, and shared the disk.
+
+Result: 202,514,812 events in 88,544 snapshots; 14,453,989 tiles checked, in 6,036,852 session answers, 1,889,735 at a retained snapshot and 65,530
+at a pinned or tagged one; 26.8M unchecked `wrk` tiles. No violation, node exit or ERROR line; equal state on every node; `verify` exited 0.
+The 17 faults of all nodes stopped commits for 335 s and answers for 498 s of the 2,722 s. The rates outside them divide by the rest.
+
+| fault | count | time to ready, s | longest commit gap, s | longest visibility gap, s | most refused by the others |
+| --- | --- | --- | --- | --- | --- |
+| kill | 9 | 7 to 10 | 1.2 | 1.2 | 0 |
+| pause | 9 | 0 to 11 | 5.5 | 2.1 | 1.85% |
+| partition, both directions | 9 | 0 to 4.7 | 0.9 | 1.0 | 0 |
+| partition, inbound | 9 | under 0.2 | 1.0 | 2.2 | 1.58% |
+| partition, outbound | 8 | 0 to 7.4 | 3.6 | 3.5 | 0 |
+| empty disk | 9 | 8 to 22 | 2.7 | 1.8 | 0 |
+| corrupt disk | 9 | 9 to 18 | 1.6 | 1.6 | 0.15% |
+| old disk | 9 | 8 to 14 | 3.8 | 3.4 | 0.75% |
+| all killed | 8 | 12 to 17 | (down) | (down) | |
+| all killed, empty disks | 9 | 12 to 26 | (down) | (down) | |
+
+In 68 of the 71 faults of one node, commits and visibility resumed within 3 s. The other nodes refused no query in 63 and at most 0.1% in 64; their p99
+was within 250 ms in 58. Three of the seven with more refusals were in the first 3 minutes. Between faults, 0.084% were refused. Samples every 8 minutes showed
+2.5 to 5.6 GB resident per node and at most 70,000 small files. The saved old disks were deleted three times after minute 35, to bound the disk use.
+
+With 6 more vCPUs than in the run below, readiness after the loss of all nodes fell from 18 to 58 s to 12 to 26 s, so that run mostly lacked processors.
+
 ## 45 minutes with random faults, after the rewrite of the data path
 
-Commit f527c77, "Remove a failed member although the leadership keeps moving"; seed 877758624, one run; `docs/testing.md` has the
+Commit f527c77, "Remove a failed member although the leadership keeps moving"; seed 877758624, one run, with the same
 command. The three nodes, the checker and `wrk` shared 14 vCPUs and one disk; other jobs ran on the machine's other 18 vCPUs.
 
 The checker offered about 8,200 tiles/s, with [dashboard reads](history-checker.md#dashboard-reads), and `wrk` up to 14,000 unchecked
