@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,35 +32,18 @@ class SecuredClusterTest {
   private final Path directory = Launcher.createRunDirectory("secured");
   private final Path secretFile = directory.resolve("secret");
   private final Path logFile = directory.resolve("command.log");
+  private final Path certificateFile = directory.resolve("cert.pem");
+  private final Path keyFile = directory.resolve("key.pem");
 
   @Test
   void clusterServesHttpsAndTakesARenewedCertificate() throws Exception {
     Files.writeString(secretFile, OLD_SECRET + "\r\n");
-    Path certificateFile = directory.resolve("cert.pem");
-    Path keyFile = directory.resolve("key.pem");
     writeCertificate(certificateFile, keyFile);
     Path firstCaFile = Files.copy(certificateFile, directory.resolve("first-ca.pem"));
     String token = createToken(secretFile, "--role", "analyst");
     try (PortRange ports = PortRange.reserveRange()) {
       String url = "https://127.0.0.1:" + ports.getHttpPort(0);
-      Process process =
-          Launcher.startCommand(
-              Launcher.SMALL_JVM_OPTIONS,
-              logFile,
-              List.of(
-                  "cluster",
-                  "--dir",
-                  directory,
-                  "--nodes",
-                  2,
-                  "--port",
-                  ports.getHttpPort(0),
-                  "--secret-file",
-                  secretFile,
-                  "--tls-cert",
-                  certificateFile,
-                  "--tls-key",
-                  keyFile));
+      Process process = startHttpsCluster(ports);
       try {
         Waiting.waitUntil("the cluster is ready; see " + logFile, () -> isReady(process));
 
@@ -84,6 +69,36 @@ class SecuredClusterTest {
         Waiting.waitUntil(
             "the node presents the renewed certificate",
             () -> runClient(token, certificateFile, "status", "--url", url).exitCode() == 0);
+      } finally {
+        Launcher.killProcessTree(process);
+      }
+    }
+  }
+
+  @Test
+  void theBenchmarkSignsSellerTokensAndUsesHttps() throws Exception {
+    Files.writeString(secretFile, OLD_SECRET);
+    writeCertificate(certificateFile, keyFile);
+    String token = createToken(secretFile, "--role", "admin");
+    try (PortRange ports = PortRange.reserveRange()) {
+      String url = "--url https://127.0.0.1:" + ports.getHttpPort(0);
+      String options = url + " --seed 1 --sellers 100 --output " + directory;
+      Process process = startHttpsCluster(ports);
+      try {
+        Waiting.waitUntil("the cluster is ready; see " + logFile, () -> isReady(process));
+        runBench(token, "events --history-events 1000 --event-rate 0 " + options + "/events.gz");
+        runBench(
+            "",
+            "tiles --tiles seller-series --query-rate 300 --duration 3s --connections 4"
+                + " --secret-file %s --start-at %s %s/tiles.gz"
+                    .formatted(
+                        secretFile,
+                        Instant.now().plusSeconds(10).truncatedTo(ChronoUnit.SECONDS),
+                        options));
+        assertThat(
+                runBench(token, "report %s %s/events.gz %2$s/tiles.gz".formatted(url, directory)))
+            .containsPattern("samples: all [1-9][0-9]* answers equal the model")
+            .contains("final state: all");
       } finally {
         Launcher.killProcessTree(process);
       }
@@ -119,6 +134,26 @@ class SecuredClusterTest {
     }
   }
 
+  private Process startHttpsCluster(PortRange ports) {
+    return Launcher.startCommand(
+        Launcher.SMALL_JVM_OPTIONS,
+        logFile,
+        List.of(
+            "cluster",
+            "--dir",
+            directory,
+            "--nodes",
+            2,
+            "--port",
+            ports.getHttpPort(0),
+            "--secret-file",
+            secretFile,
+            "--tls-cert",
+            certificateFile,
+            "--tls-key",
+            keyFile));
+  }
+
   private static void assertOrderArrives(long sellerId, ApiClient writer, ApiClient reader) {
     long snapshotId = commitOrders(writer, formatOrder("order-" + sellerId, 1, sellerId, 1999));
     assertTotal(querySellerTotal(reader, sellerId, "min_snapshot=" + snapshotId), 1, 1999);
@@ -150,6 +185,13 @@ class SecuredClusterTest {
     return Launcher.runCommandWithEnvironment(
         Map.of(Launcher.TOKEN_VARIABLE, token, "SNAPROLL_CA_FILE", caFile.toString()),
         List.of(arguments));
+  }
+
+  private String runBench(String token, String arguments) {
+    Launcher.Result result =
+        runClient(token, certificateFile, (Object[]) ("bench " + arguments).split(" "));
+    assertThat(result.exitCode()).as(result.getOutput()).isZero();
+    return result.standardOutput();
   }
 
   private static void writeCertificate(Path certificateFile, Path keyFile) throws Exception {
