@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the first short texts that a bucket stores in one column. It only grows, and is itself an
@@ -29,6 +30,9 @@ final class TextDictionary {
   @SuppressWarnings("UndefinedEquals") // The strategy compares contents.
   private final Object2IntMap<byte[]> codesByText =
       new Object2IntOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+
+  private byte @Nullable [] lastText;
+  private int lastCode;
 
   TextDictionary(int tableId, int columnIndex) {
     ByteWriter writer = new ByteWriter();
@@ -51,7 +55,21 @@ final class TextDictionary {
   }
 
   /** Returns the code of {@code text}, or NO_CODE. A new code is saved in {@code overlay}. */
+  @SuppressWarnings("ReferenceEquality")
   int encode(byte[] text, Overlay overlay) {
+    // The rows of a batch share the arrays of equal texts.
+    if (text != lastText) {
+      lastCode = findOrAdd(text, overlay);
+      lastText = text;
+    }
+    return lastCode;
+  }
+
+  byte[] decode(int code) {
+    return texts.get(code);
+  }
+
+  private int findOrAdd(byte[] text, Overlay overlay) {
     if (text.length > MAX_TEXT_BYTES) {
       return NO_CODE;
     }
@@ -64,10 +82,6 @@ final class TextDictionary {
     texts.forEach(value::writeBytes);
     overlay.put(key, 0, value);
     return texts.size() - 1;
-  }
-
-  byte[] decode(int code) {
-    return texts.get(code);
   }
 
   private void add(byte[] text) {

@@ -229,13 +229,27 @@ final class MergeServiceTest {
   @Test
   void stopsFlushingAtBoundWhileCompactionLags() throws IOException {
     MergeFixture fixture = new MergeFixture(3, "a");
-    fixture.cluster.compactionDelayMillis = 150_000;
+    fixture.cluster.delayMillisByExecutorName.put("index-compaction", 150_000L);
     for (int version = 1; version <= 40; version++) {
       fixture.commit(List.of(createRow(version, false)));
       fixture.cluster.runFor(3_100);
     }
     assertThat(fixture.store.list("changelog/")).hasSize(32);
     fixture.cluster.waitUntil(() -> fixture.store.list("changelog/").size() == 33);
+  }
+
+  @Test
+  void neitherFlushesNorRebuildsWaitForLargeCompaction() throws IOException {
+    MergeFixture fixture = new MergeFixture(3, "a");
+    fixture.cluster.delayMillisByExecutorName.put("index-large-compaction", 3_600_000L);
+    for (int version = 1; version <= 40; version++) {
+      fixture.commit(List.of(createRow(version, false)));
+      fixture.cluster.runFor(3_100);
+    }
+    assertThat(fixture.store.list("changelog/")).hasSizeGreaterThan(33);
+    fixture.disks.values().forEach(disk -> disk.corrupt());
+    fixture.commitRandomRows(50);
+    fixture.new Subscriber(ALL_SHARD_IDS, 1).waitForLatest(5_000);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -35,7 +36,7 @@ final class TestCluster {
   final Map<String, Node> nodes = new TreeMap<>();
   double messageLossProbability;
   long backgroundDelayMillis;
-  long compactionDelayMillis;
+  final Map<String, Long> delayMillisByExecutorName = new HashMap<>();
   InterceptedStore.Interceptor mergeStoreInterceptor = (_, _) -> {};
 
   private final Lake lake;
@@ -156,7 +157,7 @@ final class TestCluster {
     public Executor createBackgroundExecutor(String name, int threadCount) {
       return task ->
           enqueue(
-              (name.equals("index-compaction") ? compactionDelayMillis : backgroundDelayMillis)
+              delayMillisByExecutorName.getOrDefault(name, backgroundDelayMillis)
                   + (threadCount == 1 ? 0 : drawDelayMillis()),
               task);
     }

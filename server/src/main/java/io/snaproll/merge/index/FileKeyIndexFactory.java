@@ -13,7 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A {@link FileKeyIndex} for each bucket, in {@code <dataDirectory>/index/<bucket>/}. */
 public final class FileKeyIndexFactory implements KeyIndexFactory {
-  private static final long JVM_OVERHEAD_BYTES = 512L << 20;
+  /** A node under load takes about 550 MiB beyond its heap. */
+  private static final long JVM_OVERHEAD_BYTES = 768L << 20;
+
   private static final long MIN_DIRECTORY_CACHE_BYTES = 64L << 20;
 
   private final DirectoryCache directoryCache;
@@ -21,9 +23,12 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   private final Lake lake;
   private final Map<Integer, FileKeyIndex> openIndexes = new ConcurrentHashMap<>();
 
-  /** Directories may take half of the machine's or container's memory that the JVM leaves. */
+  /** Directories may take 3/4 of the machine's or container's memory that the JVM leaves. */
   public FileKeyIndexFactory(Path dataDirectory, Lake lake) {
-    this(dataDirectory, lake, Math.max(MIN_DIRECTORY_CACHE_BYTES, computeSpareMemoryBytes() / 2));
+    this(
+        dataDirectory,
+        lake,
+        Math.max(MIN_DIRECTORY_CACHE_BYTES, computeSpareMemoryBytes() / 4 * 3));
   }
 
   public FileKeyIndexFactory(Path dataDirectory, Lake lake, long directoryCacheBytes) {

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Encoded keys in one array, with their XXH3 hashes, which are part of the lake format. One thread
- * fills a batch; after safe publication any number may read it.
+ * Encoded keys, none of them empty, in one array, with their XXH3 hashes, which are part of the
+ * lake format. One thread fills a batch; after safe publication any number may read it.
  */
 public final class KeyBatch {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -88,12 +88,14 @@ public final class KeyBatch {
 
   /** Returns whether a key equals that of {@code entry}. */
   boolean matches(int index, EntryView entry) {
-    return Arrays.equals(
-        bytes.array(),
-        offsets[index],
-        offsets[index + 1],
-        entry.array,
-        entry.keyOffset,
-        entry.keyEnd);
+    // The last bytes of two keys mostly differ, and their comparison needs no call.
+    return bytes.array()[offsets[index + 1] - 1] == entry.array[entry.keyEnd - 1]
+        && Arrays.equals(
+            bytes.array(),
+            offsets[index],
+            offsets[index + 1],
+            entry.array,
+            entry.keyOffset,
+            entry.keyEnd);
   }
 }

@@ -27,8 +27,8 @@ final class RunLayout {
   /** 2 directory bytes for each key: 0.2% of the probes for absent keys read a block. */
   private static final int ENTRIES_PER_BLOCK = 32;
 
-  /** 1.3 bytes and 1.4%. Large runs are few, and their directories take nearly all the memory. */
-  private static final int ENTRIES_PER_BLOCK_OF_LARGE_RUN = 48;
+  /** 1.6 bytes and 0.6%. Large runs are few, and their directories take nearly all the memory. */
+  private static final int ENTRIES_PER_BLOCK_OF_LARGE_RUN = 40;
 
   private static final int MIN_LARGE_RUN_ENTRY_COUNT = 2_000_000;
   private static final int MAX_MEAN_BLOCK_BYTES = 4096;
