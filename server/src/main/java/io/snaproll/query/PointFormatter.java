@@ -95,13 +95,24 @@ final class PointFormatter implements CellConsumer {
     if (!hasAlignedBlocks()) {
       return null;
     }
+    if (query.keepsRows()) {
+      Rows rows = new Rows(query);
+      rows.setKeys(keyValues, order.length);
+      rows.reserve(byTime ? sumCount / width : order.length);
+      writeRows(rows);
+      return QueryResult.ofOrderedRows(query, rows);
+    }
     JsonWriter writer = JsonWriter.startJson(query.shape(), keyValues);
-    if (byTime) {
+    writeRows(writer);
+    return QueryResult.ofJson(query, writer.finishJson(), rowCount);
+  }
+
+  private void writeRows(RowSink writer) {
+    if (query.isByTime()) {
       writeCells(writer);
     } else {
       writeTotals(writer);
     }
-    return QueryResult.ofJson(query, writer.finishJson(), rowCount);
   }
 
   @Override
@@ -183,7 +194,7 @@ final class PointFormatter implements CellConsumer {
     return true;
   }
 
-  private void writeTotals(JsonWriter writer) {
+  private void writeTotals(RowSink writer) {
     for (int rank = 0; rank < order.length && rowCount < query.limit(); rank++) {
       if (sums.getValue(rank * width) > 0) {
         writer.appendRow(query.shape().layout(), order[rank], 0, sums, rank * width);
@@ -192,7 +203,7 @@ final class PointFormatter implements CellConsumer {
     }
   }
 
-  private void writeCells(JsonWriter writer) {
+  private void writeCells(RowSink writer) {
     for (int from = 0, to = 0; from < blockCount; from = to) {
       Block first = blocks[from];
       int slots = 0;
@@ -205,7 +216,7 @@ final class PointFormatter implements CellConsumer {
     }
   }
 
-  private void interleaveBlocks(int from, int to, int slotMask, JsonWriter writer) {
+  private void interleaveBlocks(int from, int to, int slotMask, RowSink writer) {
     RowLayout layout = query.shape().layout();
     long bucketWidth = query.view().timeBucketWidth();
     long limit = query.limit();

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A validated query and the plan that follows from it. Immutable. */
 public final class Query {
+  /** Starts the cache key of a query that keeps its rows; no view's name does. */
+  private static final String ROWS_PREFIX = "#";
+
   private final View view;
   private final @Nullable DimensionFilter[] filters;
   private final TimeRanges timeRanges;
@@ -56,6 +59,15 @@ public final class Query {
   /** Returns the text without the read options: equal keys give equal rows at one snapshot. */
   public String cacheKey() {
     return cacheKey;
+  }
+
+  /** Returns this query for a caller that reads {@link QueryResult#getRows} instead of JSON. */
+  public Query keepRows() {
+    return new Query(view, filters, shape, limit, options, text, ROWS_PREFIX + cacheKey);
+  }
+
+  boolean keepsRows() {
+    return cacheKey.startsWith(ROWS_PREFIX);
   }
 
   /** Returns the shards that can hold a matching group; contradictory filters leave none. */

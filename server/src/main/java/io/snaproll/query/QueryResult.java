@@ -38,6 +38,14 @@ public final class QueryResult {
     return result;
   }
 
+  static QueryResult ofOrderedRows(Query query, Rows rows) {
+    int[] order = new int[rows.size()];
+    for (int i = 0; i < order.length; i++) {
+      order[i] = i;
+    }
+    return new QueryResult(query, order.length, rows, order, null);
+  }
+
   /**
    * Combines partial results that cover each of the query's shards once, at one snapshot.
    *
@@ -64,6 +72,11 @@ public final class QueryResult {
     return rowCount;
   }
 
+  /** Returns the values of a query that came from {@link Query#keepRows}. */
+  public ResultRows getRows() {
+    return new ResultRows(query, Objects.requireNonNull(rows), order);
+  }
+
   /** Writes {@code "columns":[...],"rows":[...]}, without enclosing braces. */
   public void writeJson(ByteBuf target) {
     byte[] json = retainedJson;
@@ -76,7 +89,7 @@ public final class QueryResult {
 
   /** Formats the JSON once, for a result that will be written many times. */
   public void retainJson() {
-    if (retainedJson != null) {
+    if (retainedJson != null || query.keepsRows()) {
       return;
     }
     ByteBuf json = ByteBufAllocator.DEFAULT.ioBuffer(JsonWriter.FLUSH_BYTE_COUNT);

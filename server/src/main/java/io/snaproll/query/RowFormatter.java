@@ -17,7 +17,7 @@ import java.util.Map;
  * keys and times, which many rows share, is cached. Output collects in an array, because a ByteBuf
  * checks its state and bounds on each write. One thread at a time uses it.
  */
-abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
+abstract sealed class RowFormatter implements RowSink permits JsonWriter, CsvWriter {
   /** A value with its quotes and its separator. */
   private static final int MAX_CELL_LENGTH = ValueText.MAX_LENGTH + 3;
 
@@ -68,7 +68,8 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
   }
 
   /** Appends a line, or a JSON array and a comma. The row's sums start at {@code sumIndex}. */
-  final void appendRow(RowLayout layout, int keyIndex, long time, Sums sums, int sumIndex) {
+  @Override
+  public final void appendRow(RowLayout layout, int keyIndex, long time, Sums sums, int sumIndex) {
     int maxRowLength = layout.columns().length * MAX_CELL_LENGTH + TextCache.ACCESSED_LENGTH;
     reserve(maxRowLength);
     buffer[length] = '[';

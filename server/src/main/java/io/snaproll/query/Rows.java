@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
  * dimension values that all rows of a series share, so there is no object for each row. One thread
  * fills the rows; after safe publication any number may read them.
  */
-final class Rows {
+final class Rows implements RowSink {
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   private final Query query;
@@ -95,6 +95,18 @@ final class Rows {
           query.keyDimensions()[i], series, keyValues, firstKeyIndex * keyWidth + i, keyWidth);
     }
     return firstKeyIndex;
+  }
+
+  /** Takes {@code values}, the tuples of {@code count} keys, as its only keys. */
+  void setKeys(DimensionValue[] values, int count) {
+    keyValues = values;
+    keyCount = count;
+  }
+
+  @Override
+  public void appendRow(RowLayout layout, int keyIndex, long time, Sums source, int sumIndex) {
+    int row = addRow(keyIndex, time);
+    sums.setAll(getSumIndex(row, 0), source, sumIndex, accumulatorCount);
   }
 
   /** Appends a row whose sums are 0 and returns its index. */

@@ -60,6 +60,14 @@ final class Sums {
     System.arraycopy(source, 0, values, index, count);
   }
 
+  /** Sets {@code count} sums from {@code index} on, which are 0, to those of {@code source}. */
+  void setAll(int index, Sums source, int sourceIndex, int count) {
+    for (int i = 0; i < count; i++) {
+      values[index + i] = source.values[sourceIndex + i];
+      addCarry(index + i, source.getCarry(sourceIndex + i));
+    }
+  }
+
   /** Adds {@code count} addends, each times 2^{@code shift}, to the sums from {@code index} on. */
   void addAll(int index, long[] addends, int offset, int count, int shift) {
     long overflowBits = 0;
