@@ -55,7 +55,7 @@ Promises that a history does not check, and what checks them instead:
 
 | promise | why the history cannot | checked by |
 | --- | --- | --- |
-| An acknowledged event survives a power loss | See above. | [Power loss](power-loss.md), the simulation |
+| An acknowledged event survives a power loss | See above. | [Power loss](power-loss.md), [real machines](real-machine-faults.md), the simulation |
 | A snapshot expires within about one more retention period; a pin expires | An answer from an expired snapshot is only checked for its rows. | `RetentionTest` |
 | A node answers or refuses within 1 s; it has caught up when it is ready | Latency is only reported, and readiness only awaited. | `SnapshotWaitersTest`, `ScanPoolTest`, `NodeTest`; nothing under load |
 | `max_staleness_ms`, `as_of`, daily tags, CSV, gzip, invalid rows, 413, 422 | No client sends them. `verify` reads one export at the end. | The tests in `api/` |
