@@ -4,6 +4,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,10 +16,17 @@ import org.jspecify.annotations.Nullable;
  * send time received from its recipient, so a peer counts as live only after a recent round trip: a
  * one-way partition or a backlog of old messages does not pass for health. Everything here is a
  * hint for routing and failover; no guarantee depends on it. Any thread may call.
+ *
+ * <p>The pairs of serving followers grow with the square of the cluster, so beyond three nodes they
+ * exchange fewer heartbeats, and the leader forwards everyone's progress in its own.
  */
 public final class Peers {
   public static final long HEARTBEAT_INTERVAL_MILLIS = 100;
   static final long LIVENESS_TIMEOUT_MILLIS = 1_000;
+
+  /** A pair that gains the leader must stay within the liveness timeout while it speeds up. */
+  private static final int MAX_TICKS_PER_HEARTBEAT = 5;
+
   private static final long LAKE_TIMEOUT_MILLIS = 3_000;
   private static final long FORGET_TIMEOUT_MILLIS = 10_000;
 
@@ -43,16 +51,18 @@ public final class Peers {
     }
   }
 
+  /** The progress of one process at {@code sendMillis} of its own clock. */
+  record Report(long incarnation, long sendMillis, ServeProgress serve, MergeProgress merge) {}
+
   record Heartbeat(
-      long sendMillis,
+      Report report,
       long echoedIncarnation,
       long echoedMillis,
       boolean canLead,
-      ServeProgress serve,
-      MergeProgress merge)
+      List<Report> forwardedReports)
       implements Message {}
 
-  private record Peer(Member member, Heartbeat heartbeat, long receiveMillis) {}
+  private record Peer(Member member, Heartbeat heartbeat, long receiveMillis, long timeoutMillis) {}
 
   private final Environment environment;
   private final Transport transport;
@@ -61,6 +71,8 @@ public final class Peers {
   private final Executor executor;
   private final Trigger broadcastTrigger;
   private final Map<Long, Peer> peersByIncarnation = new ConcurrentHashMap<>();
+  private final Map<Long, Report> reportsByIncarnation = new ConcurrentHashMap<>();
+  private long tickCount;
   private volatile ServeProgress serveProgress = ServeProgress.NONE;
   private volatile MergeProgress mergeProgress = MergeProgress.NONE;
   private volatile boolean stopping;
@@ -71,12 +83,12 @@ public final class Peers {
     this.follower = follower;
     this.self = self;
     executor = environment.createExecutor("heartbeat", 1);
-    broadcastTrigger = new Trigger(executor, this::broadcast);
+    broadcastTrigger = new Trigger(executor, () -> broadcast(true));
     transport.register(Heartbeat.class, Runnable::run, this::receive);
   }
 
   void start() {
-    environment.repeat(HEARTBEAT_INTERVAL_MILLIS, executor, this::broadcast);
+    environment.repeat(HEARTBEAT_INTERVAL_MILLIS, executor, this::tick);
   }
 
   public void setServeProgress(ServeProgress progress) {
@@ -104,17 +116,16 @@ public final class Peers {
 
   /** Returns the progress of {@code member}, which is NONE unless it is live. */
   public ServeProgress getServeProgress(Member member) {
-    if (isSelf(member)) {
-      return serveProgress;
-    }
-    Heartbeat heartbeat = findLiveHeartbeat(member);
-    return heartbeat == null ? ServeProgress.NONE : heartbeat.serve();
+    return isLive(member) ? getReportedServeProgress(member) : ServeProgress.NONE;
   }
 
   /** Returns the progress that {@code member} last reported, even if it is silent now. */
   public ServeProgress getReportedServeProgress(Member member) {
-    Peer peer = peersByIncarnation.get(member.incarnation());
-    return peer == null || isSelf(member) ? getServeProgress(member) : peer.heartbeat().serve();
+    if (isSelf(member)) {
+      return serveProgress;
+    }
+    Report report = reportsByIncarnation.get(member.incarnation());
+    return report == null ? ServeProgress.NONE : report.serve();
   }
 
   /** Returns the progress of {@code member}, which is NONE unless it is live. */
@@ -122,8 +133,8 @@ public final class Peers {
     if (isSelf(member)) {
       return mergeProgress;
     }
-    Heartbeat heartbeat = findLiveHeartbeat(member);
-    return heartbeat == null ? MergeProgress.NONE : heartbeat.merge();
+    Report report = reportsByIncarnation.get(member.incarnation());
+    return report == null || !isLive(member) ? MergeProgress.NONE : report.merge();
   }
 
   /** Returns whether {@code member} is live, reaches the lake and is not shutting down. */
@@ -144,46 +155,93 @@ public final class Peers {
     return peer != null
             && peer.heartbeat().echoedIncarnation() == self.incarnation()
             && environment.monotonicMillis() - peer.heartbeat().echoedMillis()
-                < LIVENESS_TIMEOUT_MILLIS
+                < peer.timeoutMillis()
         ? peer.heartbeat()
         : null;
   }
 
+  private int getTicksPerHeartbeat(Member peer) {
+    Member leader = follower.getState().getLeader();
+    boolean areServingFollowers =
+        self.hasRole(Member.Role.SERVE)
+            && peer.hasRole(Member.Role.SERVE)
+            && !self.equals(leader)
+            && !peer.equals(leader);
+    return areServingFollowers ? getFollowerTicksPerHeartbeat() : 1;
+  }
+
+  private int getFollowerTicksPerHeartbeat() {
+    int memberCount = follower.getState().getMembership().members().size();
+    return Math.clamp(memberCount / 2, 1, MAX_TICKS_PER_HEARTBEAT);
+  }
+
   private void receive(Member sender, Heartbeat heartbeat) {
+    // Each direction of the round trip may wait for a whole interval.
+    long timeoutMillis =
+        LIVENESS_TIMEOUT_MILLIS
+            + 2 * HEARTBEAT_INTERVAL_MILLIS * (getTicksPerHeartbeat(sender) - 1);
     // A peer keeps writing to an earlier process at this address, which only introduces the peer.
     peersByIncarnation.merge(
         sender.incarnation(),
-        new Peer(sender, heartbeat, environment.monotonicMillis()),
+        new Peer(sender, heartbeat, environment.monotonicMillis(), timeoutMillis),
         (previous, received) ->
             heartbeat.echoedIncarnation() == self.incarnation()
-                    && previous.heartbeat().sendMillis() <= heartbeat.sendMillis()
+                    && previous.heartbeat().report().sendMillis() <= heartbeat.report().sendMillis()
                 ? received
                 : previous);
+    recordReport(heartbeat.report());
+    heartbeat.forwardedReports().forEach(this::recordReport);
   }
 
-  private void broadcast() {
+  private void recordReport(Report report) {
+    reportsByIncarnation.merge(
+        report.incarnation(),
+        report,
+        (previous, _) -> previous.sendMillis() <= report.sendMillis() ? report : previous);
+  }
+
+  private void tick() {
+    tickCount++;
     long nowMillis = environment.monotonicMillis();
     peersByIncarnation
         .values()
         .removeIf(peer -> nowMillis - peer.receiveMillis() > FORGET_TIMEOUT_MILLIS);
+    reportsByIncarnation.keySet().retainAll(peersByIncarnation.keySet());
+    broadcast(false);
+  }
+
+  private void broadcast(boolean isAnnouncement) {
     Set<Member> recipients = new LinkedHashSet<>(follower.getState().getMembership().members());
     Member leader = follower.getState().getLeader();
     if (leader != null) {
       recipients.add(leader);
     }
     peersByIncarnation.values().forEach(peer -> recipients.add(peer.member()));
+    recipients.removeIf(this::isSelf);
+    Report report =
+        new Report(
+            self.incarnation(),
+            environment.monotonicMillis(),
+            stopping ? ServeProgress.NONE : serveProgress,
+            stopping ? MergeProgress.NONE : mergeProgress);
+    List<Report> forwardedReports =
+        self.equals(leader) && !isAnnouncement && getFollowerTicksPerHeartbeat() > 1
+            ? List.copyOf(reportsByIncarnation.values())
+            : List.of();
+    boolean canLead = canLead(self);
     for (Member recipient : recipients) {
-      if (!isSelf(recipient)) {
-        Peer peer = peersByIncarnation.get(recipient.incarnation());
+      Peer peer = peersByIncarnation.get(recipient.incarnation());
+      boolean isDue =
+          Math.floorMod(tickCount + recipient.incarnation(), getTicksPerHeartbeat(recipient)) == 0;
+      if (isDue
+          || isAnnouncement
+          || peer == null
+          || peer.heartbeat().echoedMillis() == Freshness.NEVER) {
+        long echoedMillis = peer == null ? Freshness.NEVER : peer.heartbeat().report().sendMillis();
         transport.send(
             recipient,
             new Heartbeat(
-                nowMillis,
-                recipient.incarnation(),
-                peer == null ? Freshness.NEVER : peer.heartbeat().sendMillis(),
-                canLead(self),
-                stopping ? ServeProgress.NONE : serveProgress,
-                stopping ? MergeProgress.NONE : mergeProgress));
+                report, recipient.incarnation(), echoedMillis, canLead, forwardedReports));
       }
     }
   }

@@ -45,12 +45,12 @@ class PeersTest {
         .send(
             self,
             new Peers.Heartbeat(
-                0,
+                new Peers.Report(
+                    sender.incarnation(), 0, Peers.ServeProgress.NONE, Peers.MergeProgress.NONE),
                 recipientIncarnation,
                 ECHOED_MILLIS,
                 true,
-                Peers.ServeProgress.NONE,
-                Peers.MergeProgress.NONE));
+                List.of()));
   }
 
   private static Member createMember(int index) {
