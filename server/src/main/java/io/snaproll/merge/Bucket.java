@@ -41,6 +41,11 @@ final class Bucket {
   private boolean callingFactory;
   private boolean checkingGap;
   private boolean mayHaveLocalIndex = true;
+  private boolean mustDiscardLocalIndex;
+  private boolean openCancelled;
+
+  /** Set by the task that opens the index, so that its download can be cancelled. */
+  private volatile @Nullable KeyIndex openingIndex;
 
   Bucket(
       MergeContext context,
@@ -87,10 +92,18 @@ final class Bucket {
       handleIndexFailure(replica.getIndexFailure());
       replica = null;
     }
+    KeyIndex opening = openingIndex;
+    if (opening != null && isHandedOver()) {
+      openCancelled = true;
+      opening.cancelScans();
+    }
     if (replica == null && !callingFactory && context.getNowMillis() >= nextAttemptMillis) {
-      if (isAssigned()) {
+      if (mustDiscardLocalIndex) {
+        destroy();
+      } else if (isAssigned()) {
         open();
       } else if (mayHaveLocalIndex && isHandedOver()) {
+        maxRestoreSnapshotId = NO_RESTORE;
         destroy();
       }
     }
@@ -120,6 +133,7 @@ final class Bucket {
                   .log("Rewinding a bucket to regenerate its changes");
               checked.stop();
               maxRestoreSnapshotId = snapshotId - 1;
+              mustDiscardLocalIndex = true;
             }
           };
         },
@@ -155,24 +169,31 @@ final class Bucket {
       nextAttemptMillis = context.getNowMillis() + IoTask.RETRY_DELAY_MILLIS;
       if (failure instanceof CorruptDataException && maxRestoreSnapshotId == NO_RESTORE) {
         maxRestoreSnapshotId = context.getLatestSnapshotId();
+        mustDiscardLocalIndex = true;
       }
     }
   }
 
+  /** After a failure, the next attempt continues the download. */
   private void open() {
+    openCancelled = false;
     mayHaveLocalIndex = true;
     long maxSnapshotId = maxRestoreSnapshotId;
     callFactory(
         "open",
         () -> {
           KeyIndex index =
-              maxSnapshotId == NO_RESTORE ? openNewestIndex() : replaceIndex(maxSnapshotId);
+              maxSnapshotId == NO_RESTORE ? openNewestIndex() : restoreIndex(maxSnapshotId);
           return () -> {
+            callingFactory = false;
+            openingIndex = null;
+            if (openCancelled) {
+              return;
+            }
             LOG.atDebug()
                 .addKeyValue("bucket_id", bucketId)
                 .addKeyValue("snapshot_id", index.getSnapshotId())
                 .log("Opened a bucket");
-            callingFactory = false;
             maxRestoreSnapshotId = NO_RESTORE;
             replica = new BucketReplica(context, bucketId, index);
             openListener.accept(replica);
@@ -182,10 +203,11 @@ final class Bucket {
 
   /** Downloads what the local index lacks, unless replaying those events is less work. */
   private KeyIndex openNewestIndex() throws IOException {
-    KeyIndex index = factory.open(bucketId);
+    KeyIndex index = openLocalIndex();
     long latestSnapshotId = context.getLatestSnapshotId();
     if (!isFromThisHistory(index)) {
-      return replaceIndex(latestSnapshotId);
+      factory.destroy(bucketId);
+      return restoreIndex(latestSnapshotId);
     }
     long checkpointId =
         new IndexCheckpoints(cluster.lake(), bucketId).findSnapshotId(latestSnapshotId);
@@ -196,10 +218,15 @@ final class Bucket {
     return index;
   }
 
-  private KeyIndex replaceIndex(long maxSnapshotId) throws IOException {
-    factory.destroy(bucketId);
-    KeyIndex index = factory.open(bucketId);
+  private KeyIndex restoreIndex(long maxSnapshotId) throws IOException {
+    KeyIndex index = openLocalIndex();
     index.restore(maxSnapshotId, Long.MAX_VALUE);
+    return index;
+  }
+
+  private KeyIndex openLocalIndex() throws IOException {
+    KeyIndex index = factory.open(bucketId);
+    openingIndex = index;
     return index;
   }
 
@@ -237,7 +264,7 @@ final class Bucket {
           return () -> {
             callingFactory = false;
             mayHaveLocalIndex = false;
-            maxRestoreSnapshotId = NO_RESTORE;
+            mustDiscardLocalIndex = false;
           };
         });
   }
@@ -250,6 +277,7 @@ final class Bucket {
         task,
         failure -> {
           callingFactory = false;
+          openingIndex = null;
           nextAttemptMillis = context.getNowMillis() + IoTask.RETRY_DELAY_MILLIS;
           context.failureLog().report(verb + " the index of bucket " + bucketId, failure);
         });

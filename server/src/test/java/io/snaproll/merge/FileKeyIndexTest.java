@@ -147,6 +147,24 @@ final class FileKeyIndexTest {
   }
 
   @Test
+  void cancelledRestoreKeepsTheRunsBeforeTheCurrentOne() throws IOException {
+    createCheckpoints(3);
+    factory.destroy(0);
+    KeyIndex index = factory.open(0);
+    String secondKey = listRunKeys().get(1);
+    interceptor =
+        (_, key) -> {
+          if (key.equals(secondKey)) {
+            index.cancelScans();
+          }
+        };
+    assertThatThrownBy(() -> index.restore(9, Long.MAX_VALUE))
+        .isInstanceOf(InterruptedIOException.class);
+    assertContent(factory.open(0), 1);
+    assertContent(restore(9), 3);
+  }
+
+  @Test
   void uploadsEachRunOnceAndRestoresEitherCheckpoint() throws IOException {
     createCheckpoints(2);
     restart(lake);

@@ -41,12 +41,13 @@ public interface KeyIndex {
   /** Uploads the current state through {@link IndexCheckpoints}. */
   void checkpoint() throws IOException;
 
-  /** Makes running and later compactions and checkpoints fail soon. Does not block. */
+  /** Makes running and later compactions, checkpoints and restores fail soon. Does not block. */
   void cancelScans();
 
   /**
    * Advances to the newest valid checkpoint at or before {@code maxSnapshotId}, unless the index is
-   * already there or would download more than {@code maxDownloadBytes}. No other call may run.
+   * already there or would download more than {@code maxDownloadBytes}. No other call may run, but
+   * {@link #cancelScans}.
    */
   void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException;
 }
