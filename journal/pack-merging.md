@@ -72,3 +72,7 @@ The defect was in the state: a merge made one record for all its sources, so a p
 production up to 11 files of 455 MB. Each source now has its own records. With its limits unchanged, the test passes on 2 cores, and passed once
 with two busy loops on the same cores. There the change log exceeded its age limit for 40 s of the warm-up, so an earlier timeout on that limit
 was probably the low priority of the checkpoint writer on saturated cores.
+
+`HotSellerExpiryTest` then failed twice on 2 vCPUs of a busy guest, with reads refused for over 10 s. Three cold nodes and the test saturated both: in the
+first minute, 30 of 120 CPU-seconds went to the compilers, and the rest ran profiled code. The harness now gives nodes `-XX:TieredStopAtLevel=1` below 4
+processors, and the test, otherwise unchanged, passed in 76 s instead of failing after 200. The cores were still saturated: 5.6% of the reads were refused.
