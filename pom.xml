@@ -19,6 +19,7 @@
     <module>bench</module>
     <module>release</module>
     <module>acceptance</module>
+    <module>client</module>
   </modules>
 
   <properties>

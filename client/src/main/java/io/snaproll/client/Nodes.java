@@ -1,0 +1,199 @@
+package io.snaproll.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends a request to the node that answered last, and repeats it on the next one while the failure
+ * may be that node's own. Thread-safe.
+ */
+final class Nodes {
+  private static final long MIN_BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 1_000;
+  private static final Pattern MISSING_ROLE = Pattern.compile("node \\S+ lacks the \\w+ role");
+
+  /** A write has an {@code idempotencyKey}; any other request is safe to repeat without one. */
+  record Request(String method, String path, byte[] body, @Nullable String idempotencyKey) {
+    static Request ofJson(String method, String path, Object body) {
+      return new Request(method, path, Json.MAPPER.writeValueAsBytes(body), null);
+    }
+  }
+
+  /** {@code attemptTimeout} doubles after each round of the nodes that had a timeout. */
+  record Settings(
+      HttpClient httpClient,
+      List<URI> urls,
+      Supplier<@Nullable String> tokenSupplier,
+      Duration attemptTimeout,
+      Duration retryTimeout) {}
+
+  private final Settings settings;
+  private volatile int preferredIndex;
+
+  Nodes(Settings settings) {
+    this.settings = settings;
+    preferredIndex = ThreadLocalRandom.current().nextInt(settings.urls().size());
+  }
+
+  /** Returns the body of a 2xx response. */
+  byte[] send(Request request) {
+    Call call = new Call(request);
+    try {
+      return call.run();
+    } catch (SnaprollException e) {
+      throw request.idempotencyKey() != null && call.mayHaveEffect
+          ? new CommitUnknownException(request.idempotencyKey(), e)
+          : e;
+    }
+  }
+
+  /** The attempts at one request. */
+  private final class Call {
+    private final Request request;
+    private final long deadlineNanos = System.nanoTime() + settings.retryTimeout().toNanos();
+    private long attemptTimeoutNanos = settings.attemptTimeout().toNanos();
+    private boolean hasTimedOut;
+    private boolean mayHaveEffect;
+
+    Call(Request request) {
+      this.request = request;
+    }
+
+    byte[] run() {
+      try {
+        for (long backoffMillis = MIN_BACKOFF_MILLIS;
+            ;
+            backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+          try {
+            return tryEachNode();
+          } catch (SnaprollException e) {
+            if (!isTransient(e) || isPastDeadline()) {
+              throw e;
+            }
+          }
+          if (hasTimedOut) {
+            attemptTimeoutNanos *= 2;
+            hasTimedOut = false;
+          }
+          Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        mayHaveEffect = true;
+        throw new SnaprollException("unavailable", "the thread was interrupted", e);
+      }
+    }
+
+    private byte[] tryEachNode() throws InterruptedException {
+      SnaprollException failure = null;
+      int firstIndex = preferredIndex;
+      for (int i = 0; i < settings.urls().size() && (i == 0 || !isPastDeadline()); i++) {
+        int index = (firstIndex + i) % settings.urls().size();
+        try {
+          byte[] body = tryNode(settings.urls().get(index));
+          preferredIndex = index;
+          return body;
+        } catch (SnaprollException e) {
+          if (isTransient(e)) {
+            failure = e;
+          } else if (lacksRole(e)) {
+            failure = requireNonNullElse(failure, e);
+          } else {
+            throw e;
+          }
+        }
+      }
+      throw requireNonNull(failure);
+    }
+
+    private boolean isPastDeadline() {
+      return System.nanoTime() - deadlineNanos > 0;
+    }
+
+    private byte[] tryNode(URI url) throws InterruptedException {
+      // HttpRequest's own timeout ends with the response's head.
+      Future<HttpResponse<byte[]>> pending =
+          settings.httpClient().sendAsync(buildRequest(url), BodyHandlers.ofByteArray());
+      HttpResponse<byte[]> response;
+      try {
+        response = pending.get(attemptTimeoutNanos, TimeUnit.NANOSECONDS);
+      } catch (ExecutionException | TimeoutException e) {
+        Throwable cause =
+            e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e;
+        hasTimedOut |= e instanceof TimeoutException;
+        mayHaveEffect |=
+            !(cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException);
+        throw new SnaprollException("unavailable", "no response from " + url + ": " + cause, cause);
+      } finally {
+        pending.cancel(true);
+      }
+      if (response.statusCode() / 100 == 2) {
+        return response.body();
+      }
+      mayHaveEffect |= response.statusCode() >= 500;
+      throw readProblem(url, response);
+    }
+
+    private HttpRequest buildRequest(URI url) {
+      HttpRequest.Builder builder =
+          HttpRequest.newBuilder(URI.create(url + request.path()))
+              .method(request.method(), BodyPublishers.ofByteArray(request.body()));
+      String token = settings.tokenSupplier().get();
+      if (token != null) {
+        builder.header("Authorization", "Bearer " + token);
+      }
+      if (request.idempotencyKey() != null) {
+        builder.header("Idempotency-Key", request.idempotencyKey());
+      }
+      return builder.build();
+    }
+  }
+
+  private static boolean isTransient(SnaprollException failure) {
+    return failure.code().equals("unavailable") || failure.code().equals("overloaded");
+  }
+
+  /** The code alone does not tell a node without the request's role from an unknown name. */
+  private static boolean lacksRole(SnaprollException failure) {
+    return failure.code().equals("not_found")
+        && MISSING_ROLE.matcher(String.valueOf(failure.getMessage())).lookingAt();
+  }
+
+  /** A proxy in front of the nodes answers in a format of its own. */
+  private static SnaprollException readProblem(URI url, HttpResponse<byte[]> response) {
+    if (response
+        .headers()
+        .firstValue("Content-Type")
+        .orElse("")
+        .equals("application/problem+json")) {
+      JsonNode problem = Json.MAPPER.readTree(response.body());
+      return new SnaprollException(
+          problem.path("code").asString(), problem.path("detail").asString(), null);
+    }
+    int status = response.statusCode();
+    return new SnaprollException(
+        status >= 500 || status == 429 ? "unavailable" : "invalid_request",
+        url + " answered with status " + status,
+        null);
+  }
+}

@@ -1,0 +1,106 @@
+package io.snaproll.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.net.URLEncoder;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * A query of one view. Immutable: each method returns a copy with one more parameter. Values are
+ * strings, numbers, booleans, or dates and times of {@code java.time}.
+ */
+public final class Query {
+  private final String text;
+
+  private Query(String text) {
+    this.text = text;
+  }
+
+  /** Returns a query for every group of {@code view}. */
+  public static Query from(String view) {
+    return new Query(encode(view) + "?");
+  }
+
+  /** Keeps the groups in which {@code dimension} has this value or one that another call named. */
+  public Query where(String dimension, Object value) {
+    return whereIn(dimension, List.of(value));
+  }
+
+  /** Like {@link #where} for each of {@code values}, which must not be empty. */
+  public Query whereIn(String dimension, Collection<?> values) {
+    if (values.isEmpty()) {
+      throw new IllegalArgumentException("the values of " + dimension + " are empty");
+    }
+    StringBuilder extended = new StringBuilder(text);
+    values.forEach(value -> extended.append(formatParameter(dimension, value)));
+    return new Query(extended.toString());
+  }
+
+  /** Like {@link #where} for NULL. */
+  public Query whereNull(String dimension) {
+    return addParameter(dimension + ".is_null", true);
+  }
+
+  public Query atLeast(String dimension, Object value) {
+    return addParameter(dimension + ".gte", value);
+  }
+
+  public Query above(String dimension, Object value) {
+    return addParameter(dimension + ".gt", value);
+  }
+
+  public Query atMost(String dimension, Object value) {
+    return addParameter(dimension + ".lte", value);
+  }
+
+  public Query below(String dimension, Object value) {
+    return addParameter(dimension + ".lt", value);
+  }
+
+  /** Sums over the other dimensions. Without any, the result is one total row. */
+  public Query groupBy(String... dimensions) {
+    return addParameter("group_by", String.join(",", dimensions));
+  }
+
+  /** Orders by these columns; a leading {@code -} is descending. */
+  public Query orderBy(String... columns) {
+    return addParameter("order_by", String.join(",", columns));
+  }
+
+  public Query limit(long rowCount) {
+    return addParameter("limit", rowCount);
+  }
+
+  /** Returns the view's name and the URL query string, as the HTTP API takes them. */
+  @Override
+  public String toString() {
+    return text.substring(0, text.length() - 1);
+  }
+
+  private Query addParameter(String name, Object value) {
+    return new Query(text + formatParameter(name, value));
+  }
+
+  private static String formatParameter(String name, Object value) {
+    // The toString of a time omits zero seconds, and that of a BigDecimal may have an exponent.
+    String valueText =
+        switch (value) {
+          case BigDecimal number -> number.toPlainString();
+          case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+          case OffsetDateTime time -> time.toInstant().toString();
+          case ZonedDateTime time -> time.toInstant().toString();
+          default -> value.toString();
+        };
+    return encode(name) + "=" + encode(valueText) + "&";
+  }
+
+  private static String encode(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+}

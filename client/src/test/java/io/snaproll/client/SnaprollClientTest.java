@@ -1,0 +1,297 @@
+package io.snaproll.client;
+
+import static io.snaproll.acceptance.harness.Waiting.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Node;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The client against node processes, of which the third has neither ingest nor serve. */
+class SnaprollClientTest {
+  private static final Instant NOON = Instant.parse("2027-01-05T12:00:00Z");
+
+  record Order(
+      String orderId,
+      long version,
+      long sellerId,
+      Instant orderTime,
+      String currency,
+      String status,
+      long amountCents,
+      long refundCents) {
+    Order(String orderId, long sellerId, long amountCents) {
+      this(orderId, 1, sellerId, NOON, "USD", "placed", amountCents, 0);
+    }
+  }
+
+  private static Cluster cluster;
+  private static String adminToken;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    Path secretFile = Files.writeString(directory.resolve("secret"), "0123456789abcdef".repeat(4));
+    cluster =
+        Cluster.builder("client")
+            .setSecretFile(secretFile)
+            .setRetention(Duration.ofSeconds(1))
+            .addNodes(2)
+            .addNode("merge")
+            .startCluster();
+    adminToken =
+        Launcher.runCommand("token", "--secret-file", secretFile, "--role", "admin")
+            .standardOutput()
+            .strip();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void readsItsOwnWritesExactlyWhateverTheirText() {
+    SnaprollClient client = configureClient().build();
+    String currency = "a&b=c,+ %é";
+    Commit commit =
+        client.write(
+            "orders",
+            List.of(
+                new Order("text-1", 1, 1, NOON, currency, "placed", Long.MAX_VALUE, 0),
+                new Order("text-2", 1, 1, NOON, currency, "placed", Long.MAX_VALUE, 0)));
+    Answer answer =
+        client.query(
+            Query.from("seller_daily_revenue")
+                .where("currency", currency)
+                .atLeast("day", LocalDate.of(2027, 1, 5))
+                .groupBy("day", "currency")
+                .orderBy("-net_cents")
+                .limit(1),
+            Query.from("seller_daily_refunds")
+                .whereIn("seller_id", List.of(1, 2))
+                .whereNull("reason"));
+
+    assertThat(commit.rowCount()).isEqualTo(2);
+    assertThat(answer.snapshotId())
+        .isGreaterThanOrEqualTo(commit.snapshotId())
+        .isEqualTo(client.getSessionToken());
+    Row row = answer.rows().getFirst();
+    assertThat(row.getString("currency")).isEqualTo(currency);
+    assertThat(row.getDate("day")).isEqualTo("2027-01-05");
+    assertThat(row.getBigDecimal("net_cents")).isEqualTo(new BigDecimal("18446744073709551614"));
+    assertThatThrownBy(() -> row.getLong("net_cents")).isInstanceOf(ArithmeticException.class);
+    assertThat(answer.results().get(1).rows()).isEmpty();
+  }
+
+  @Test
+  void writesSeveralTablesAndReadsATag() {
+    SnaprollClient client = configureClient().build();
+    client.write("orders", List.of(new Order("deleted", 3, 100)));
+    Map<String, Object> deletion =
+        Map.of("_table", "orders", "order_id", "deleted", "version", 2, "_deleted", true);
+    Map<String, Object> refund =
+        Map.of(
+            "_table",
+            "refunds",
+            "refund_id",
+            "r",
+            "version",
+            1,
+            "order_id",
+            "deleted",
+            "seller_id",
+            3,
+            "refund_time",
+            NOON,
+            "currency",
+            "USD",
+            "amount_cents",
+            40);
+    client.writeTables(List.of(deletion, refund), "two-tables");
+    cluster.getClient(0).sendWithRetries("PUT", "/v1/tags/close", "{}");
+
+    Answer answer =
+        client.queryAtTag(
+            "close", queryTotal(3), Query.from("seller_daily_refunds").where("seller_id", 3));
+    assertThat(answer.rows()).isEmpty();
+    assertThat(answer.results().get(1).rows())
+        .singleElement()
+        .satisfies(
+            row -> {
+              assertThat(row.getLong("refund_cents")).isEqualTo(40);
+              assertThat(row.getString("reason")).isNull();
+            });
+  }
+
+  @Test
+  void reportsARefusalWithItsCode() {
+    SnaprollClient client = configureClient().build();
+    assertRefusal(() -> client.query(Query.from("missing")), "not_found", "view=missing");
+    assertRefusal(
+        () -> client.write("orders", List.of(Map.of("order_id", "x"))),
+        "invalid_request",
+        "line 1");
+    assertRefusal(
+        () -> configureClient().setToken(() -> "x").build().query(queryTotal(1)),
+        "unauthenticated",
+        "token");
+    assertRefusal(
+        () ->
+            SnaprollClient.builder(cluster.getClient(2).getUrl())
+                .setToken(() -> adminToken)
+                .build()
+                .query(queryTotal(1)),
+        "not_found",
+        "lacks the serve role");
+    assertThatThrownBy(() -> Query.from("view").whereIn("seller_id", List.of()))
+        .hasMessageContaining("empty");
+    assertThatThrownBy(() -> SnaprollClient.builder("localhost:8400"))
+        .hasMessageContaining("http://");
+  }
+
+  /** Between equal versions the later event wins, so a second commit of a write would show. */
+  @Test
+  void failsOverFromAPausedNodeAndCommitsOnce() {
+    SnaprollClient client = configureClient().setAttemptTimeout(Duration.ofSeconds(1)).build();
+    for (Node node : cluster.getNodes("ingest")) {
+      node.pauseProcess();
+      try {
+        client.write("orders", List.of(new Order("paused", 4, 100)));
+        client.write("orders", List.of(new Order("paused", 4, 200)));
+        assertThat(getNetCents(client.query(queryTotal(4)))).isEqualTo(200);
+      } finally {
+        node.resumeProcess();
+      }
+      cluster.waitUntilReady();
+      SnaprollClient resumed = configureClient(node).build();
+      resumed.write("orders", List.of(new Order("after-" + node.getId(), 5, 1)));
+      assertThat(getNetCents(resumed.query(queryTotal(4)))).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void tellsAnUnknownOutcomeFromAWriteThatNoNodeReceived() {
+    Node node = cluster.getNode(1);
+    SnaprollClient client =
+        configureClient(node)
+            .setAttemptTimeout(Duration.ofMillis(500))
+            .setRetryTimeout(Duration.ofSeconds(1))
+            .build();
+    List<Order> rows = List.of(new Order("unknown", 6, 100));
+
+    node.pauseProcess();
+    CommitUnknownException unknown =
+        catchThrowableOfType(CommitUnknownException.class, () -> client.write("orders", rows));
+    node.killProcess();
+    assertRefusal(() -> client.write("orders", rows), "unavailable", "ConnectException");
+
+    SnaprollClient survivor = configureClient().build();
+    Commit commit = survivor.write("orders", rows, unknown.idempotencyKey());
+    assertThat(survivor.write("orders", rows, unknown.idempotencyKey())).isEqualTo(commit);
+    node.startProcess();
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void sessionOfManyThreadsNeverGoesBackward() {
+    SnaprollClient client = configureClient().build();
+    AtomicLong newestId = new AtomicLong();
+    Runnable writeAndRead =
+        () -> {
+          for (int i = 0; i < 25; i++) {
+            long previousId = newestId.get();
+            client.write("orders", List.of(new Order(Thread.currentThread() + "-" + i, 7, 1)));
+            long snapshotId = client.query(queryTotal(7)).snapshotId();
+            assertThat(snapshotId).isGreaterThan(previousId);
+            newestId.accumulateAndGet(snapshotId, Math::max);
+          }
+        };
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, 8)
+          .mapToObj(_ -> CompletableFuture.runAsync(writeAndRead, threads))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+
+    SnaprollClient continued = configureClient().build().createSession(client.getSessionToken());
+    assertThat(getNetCents(continued.query(queryTotal(7)))).isEqualTo(200);
+  }
+
+  @Test
+  void pinOutlivesItsLifetimeUntilItIsClosed() {
+    SnaprollClient client = configureClient().setPinLifetime(Duration.ofSeconds(6)).build();
+    client.write("orders", List.of(new Order("pinned", 8, 100)));
+    Pin pin = client.createPin();
+    try (pin) {
+      // A pin that is never renewed shows when three lifetimes have passed.
+      long laterId = client.write("orders", List.of(new Order("pinned", 8, 200))).snapshotId();
+      cluster
+          .getClient(0)
+          .sendWithRetries(
+              "POST", "/v1/pins", "{\"ttl_seconds\":18,\"snapshot_id\":" + laterId + "}")
+          .requireStatus(201);
+      waitUntilExpired(client, laterId);
+
+      assertThat(getNetCents(pin.query(queryTotal(8)))).isEqualTo(100);
+    }
+    waitUntilExpired(client, pin.snapshotId());
+    assertRefusal(() -> client.createPin(pin.snapshotId()), "snapshot_expired", "expired");
+  }
+
+  private static void waitUntilExpired(SnaprollClient client, long snapshotId) {
+    waitUntil(
+        "snapshot " + snapshotId + " expires",
+        () -> {
+          client.write("orders", List.of(new Order("clock", 9, 1)));
+          return cluster
+                  .getClient(0)
+                  .queryRollup(queryTotal(9) + "&snapshot=" + snapshotId)
+                  .status()
+              == 410;
+        });
+  }
+
+  private static SnaprollClient.Builder configureClient(Node... nodes) {
+    List<Node> targets = nodes.length == 0 ? cluster.getNodes() : List.of(nodes);
+    return SnaprollClient.builder(
+            targets.stream().map(node -> node.getClient().getUrl()).toArray(String[]::new))
+        .setToken(() -> adminToken);
+  }
+
+  private static Query queryTotal(long sellerId) {
+    return Query.from("seller_daily_revenue")
+        .where("seller_id", sellerId)
+        .where("currency", "USD")
+        .groupBy();
+  }
+
+  private static long getNetCents(Answer answer) {
+    return answer.rows().getFirst().getLong("net_cents");
+  }
+
+  private static void assertRefusal(ThrowingCallable request, String code, String detail) {
+    SnaprollException refusal = catchThrowableOfType(SnaprollException.class, request);
+    assertThat(refusal).isExactlyInstanceOf(SnaprollException.class).hasMessageContaining(detail);
+    assertThat(refusal.code()).isEqualTo(code);
+  }
+}
