@@ -33,6 +33,7 @@ final class FailoverMonitor {
   private static final int CLAIM_TICKS = 2;
   private static final int CLAIM_TICKS_PER_RANK = 3;
   private static final int REMOVAL_TICKS = 100;
+  private static final int REMOVAL_RETRY_TICKS = 10;
   private static final int PROOF_OF_LIFE_TICKS = 5;
 
   /** Limits how often a successor that others cannot reach interrupts the commits. */
@@ -75,7 +76,7 @@ final class FailoverMonitor {
       listCandidates().stream()
           .findFirst()
           .filter(best -> mustTransfer || getPenalty(best) < getPenalty(self))
-          .ifPresent(sequencer::transferLeadership);
+          .ifPresent(best -> sequencer.proposeAsLeader(new Command.ClaimLeadership(best)));
     }
   }
 
@@ -145,10 +146,15 @@ final class FailoverMonitor {
   private void lead(Membership membership) {
     transferLeadershipIfDue();
     for (Member member : membership.members()) {
-      if (!peers.isLive(member)
-          && unreachableTickCounts.merge(member, 1, Integer::sum) % REMOVAL_TICKS == 0) {
+      // A leader that cannot reach the lake either is probably the one that is cut off.
+      if (peers.isLive(member) || !peers.canLead(self)) {
+        continue;
+      }
+      int unreachableTickCount = unreachableTickCounts.merge(member, 1, Integer::sum);
+      if (unreachableTickCount >= REMOVAL_TICKS
+          && unreachableTickCount % REMOVAL_RETRY_TICKS == 0) {
         LOG.atWarn().addKeyValue("member_id", member.nodeId()).log("Removing an unreachable node");
-        proposer.propose(new Command.RemoveMember(member), _ -> {});
+        sequencer.proposeAsLeader(new Command.RemoveMember(member));
       }
     }
     sequencer.appendIfDue(!unreachableTickCounts.isEmpty() && tickCount % PROOF_OF_LIFE_TICKS == 0);

@@ -1,5 +1,6 @@
 package io.snaproll.cluster;
 
+import com.google.common.collect.EvictingQueue;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -36,9 +38,13 @@ public final class LogFollower {
   private static final long RELAYED_POLL_INTERVAL_MILLIS = 1_000;
   private static final long SYNC_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_POLL_ENTRY_COUNT = 64;
+  private static final int RECENT_ENTRY_COUNT = 128;
   private static final int MAX_BUFFERED_ENTRY_COUNT = 16_384;
 
   record EntryCommitted(LogEntry entry) implements Message {}
+
+  /** Asks the sender of a later entry to fill a gap, in case the store is unreachable. */
+  record ResendEntries(long firstSnapshotId, long lastSnapshotId) implements Message {}
 
   /** Receives the outcomes of each entry, on the log executor. */
   interface OutcomeListener {
@@ -49,6 +55,7 @@ public final class LogFollower {
   }
 
   private final Environment environment;
+  private final Transport transport;
   private final CommitLog commitLog;
   private final Member self;
   private final Executor logExecutor;
@@ -56,6 +63,7 @@ public final class LogFollower {
   private final LogEndRelay relay;
   private final Freshness freshness = new Freshness();
   private final NavigableMap<Long, LogEntry> bufferedEntries = new TreeMap<>();
+  private final Queue<LogEntry> recentEntries = EvictingQueue.create(RECENT_ENTRY_COUNT);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final List<OutcomeListener> outcomeListeners = new CopyOnWriteArrayList<>();
   private final List<Consumer<Boolean>> syncCallbacks = new ArrayList<>();
@@ -63,6 +71,7 @@ public final class LogFollower {
   private volatile LakeState state;
   private volatile long lastObservationMillis = Freshness.NEVER;
   private long lastRelayedMillis = Freshness.NEVER;
+  private Member lastPusher;
   private long logClockOffsetMillis;
   private long lastEntryMillis;
   private long pollStartMillis;
@@ -78,7 +87,9 @@ public final class LogFollower {
       Member self,
       Executor logExecutor) {
     this.environment = environment;
+    this.transport = transport;
     this.self = self;
+    lastPusher = self;
     this.commitLog = commitLog;
     this.state = state;
     this.logExecutor = logExecutor;
@@ -86,7 +97,14 @@ public final class LogFollower {
     lastEntryMillis = environment.monotonicMillis();
     logClockOffsetMillis = state.getLatest().logTimeMillis() - lastEntryMillis;
     relay = new LogEndRelay(environment, transport, self, logExecutor, this::recordRelayedLogEnd);
-    transport.register(EntryCommitted.class, logExecutor, (_, message) -> accept(message.entry()));
+    transport.register(
+        EntryCommitted.class,
+        logExecutor,
+        (sender, message) -> {
+          lastPusher = sender;
+          accept(message.entry());
+        });
+    transport.register(ResendEntries.class, logExecutor, this::resendEntries);
   }
 
   void start() {
@@ -192,11 +210,25 @@ public final class LogFollower {
         intervalMillis = RELAYED_POLL_INTERVAL_MILLIS;
       }
     }
+    if (!bufferedEntries.isEmpty()) {
+      transport.send(
+          lastPusher,
+          new ResendEntries(state.getLatest().id() + 1, bufferedEntries.firstKey() - 1));
+    }
     if (!polling && nowMillis - lastObservationMillis >= intervalMillis) {
       poll();
     } else if (polling && nowMillis - pollStartMillis >= SYNC_TIMEOUT_MILLIS) {
       completeAll(pollCallbacks, false);
       completeAll(syncCallbacks, false);
+    }
+  }
+
+  private void resendEntries(Member sender, ResendEntries request) {
+    for (LogEntry entry : recentEntries) {
+      if (entry.snapshotId() >= request.firstSnapshotId()
+          && entry.snapshotId() <= request.lastSnapshotId()) {
+        transport.send(sender, new EntryCommitted(entry));
+      }
     }
   }
 
@@ -285,6 +317,7 @@ public final class LogFollower {
     LogEntry next;
     while ((next = bufferedEntries.remove(state.getLatest().id() + 1)) != null) {
       Map<Long, Outcome> outcomes = state.apply(next);
+      recentEntries.add(next);
       onAdvanced();
       outcomeListeners.forEach(listener -> listener.onOutcomes(outcomes));
     }

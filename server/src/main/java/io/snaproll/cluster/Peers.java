@@ -27,7 +27,7 @@ public final class Peers {
   /** A pair that gains the leader must stay within the liveness timeout while it speeds up. */
   private static final int MAX_TICKS_PER_HEARTBEAT = 5;
 
-  private static final long LAKE_TIMEOUT_MILLIS = 3_000;
+  private static final long LAKE_TIMEOUT_MILLIS = 2_000;
   private static final long FORGET_TIMEOUT_MILLIS = 10_000;
 
   /**

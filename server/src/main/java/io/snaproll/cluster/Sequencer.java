@@ -88,9 +88,9 @@ final class Sequencer {
     }
   }
 
-  /** Names the next leader in the next entry, so that commits continue without a timeout. */
-  void transferLeadership(Member successor) {
-    enqueue(createProposal(new Command.ClaimLeadership(successor)));
+  /** Queues a decision of the leader, which is dropped if this node turns out not to lead. */
+  void proposeAsLeader(Command command) {
+    enqueue(createProposal(command));
   }
 
   /** Appends an empty entry if {@code required}, or if an expiry or a daily tag is overdue. */

@@ -10,6 +10,7 @@ import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.Proposal;
 import io.snaproll.lake.Snapshot;
@@ -151,11 +152,11 @@ final class History implements Storage.Listener {
         entry.commitTimeMillis() >= state.getLatest().commitTimeMillis(),
         "the commit time of snapshot %d decreased",
         entry.snapshotId());
-    boolean hadLeader = state.getLeader() != null;
+    Member leader = state.getLeader();
     Map<Long, Outcome> outcomes = state.apply(entry);
     for (Proposal proposal : entry.proposals()) {
       Outcome outcome = outcomes.get(proposal.id());
-      countProposal(proposal, outcome, hadLeader);
+      countProposal(proposal, outcome, leader);
       if (outcome instanceof Outcome.Applied) {
         dataFiles.recordCommand(proposal.command());
       }
@@ -168,14 +169,17 @@ final class History implements Storage.Listener {
     commitListener.onCommitted(entry.snapshotId(), added);
   }
 
-  private void countProposal(Proposal proposal, Outcome outcome, boolean hadLeader) {
+  private void countProposal(Proposal proposal, Outcome outcome, Member leader) {
     if (!proposalIds.add(proposal.id())) {
       scheduler.count(Coverage.REPEATED_PROPOSAL);
       return;
     }
     switch (proposal.command()) {
-      case Command.ClaimLeadership _ when hadLeader -> scheduler.count(Coverage.FAILOVER);
-      case Command.RemoveMember _ -> scheduler.count(Coverage.MEMBER_REMOVAL);
+      case Command.ClaimLeadership _ when leader != null -> scheduler.count(Coverage.FAILOVER);
+      case Command.RemoveMember(Member member) -> {
+        scheduler.count(Coverage.MEMBER_REMOVAL);
+        scheduler.check(!member.equals(leader), "the leader %s removed itself", member.nodeId());
+      }
       case Command.CreateTag tag when tag.name().startsWith("daily-") ->
           scheduler.count(Coverage.DAILY_TAG);
       case Command.CommitEvents _ when outcome instanceof Outcome.Refused ->
