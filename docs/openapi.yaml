@@ -1,0 +1,474 @@
+openapi: 3.1.0
+info:
+  title: snaproll
+  version: "1"
+  description: Events in, and rollups out, each exact at one named snapshot. http-api.md has the semantics and the limits.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://localhost:8400
+security:
+  - token: []
+  - {}
+
+paths:
+  /v1/tables/{table}/events:
+    post:
+      operationId: writeTableEvents
+      summary: Commits rows to one table, atomically and durably.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string }, example: orders }
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ContentEncoding"
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: { type: string }
+            example: |
+              {"order_id":"o-1","version":1,"seller_id":42,"order_time":"2027-01-05T10:15:00Z","currency":"USD","status":"placed","amount_cents":1999,"refund_cents":0}
+          text/csv:
+            schema: { type: string }
+            example: |
+              order_id,version,seller_id,order_time,currency,status,amount_cents,refund_cents
+              o-2,1,42,2027-01-06T08:00:00Z,EUR,placed,500,0
+      responses:
+        "200": { $ref: "#/components/responses/Commit" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/events:
+    post:
+      operationId: writeEvents
+      summary: Commits rows to several tables at once. Each row names its table in _table.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ContentEncoding"
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: { type: string }
+            example: |
+              {"_table":"orders","order_id":"o-0","version":3,"_deleted":true}
+      responses:
+        "200": { $ref: "#/components/responses/Commit" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/rollups/{view}:
+    get:
+      operationId: queryRollup
+      summary: Answers one query.
+      parameters:
+        - { name: view, in: path, required: true, schema: { type: string }, example: seller_daily_revenue }
+        - name: filters
+          in: query
+          description: DIMENSION, or DIMENSION with .gte, .gt, .lte, .lt or .is_null. Repeated equalities are alternatives.
+          style: form
+          explode: true
+          schema: { type: object, additionalProperties: { type: string } }
+          example: { seller_id: "42", day.gte: "2027-01-01" }
+        - name: group_by
+          in: query
+          description: Comma-separated dimensions to keep. The default is all; empty gives one total row.
+          schema: { type: string }
+          example: day,currency
+        - name: order_by
+          in: query
+          description: Comma-separated columns; a leading - is descending.
+          schema: { type: string }
+          example: -net_cents
+        - { name: limit, in: query, schema: { $ref: "#/components/schemas/Count" }, example: 10 }
+        - name: min_snapshot
+          in: query
+          description: The session token. The answer is at this snapshot or later.
+          schema: { $ref: "#/components/schemas/Count" }
+          example: 1
+        - { name: snapshot, in: query, description: The answer is at exactly this snapshot., schema: { $ref: "#/components/schemas/Count" } }
+        - { name: tag, in: query, description: The answer is at the snapshot of this tag., schema: { type: string } }
+        - { name: max_staleness_ms, in: query, description: A staler answer is refused with 503., schema: { $ref: "#/components/schemas/Count" }, example: 60000 }
+        - { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
+      responses:
+        "200":
+          description: The rows at one snapshot.
+          headers:
+            Snapshot-Id: { $ref: "#/components/headers/SnapshotId" }
+          content:
+            application/json:
+              schema:
+                allOf: [{ $ref: "#/components/schemas/AnswerSnapshot" }, { $ref: "#/components/schemas/Result" }]
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/queries:
+    post:
+      operationId: queryPage
+      summary: Answers up to 1,000 queries at one snapshot.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [queries]
+              additionalProperties: false
+              properties:
+                queries: { type: array, minItems: 1, maxItems: 1000, items: { type: string } }
+                min_snapshot: { $ref: "#/components/schemas/Count" }
+                snapshot: { $ref: "#/components/schemas/Count" }
+                tag: { type: string }
+                max_staleness_ms: { $ref: "#/components/schemas/Count" }
+            example:
+              min_snapshot: 1
+              queries: ["seller_daily_revenue?seller_id=42&group_by=currency", "seller_daily_refunds?seller_id=42"]
+      responses:
+        "200":
+          description: One result for each query.
+          headers:
+            Snapshot-Id: { $ref: "#/components/headers/SnapshotId" }
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/AnswerSnapshot"
+                  - type: object
+                    required: [results]
+                    properties:
+                      results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/pins:
+    post:
+      operationId: createPin
+      summary: Keeps a snapshot, by default the newest, queryable for a time.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                snapshot_id: { $ref: "#/components/schemas/Count" }
+                ttl_seconds: { $ref: "#/components/schemas/TtlSeconds" }
+            example: { ttl_seconds: 600 }
+      responses:
+        "201": { $ref: "#/components/responses/Pin" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/pins/{pin_id}:
+    parameters:
+      - { name: pin_id, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: renewPin
+      summary: Restarts a pin's lifetime.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                ttl_seconds: { $ref: "#/components/schemas/TtlSeconds" }
+            example: { ttl_seconds: 600 }
+      responses:
+        "200": { $ref: "#/components/responses/Pin" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: deletePin
+      summary: Releases a pin.
+      responses:
+        "204": { description: The pin is deleted. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/tags/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$" }, example: close-2027-01 }
+    put:
+      operationId: createTag
+      summary: Names a snapshot, by default the newest, and keeps it until the tag is deleted.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                snapshot_id: { $ref: "#/components/schemas/Count" }
+            example: {}
+      responses:
+        "201": { $ref: "#/components/responses/Tag" }
+        "200": { $ref: "#/components/responses/Tag" }
+        default: { $ref: "#/components/responses/Problem" }
+    delete:
+      operationId: deleteTag
+      summary: Deletes a tag.
+      responses:
+        "204": { description: The tag is deleted. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/tags:
+    get:
+      operationId: listTags
+      summary: Lists the tags.
+      responses:
+        "200":
+          description: Every tag.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tags]
+                properties:
+                  tags: { type: array, items: { $ref: "#/components/schemas/Tag" } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/snapshots:
+    get:
+      operationId: findSnapshot
+      summary: Finds the last snapshot that was committed at or before a time.
+      parameters:
+        - { name: as_of, in: query, required: true, schema: { $ref: "#/components/schemas/Time" }, example: "2100-01-01T00:00:00Z" }
+      responses:
+        "200":
+          description: The snapshot.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Snapshot" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/verifications:
+    post:
+      operationId: recordVerification
+      summary: Stores the result of snaproll verify.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [snapshot_id, difference_count]
+              additionalProperties: false
+              properties:
+                snapshot_id: { $ref: "#/components/schemas/Count" }
+                difference_count: { $ref: "#/components/schemas/Count" }
+            example: { snapshot_id: 1, difference_count: 0 }
+      responses:
+        "204": { description: The result is stored. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Returns this node's view of the cluster.
+      responses:
+        "200":
+          description: The nodes, the leader and the progress of each shard replica.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Status" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/nodes/{node_id}/drain:
+    parameters:
+      - { name: node_id, in: path, required: true, schema: { type: string } }
+    put:
+      operationId: drainNode
+      summary: Moves a node's buckets, shards and leadership to the others.
+      responses:
+        "200": { $ref: "#/components/responses/Drain" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getDrain
+      summary: Returns the progress of a drain.
+      responses:
+        "200": { $ref: "#/components/responses/Drain" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns Prometheus metrics.
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: Succeeds while the process serves HTTP.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Health" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /health/ready:
+    get:
+      operationId: checkReadiness
+      summary: Succeeds while the node should get traffic.
+      security: []
+      responses:
+        "200": { $ref: "#/components/responses/Health" }
+        default: { $ref: "#/components/responses/Problem" }
+
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, bearerFormat: JWT, description: Required if the node has a secret. }
+
+  parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Within 15 minutes, a request with the same key and body commits at most once.
+      schema: { type: string, maxLength: 1024 }
+    ContentEncoding:
+      name: Content-Encoding
+      in: header
+      schema: { type: string, enum: [gzip] }
+
+  headers:
+    SnapshotId:
+      description: The snapshot of the answer.
+      required: true
+      schema: { $ref: "#/components/schemas/Count" }
+
+  responses:
+    Commit:
+      description: The rows are durable.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [snapshot_id, row_count]
+            properties:
+              snapshot_id: { $ref: "#/components/schemas/Count" }
+              row_count: { $ref: "#/components/schemas/Count" }
+    Pin:
+      description: The pin holds its snapshot on every node.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [pin_id, snapshot_id, expires_at]
+            properties:
+              pin_id: { type: string }
+              snapshot_id: { $ref: "#/components/schemas/Count" }
+              expires_at: { $ref: "#/components/schemas/Time" }
+    Tag:
+      description: The tag holds its snapshot on every node.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Tag" }
+    Drain:
+      description: What the node still holds.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [node_id, complete, pending_bucket_count, pending_shard_count, leads]
+            properties:
+              node_id: { type: string }
+              complete: { type: boolean }
+              pending_bucket_count: { $ref: "#/components/schemas/Count" }
+              pending_shard_count: { $ref: "#/components/schemas/Count" }
+              leads: { type: boolean }
+    Health:
+      description: The check passed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: { type: string }
+    Problem:
+      description: An RFC 9457 problem. After a 5xx, the outcome of a write is unknown.
+      headers:
+        Retry-After: { description: Seconds; on 429 and 503., schema: { type: integer } }
+      content:
+        application/problem+json:
+          schema:
+            type: object
+            required: [type, title, status, code, detail]
+            properties:
+              type: { type: string }
+              title: { type: string }
+              status: { type: integer }
+              code:
+                type: string
+                enum: [invalid_request, unauthenticated, forbidden, not_found, method_not_allowed, conflict, snapshot_expired, too_large, unprocessable, overloaded, internal, unavailable]
+              detail: { type: string }
+
+  schemas:
+    Count: { type: integer, format: int64, minimum: 0 }
+    Time: { type: string, format: date-time }
+    TtlSeconds: { type: integer, minimum: 1, maximum: 604800, default: 600 }
+    Snapshot:
+      type: object
+      required: [snapshot_id, committed_at]
+      properties:
+        snapshot_id: { $ref: "#/components/schemas/Count" }
+        committed_at: { $ref: "#/components/schemas/Time" }
+    AnswerSnapshot:
+      allOf:
+        - $ref: "#/components/schemas/Snapshot"
+        - type: object
+          required: [staleness_ms]
+          properties:
+            staleness_ms: { $ref: "#/components/schemas/Count" }
+    Tag:
+      allOf:
+        - $ref: "#/components/schemas/Snapshot"
+        - type: object
+          required: [name]
+          properties:
+            name: { type: string }
+    Result:
+      type: object
+      required: [columns, rows]
+      properties:
+        columns: { type: array, items: { type: string } }
+        rows:
+          type: array
+          description: A sum can exceed 64 bits; parse numbers as big decimals.
+          items: { type: array, items: { type: [string, number, boolean, "null"] } }
+    Status:
+      type: object
+      required: [lake_id, node_id, leader_id, committed_snapshot_id, visible_snapshot_id, oldest_retained_snapshot_id, last_verification, nodes, shards]
+      properties:
+        lake_id: { type: string }
+        node_id: { type: string }
+        leader_id: { type: [string, "null"] }
+        committed_snapshot_id: { $ref: "#/components/schemas/Count" }
+        visible_snapshot_id: { type: [integer, "null"], format: int64 }
+        oldest_retained_snapshot_id: { $ref: "#/components/schemas/Count" }
+        last_verification:
+          type: [object, "null"]
+          required: [outcome, snapshot_id, difference_count, reported_at]
+          properties:
+            outcome: { type: string, enum: [equal, mismatch] }
+            snapshot_id: { $ref: "#/components/schemas/Count" }
+            difference_count: { $ref: "#/components/schemas/Count" }
+            reported_at: { $ref: "#/components/schemas/Time" }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [node_id, url, roles, live, drained]
+            properties:
+              node_id: { type: string }
+              url: { type: string }
+              roles: { type: array, items: { type: string, enum: [ingest, merge, serve] } }
+              live: { type: boolean }
+              drained: { type: boolean }
+        shards:
+          type: array
+          items:
+            type: object
+            required: [shard_id, node_id, snapshot_id]
+            properties:
+              shard_id: { $ref: "#/components/schemas/Count" }
+              node_id: { type: string }
+              snapshot_id: { type: integer, format: int64 }
