@@ -1,14 +1,15 @@
 package io.snaproll.access;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.snaproll.common.RequestException;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 
 /**
  * Turns a token into its {@link Caller}. Sessions share connections behind a load balancer, so
- * valid tokens are cached by their whole text; their lifetime is checked on every use. Thread-safe.
+ * valid tokens are cached by their whole text; their lifetime is checked on every use. A full cache is emptied, because an eviction order costs more on each hit than the rare misses do. Thread-safe.
  */
 public final class TokenAuthenticator {
   private static final int HEAP_DIVISOR = 32;
@@ -19,7 +20,9 @@ public final class TokenAuthenticator {
   private final Tokens tokens;
   private final String lakeId;
   private final LongSupplier clockMillis;
-  private final Cache<String, Entry> entriesByToken;
+  private final Map<String, Entry> entriesByToken = new ConcurrentHashMap<>();
+private final AtomicLong cacheBytes = new AtomicLong();
+private final long maxCacheBytes;
 
   public TokenAuthenticator(Secrets secrets, String lakeId, LongSupplier clockMillis) {
     this(secrets, lakeId, clockMillis, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
@@ -29,20 +32,18 @@ public final class TokenAuthenticator {
     this.lakeId = lakeId;
     this.clockMillis = clockMillis;
     tokens = new Tokens(secrets);
-    entriesByToken =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(maxCacheBytes)
-            .weigher((String token, Entry _) -> 2 * token.length() + ENTRY_OVERHEAD_BYTES)
-            .build();
+this.maxCacheBytes = maxCacheBytes;
   }
 
   /** Throws UNAUTHENTICATED unless {@code token} is valid for this lake now. */
   public Caller authenticate(String token) {
-    Entry entry = entriesByToken.getIfPresent(token);
+    Entry entry = entriesByToken.get(token);
     if (entry == null) {
       entry = verify(token);
-      entriesByToken.put(token, entry);
+      if (cacheBytes.addAndGet(2L * token.length() + ENTRY_OVERHEAD_BYTES) > maxCacheBytes) {
+cacheBytes.set(0);
+entriesByToken.clear();}
+entriesByToken.put(token, entry);
     }
     long timeMillis = clockMillis.getAsLong();
     if (timeMillis >= entry.expiryTimeMillis()) {
@@ -57,7 +58,7 @@ public final class TokenAuthenticator {
   }
 
   long countCachedTokens() {
-    return entriesByToken.estimatedSize();
+    return entriesByToken.size();
   }
 
   private Entry verify(String token) {
