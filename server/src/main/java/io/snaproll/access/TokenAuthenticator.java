@@ -1,15 +1,14 @@
 package io.snaproll.access;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.snaproll.common.RequestException;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 
 /**
  * Turns a token into its {@link Caller}. Sessions share connections behind a load balancer, so
- * valid tokens are cached by their whole text; their lifetime is checked on every use. A full cache is emptied, because an eviction order costs more on each hit than the rare misses do. Thread-safe.
+ * valid tokens are cached by their whole text; their lifetime is checked on every use. Thread-safe.
  */
 public final class TokenAuthenticator {
   private static final int HEAP_DIVISOR = 32;
@@ -20,9 +19,7 @@ public final class TokenAuthenticator {
   private final Tokens tokens;
   private final String lakeId;
   private final LongSupplier clockMillis;
-  private final Map<String, Entry> entriesByToken = new ConcurrentHashMap<>();
-private final AtomicLong cacheBytes = new AtomicLong();
-private final long maxCacheBytes;
+  private final Cache<String, Entry> entriesByToken;
 
   public TokenAuthenticator(Secrets secrets, String lakeId, LongSupplier clockMillis) {
     this(secrets, lakeId, clockMillis, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
@@ -32,18 +29,20 @@ private final long maxCacheBytes;
     this.lakeId = lakeId;
     this.clockMillis = clockMillis;
     tokens = new Tokens(secrets);
-this.maxCacheBytes = maxCacheBytes;
+    entriesByToken =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxCacheBytes)
+            .weigher((String token, Entry _) -> 2 * token.length() + ENTRY_OVERHEAD_BYTES)
+            .build();
   }
 
   /** Throws UNAUTHENTICATED unless {@code token} is valid for this lake now. */
   public Caller authenticate(String token) {
-    Entry entry = entriesByToken.get(token);
+    Entry entry = entriesByToken.getIfPresent(token);
     if (entry == null) {
       entry = verify(token);
-      if (cacheBytes.addAndGet(2L * token.length() + ENTRY_OVERHEAD_BYTES) > maxCacheBytes) {
-cacheBytes.set(0);
-entriesByToken.clear();}
-entriesByToken.put(token, entry);
+      entriesByToken.put(token, entry);
     }
     long timeMillis = clockMillis.getAsLong();
     if (timeMillis >= entry.expiryTimeMillis()) {
@@ -58,7 +57,7 @@ entriesByToken.put(token, entry);
   }
 
   long countCachedTokens() {
-    return entriesByToken.size();
+    return entriesByToken.estimatedSize();
   }
 
   private Entry verify(String token) {
