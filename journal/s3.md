@@ -6,8 +6,15 @@ On a directory a listing costs what a read does, and a round trip is free. On S3
 that of a read, and each request takes tens of milliseconds. A write can also succeed without an answer.
 
 Every figure here is from MinIO (release 2025-01-20) on loopback, on 6 or 10 vCPUs that other jobs kept oversubscribed: the load average was
-100 to 280. Counts and CPU times are usable. **Latencies of the cluster are not**: the same load on a directory in memory had a
-visibility p99 of 5 s. So acknowledgement, visibility and recovery on MinIO have not been compared with the directory store.
+100 to 280. Counts and CPU times are usable. **Latencies mostly show the wait for a core**: 3 nodes on a directory in memory had a
+visibility p99 of 5 s. Recovery on MinIO has not been timed against the directory store.
+
+One node took 17,400 events/s in 50 requests/s for 10 s on each store at the same time, both in memory, twice. The noise exceeds the difference:
+
+| store | commits/s | acknowledgement p50 | p99 | send to visible p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| Directory | 46, 47 | 35, 28 ms | 96, 131 ms | 65, 46 ms | 394, 323 ms |
+| MinIO | 48, 38 | 23, 65 ms | 90, 170 ms | 34, 93 ms | 114, 237 ms |
 
 ## The HTTP client
 
@@ -56,6 +63,7 @@ once the newest is 10 ms old, so on a slow store nearly every request is a group
 | --- | --- | --- | --- | --- | --- |
 | Up to 8 (as built) | 96 | 365 | 5.8 | $1,891 | 401, 1,629 ms |
 | The same, on busier cores | 76 | 265 | 4.4 | $1,523 | 547, 1,220 ms |
+| The same, on busier cores still | 71 | 220 | 3.6 | $1,445 | 690, 1,551 ms |
 | 1 | 21 | 63 | 7.2 | $608 | 463, 793 ms |
 
 The last row is one more condition in `IngestService.canStartGroup`. Its saving is overstated, since slow commits make larger groups: on an idle
