@@ -11,7 +11,7 @@ import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * Writes the {@code columns} and {@code rows} members of a JSON answer. Each thread reuses one
- * instance, and does not block between the start and the end of a result.
+ * instance, whose buffer therefore stays in the CPU caches.
  */
 final class JsonWriter extends RowFormatter {
   static final int FLUSH_BYTE_COUNT = 7 * 1024;
@@ -24,6 +24,27 @@ final class JsonWriter extends RowFormatter {
           return new JsonWriter();
         }
       };
+
+  /** The JSON of a result while it is in the buffer of {@code writer}; only that thread uses it. */
+  record BufferedJson(JsonWriter writer, long startCount) {
+    void writeTo(ByteBuf target) {
+      getUnchangedWriter().writeBufferedBytes(target);
+    }
+
+    byte[] copyBytes() {
+      return getUnchangedWriter().copyBufferedBytes();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private JsonWriter getUnchangedWriter() {
+      if (writer != WRITERS.get() || writer.startCount != startCount) {
+        throw new IllegalStateException("a transient result was kept without retainJson");
+      }
+      return writer;
+    }
+  }
+
+  private long startCount;
 
   private JsonWriter() {
     super(true);
@@ -42,6 +63,7 @@ final class JsonWriter extends RowFormatter {
   /** Returns this thread's writer, positioned at the first row. */
   static JsonWriter startJson(ResultShape shape, DimensionValue[] keyValues) {
     JsonWriter writer = WRITERS.get();
+    writer.startCount++;
     writer.reset();
     writer.startRows(shape.layout(), keyValues);
     writer.appendBytes(shape.jsonHeader());
@@ -61,12 +83,10 @@ final class JsonWriter extends RowFormatter {
     writer.reset();
   }
 
-  /** Returns all that was written since {@link #startJson}. */
-  byte[] finishJson() {
+  /** Ends the JSON, which stays in this writer until its thread starts the next. */
+  BufferedJson finishJson() {
     endRows();
-    byte[] json = copyBufferedBytes();
-    reset();
-    return json;
+    return new BufferedJson(this, startCount);
   }
 
   @Override

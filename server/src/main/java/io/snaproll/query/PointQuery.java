@@ -86,7 +86,8 @@ public final class PointQuery {
   }
 
   /**
-   * Returns the result of a plan that {@link #isComplete}.
+   * Returns the result of a plan that {@link #isComplete}, which may be transient; see {@link
+   * QueryResult}.
    *
    * @throws SnapshotUnavailableException if the snapshot has been released meanwhile
    */

@@ -12,7 +12,11 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The ordered and limited rows of a query, or only their JSON or their source. Immutable. */
+/**
+ * The ordered and limited rows of a query, or only their JSON or their source. Immutable, except
+ * that the result of a {@link PointQuery} is <em>transient</em> until {@link #retainJson}: only its
+ * thread may use it, and only until that formats another.
+ */
 public final class QueryResult {
   private static final int MAX_JSON_ROW_COUNT = 1_000_000;
 
@@ -21,6 +25,7 @@ public final class QueryResult {
   private final @Nullable Rows rows;
   private final int[] order;
   private final @Nullable RowStream stream;
+  private JsonWriter.@Nullable BufferedJson bufferedJson;
   private volatile byte @Nullable [] retainedJson;
 
   private QueryResult(
@@ -32,9 +37,9 @@ public final class QueryResult {
     this.stream = stream;
   }
 
-  static QueryResult ofJson(Query query, byte[] json, int rowCount) {
+  static QueryResult ofJson(Query query, JsonWriter.BufferedJson json, int rowCount) {
     QueryResult result = new QueryResult(query, rowCount, null, IntArrays.EMPTY_ARRAY, null);
-    result.retainedJson = json;
+    result.bufferedJson = json;
     return result;
   }
 
@@ -82,14 +87,20 @@ public final class QueryResult {
     byte[] json = retainedJson;
     if (json != null) {
       target.writeBytes(json);
+    } else if (bufferedJson != null) {
+      bufferedJson.writeTo(target);
     } else {
       JsonWriter.write(query.shape(), Objects.requireNonNull(rows), order, target);
     }
   }
 
-  /** Formats the JSON once, for a result that will be written many times. */
+  /** Formats the JSON once, for a result that will be written later or many times. */
   public void retainJson() {
     if (retainedJson != null || query.keepsRows()) {
+      return;
+    }
+    if (bufferedJson != null) {
+      retainedJson = bufferedJson.copyBytes();
       return;
     }
     ByteBuf json = ByteBufAllocator.DEFAULT.ioBuffer(JsonWriter.FLUSH_BYTE_COUNT);

@@ -123,8 +123,12 @@ abstract sealed class RowFormatter implements RowSink permits JsonWriter, CsvWri
     return length;
   }
 
-  final void flush(ByteBuf target) {
+  final void writeBufferedBytes(ByteBuf target) {
     target.writeBytes(buffer, 0, length);
+  }
+
+  final void flush(ByteBuf target) {
+    writeBufferedBytes(target);
     length = 0;
   }
 

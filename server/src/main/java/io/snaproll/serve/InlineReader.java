@@ -28,6 +28,7 @@ final class InlineReader {
     this.replicator = replicator;
   }
 
+  /** The answer to a single query may be transient; see {@link QueryResult}. */
   @Nullable Answer tryRead(List<Query> queries, ReadOptions options) {
     ServedShards served = replicator.getServed();
     if (served.snapshotId() < options.minSnapshot()
@@ -76,6 +77,9 @@ final class InlineReader {
       PointQuery plan = plans[i];
       if (plan != null) {
         QueryResult result = plan.execute();
+        if (results.length > 1) {
+          result.retainJson();
+        }
         resultCache.offer(queries.get(i), snapshotId, result);
         results[i] = result;
       }

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The formatted results of popular cheap queries. A result is found only at its own snapshot, so no
  * answer is staler for it. The cache is direct-mapped, and admits a query the second time in a row
- * that it misses its slot, so that rare queries are not copied. Threads share it without
- * synchronization: entries are immutable, and a lost update costs one execution.
+ * that it misses its slot at one snapshot, because a copy costs nearly as much as an execution.
+ * Threads share it without synchronization: entries are immutable, and a lost update costs one
+ * execution.
  */
 final class ResultCache {
   private static final int SLOT_COUNT = 2_048;
@@ -21,15 +22,15 @@ final class ResultCache {
   private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
 
   /**
-   * For each slot, the hash of the key that missed it last, and then a tag of its entry, so that a
+   * For each slot, the tag of the query that missed it last, and then that of its entry, so that a
    * miss loads no other cache line.
    */
-  private final int[] hashes = new int[2 * SLOT_COUNT];
+  private final int[] tags = new int[2 * SLOT_COUNT];
 
   @Nullable QueryResult find(Query query, long snapshotId) {
     String key = query.cacheKey();
     int slot = getSlot(key);
-    Entry entry = hashes[2 * slot + 1] == computeTag(key, snapshotId) ? entries[slot] : null;
+    Entry entry = tags[2 * slot + 1] == computeTag(key, snapshotId) ? entries[slot] : null;
     return entry != null && entry.snapshotId() == snapshotId && entry.key().equals(key)
         ? entry.result()
         : null;
@@ -39,12 +40,13 @@ final class ResultCache {
   void offer(Query query, long snapshotId, QueryResult result) {
     String key = query.cacheKey();
     int slot = getSlot(key);
-    if (hashes[2 * slot] != key.hashCode()) {
-      hashes[2 * slot] = key.hashCode();
+    int tag = computeTag(key, snapshotId);
+    if (tags[2 * slot] != tag) {
+      tags[2 * slot] = tag;
     } else if (result.rowCount() <= MAX_ROW_COUNT && key.length() <= MAX_KEY_LENGTH) {
       result.retainJson();
       entries[slot] = new Entry(snapshotId, key, result);
-      hashes[2 * slot + 1] = computeTag(key, snapshotId);
+      tags[2 * slot + 1] = tag;
     }
   }
 

@@ -6,6 +6,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryParser;
+import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.rollup.Shard;
 import io.snaproll.schema.View;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The serve role: this node's rollup shards, and answers to any query. Thread-safe. */
@@ -71,8 +73,27 @@ public final class ServeService {
       List<Query> queries, ReadOptions options, Executor executor) {
     Answer inline = inlineReader.tryRead(queries, options);
     if (inline != null) {
+      inline.results().forEach(QueryResult::retainJson);
       return CompletableFuture.completedFuture(inline);
     }
+    return readCoordinated(queries, options, executor);
+  }
+
+  /**
+   * Like {@link #read}, for one query whose answer only {@code encoder} uses, and only during its
+   * call. That spares a point query a copy of its JSON.
+   */
+  public <T> CompletableFuture<T> readAndEncode(
+      Query query, Executor executor, Function<Answer, T> encoder) {
+    List<Query> queries = List.of(query);
+    Answer inline = inlineReader.tryRead(queries, query.options());
+    return inline != null
+        ? CompletableFuture.completedFuture(encoder.apply(inline))
+        : readCoordinated(queries, query.options(), executor).thenApply(encoder);
+  }
+
+  private CompletableFuture<Answer> readCoordinated(
+      List<Query> queries, ReadOptions options, Executor executor) {
     Supplier<CompletableFuture<Answer>> reader =
         () ->
             new CoordinatedRead(

@@ -40,9 +40,8 @@ final class QueryEndpoints {
       throw RequestException.invalid("format=csv needs HTTP/1.1; the request is HTTP/1.0");
     }
     node.getQuerySample().offer(query);
-    return serve
-        .read(List.of(query), query.options(), request.eventLoop())
-        .thenApply(answer -> encode(request, query, answer));
+    return serve.readAndEncode(
+        query, request.eventLoop(), answer -> encode(request, query, answer));
   }
 
   CompletableFuture<ApiResponse> postQueries(ApiRequest request) {

@@ -57,6 +57,25 @@ final class QueryResultTest {
   }
 
   @Test
+  void transientResultIsNeverConfusedWithALaterOne() {
+    fixture.addRow(1, 0, "USD", 5);
+    fixture.addRow(2, 0, "USD", 7);
+    long id = fixture.commitSnapshot();
+    String text = "daily?day=1970-01-01&group_by=currency&seller_id=";
+    QueryResult retained = fixture.runQuery(text + 1, id);
+    retained.retainJson();
+    QueryResult overwritten = fixture.runQuery(text + 1, id);
+
+    assertThat(fixture.readRows(text + 2, id)).isEqualTo("[[\"USD\",1,7]]");
+
+    assertThat(RollupFixture.formatJson(retained)).endsWith("[[\"USD\",1,5]]");
+    assertThat(
+            catchThrowableOfType(
+                IllegalStateException.class, () -> RollupFixture.formatJson(overwritten)))
+        .hasMessageContaining("transient");
+  }
+
+  @Test
   void streamedExportKeepsItsSnapshotOrFails() {
     for (int group = 0; group < 5_000; group++) {
       fixture.addRow(group / 10, group % 10, "USD", group);

@@ -82,6 +82,24 @@ class ServeServiceTest {
   }
 
   @Test
+  void eachResultOfAnInlinePageIsItsOwn() throws Exception {
+    node.waitUntilVisible(node.commitRows(1, 1));
+    List<Query> queries =
+        List.of(
+            serve.parse(Caller.LOCAL, "totals?group_by=label"),
+            serve.parse(Caller.LOCAL, "totals?group_by=label&limit=0"));
+
+    List<QueryResult> results =
+        CompletableFuture.completedFuture(queries.getFirst().options())
+            .thenComposeAsync(options -> serve.read(queries, options, executor), executor)
+            .join()
+            .results();
+
+    assertThat(formatJson(results.getFirst())).doesNotEndWith("[]");
+    assertThat(formatJson(results.getLast())).endsWith("[]");
+  }
+
+  @Test
   void answersInTheCallingThreadOnlyAtARecentSnapshot() throws Exception {
     long oldId = node.commitRows(1, 1);
     for (int i = 0; i < 20; i++) {
