@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param drainedMembers processes that own nothing unless no other member has the role. One that is
  *     removed stays listed until the next drain, so that a pause does not undo its drain.
+ * @param homeBucketOwners the bucket owners when the last new node got buckets. A node that returns
+ *     gets these buckets back, because its disk may hold terabytes of them.
  */
 public record Membership(
     List<Member> members,
     List<Member> drainedMembers,
     List<List<String>> bucketOwners,
+    List<List<String>> homeBucketOwners,
     List<List<String>> shardOwners) {
   private static final int BUCKET_REPLICA_COUNT = 2;
 
@@ -31,6 +37,7 @@ public record Membership(
     return new Membership(
         List.of(),
         List.of(),
+        Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.shardCount(), List.of()));
   }
@@ -104,12 +111,42 @@ public record Membership(
   }
 
   private Membership rebalance(List<Member> updated, List<Member> drained, LakeConfig config) {
-    Membership unbalanced = new Membership(updated, drained, bucketOwners, shardOwners);
+    Membership unbalanced =
+        new Membership(updated, drained, bucketOwners, homeBucketOwners, shardOwners);
+    List<Member> mergers = unbalanced.listCandidates(Role.MERGE);
+    List<List<String>> newBucketOwners =
+        assign(returnHomeBuckets(mergers), mergers, BUCKET_REPLICA_COUNT);
+    boolean hasNewOwner =
+        !collectNodeIds(homeBucketOwners).containsAll(collectNodeIds(newBucketOwners));
     return new Membership(
         updated,
         drained,
-        assign(bucketOwners, unbalanced.listCandidates(Role.MERGE), BUCKET_REPLICA_COUNT),
+        newBucketOwners,
+        hasNewOwner ? newBucketOwners : homeBucketOwners,
         assign(shardOwners, unbalanced.listCandidates(Role.SERVE), config.replicaCount()));
+  }
+
+  /** Returns the bucket owners, with each returning merger in place of its substitutes. */
+  private List<List<String>> returnHomeBuckets(List<Member> mergers) {
+    Set<String> returningIds = new HashSet<>(mergers.stream().map(Member::nodeId).toList());
+    returningIds.removeAll(collectNodeIds(bucketOwners));
+    List<List<String>> result = new ArrayList<>();
+    for (int bucketId = 0; bucketId < bucketOwners.size(); bucketId++) {
+      List<String> homeIds = homeBucketOwners.get(bucketId);
+      List<String> owners = new ArrayList<>(bucketOwners.get(bucketId));
+      homeIds.stream().filter(returningIds::contains).forEach(owners::add);
+      for (int i = owners.size() - 1; owners.size() > BUCKET_REPLICA_COUNT; i--) {
+        if (!homeIds.contains(owners.get(i))) {
+          owners.remove(i);
+        }
+      }
+      result.add(owners);
+    }
+    return result;
+  }
+
+  private static Set<String> collectNodeIds(List<List<String>> owners) {
+    return owners.stream().flatMap(List::stream).collect(Collectors.toSet());
   }
 
   /** Returns owners whose loads differ by at most one, moving few replicas from {@code current}. */

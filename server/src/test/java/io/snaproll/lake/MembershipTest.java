@@ -59,6 +59,24 @@ class MembershipTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6, 8})
+  void returningNodeGetsItsOwnBucketsBack(int nodeCount) {
+    LakeConfig config = LakeConfigs.create(2);
+    Membership full = Membership.createEmpty(config);
+    for (int i = 0; i < nodeCount; i++) {
+      full = full.add(createMember(i), config);
+    }
+    for (Member member : full.members()) {
+      Membership returned = full.remove(member, config).add(member, config);
+      for (Member other : full.members()) {
+        assertThat(returned.getBucketIds(other.nodeId()))
+            .as("buckets of %s after %s returned", other.nodeId(), member.nodeId())
+            .isEqualTo(full.getBucketIds(other.nodeId()));
+      }
+    }
+  }
+
   @Test
   void drainOutlastsARemovalAndEndsWithARestart() {
     LakeConfig config = LakeConfigs.create(2);
