@@ -40,7 +40,7 @@ final class ArchitectureTest {
           Set.of("access"),
           Set.of("change", "lake"),
           Set.of("cluster", "datafile", "rollup", "verify"),
-          Set.of("ingest", "maintenance", "merge", "query"),
+          Set.of("iceberg", "ingest", "maintenance", "merge", "query"),
           Set.of("serve"),
           Set.of("server"),
           Set.of("cli"));

@@ -25,6 +25,9 @@ public final class Maintenance {
   private static final int PACK_CHECKS_PER_INTERVAL = 10;
   private static final int INTERVALS_PER_DISCARD = 60;
 
+  /** Iceberg readers see only packs, so a lake with few events is packed too. */
+  private static final int MAX_UNPACKED_INTERVAL_COUNT = 30;
+
   /** Keeps the log entries of packs and merges from filling the next pack. */
   private static final double MIN_PACK_SCALE = 0.005;
 
@@ -51,7 +54,12 @@ public final class Maintenance {
     double scale = Math.min(1, (double) intervalMillis / DEFAULT_INTERVAL_MILLIS);
 
     Executor packExecutor = createExecutor("pack");
-    Packer packer = new Packer(cluster, packExecutor, Math.max(scale * scale, MIN_PACK_SCALE));
+    Packer packer =
+        new Packer(
+            cluster,
+            packExecutor,
+            Math.max(scale * scale, MIN_PACK_SCALE),
+            intervalMillis * MAX_UNPACKED_INTERVAL_COUNT);
     long packCheckMillis = Math.ceilDiv(intervalMillis, PACK_CHECKS_PER_INTERVAL);
     repeat("pack", packExecutor, packCheckMillis, packer);
     PackMerger merger = new PackMerger(cluster, scale);
@@ -66,12 +74,25 @@ public final class Maintenance {
       Job job = () -> deletePool.forEach(source.listGarbage(), store::delete);
       repeat("garbage", intervalMillis, job);
     }
-    Job discard =
-        () -> {
-          store.discardIncompleteWrites();
-          return Job.done();
-        };
-    repeat("discard", intervalMillis * INTERVALS_PER_DISCARD, discard);
+    repeat(
+        "discard", intervalMillis * INTERVALS_PER_DISCARD, toJob(store::discardIncompleteWrites));
+  }
+
+  /** Blocking work on the store, which an IOException only postpones. */
+  public interface StoreTask {
+    void run() throws IOException;
+  }
+
+  /** Runs {@code task} in each interval in which this node leads. */
+  public void startTask(String jobName, StoreTask task) {
+    repeat(jobName, intervalMillis, toJob(task));
+  }
+
+  private static Job toJob(StoreTask task) {
+    return () -> {
+      task.run();
+      return Job.done();
+    };
   }
 
   /** Returns how many runs of a job the store has failed in this process. */

@@ -37,11 +37,16 @@ final class Packer implements Job {
   private final Executor executor;
   private final StorePool readPool;
   private final double minFullness;
+  private final long maxAgeMillis;
   private long previousLatestId;
   private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
 
-  /** Packs once any of the targets, multiplied by {@code minFullness}, is reached. */
-  Packer(Cluster cluster, Executor executor, double minFullness) {
+  /**
+   * Packs once any of the targets, multiplied by {@code minFullness}, is reached, or an event has
+   * waited for {@code maxAgeMillis}.
+   */
+  Packer(Cluster cluster, Executor executor, double minFullness, long maxAgeMillis) {
+    this.maxAgeMillis = maxAgeMillis;
     this.cluster = cluster;
     this.executor = executor;
     this.minFullness = minFullness;
@@ -92,7 +97,15 @@ final class Packer implements Job {
               Math.max(rowCount / TARGET_ROW_COUNT, sizeBytes / TARGET_BYTES),
               Math.max(fileCount / TARGET_FILE_COUNT, snapshots.size() / TARGET_SNAPSHOT_COUNT));
     }
-    return fullness >= minFullness ? snapshots : List.of();
+    return fullness >= minFullness || snapshots.stream().anyMatch(this::hasOldEvents)
+        ? snapshots
+        : List.of();
+  }
+
+  /** By the wall clock, since the log's clock stands still in an idle lake. */
+  private boolean hasOldEvents(Snapshot snapshot) {
+    return !snapshot.files().isEmpty()
+        && cluster.environment().currentTimeMillis() - snapshot.commitTimeMillis() >= maxAgeMillis;
   }
 
   private CompletableFuture<Outcome> writePack(

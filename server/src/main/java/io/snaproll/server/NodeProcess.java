@@ -8,6 +8,7 @@ import io.netty.util.ResourceLeakDetector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.TcpTransport;
+import io.snaproll.iceberg.IcebergPublisher;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeService;
@@ -101,6 +102,8 @@ public final class NodeProcess {
       InetSocketAddress address = new InetSocketAddress(listener.address(), options.port());
       try (HttpServer server = new HttpServer(router, address, security.clientTls(), environment)) {
         node.start();
+        node.getMaintenance()
+            .startTask("iceberg", new IcebergPublisher(node.getCluster())::publishIfDue);
         LOG.atInfo()
             .addKeyValue("url", self.formatUrl())
             .addKeyValue("roles", self.roles())
