@@ -1,5 +1,7 @@
 # Exact top N without reading every seller
 
+`point-queries.md` has the later work on the slow cases.
+
 ## Problem
 
 A node gets 1,000 rankings a second over 1 to 30 days, and 440 of them missed the cache of answers,

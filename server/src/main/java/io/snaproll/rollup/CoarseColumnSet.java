@@ -18,6 +18,11 @@ final class CoarseColumnSet {
   private static final int MEMORY_SHARE_DIVISOR = 4;
   private static final long MIN_BUDGET_BYTES = 128 * 1024;
 
+  /**
+   * One call reads about this many cells, so that a long ranking of a large table delays no apply.
+   */
+  private static final int MAX_READ_CELL_COUNT = 200_000;
+
   private record Key(long startTime, int accumulatorIndex) {}
 
   private final Set<Key> requests = ConcurrentHashMap.newKeySet();
@@ -63,10 +68,15 @@ final class CoarseColumnSet {
 
   private void createColumns(Table table, long availableBytes) {
     long sizeBytes = CoarseColumns.estimateSizeBytes(table.dictionary().catalog().seriesCount());
+    long readCellCount = 0;
     for (Key key : List.copyOf(requests)) {
+      if (readCellCount >= MAX_READ_CELL_COUNT) {
+        return;
+      }
       if (sizeBytes <= availableBytes && idleUpdateCounts.putIfAbsent(key, 0) == null) {
         buildColumns(table, getPage(table, key), key.accumulatorIndex);
         availableBytes -= sizeBytes;
+        readCellCount += getPage(table, key).cellCount();
       }
       requests.remove(key);
     }
