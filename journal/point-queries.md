@@ -49,10 +49,11 @@ Runs of one build differ by up to 3 us, so the changes could be separated only b
 
 ## Wrong guesses
 
-- Allocation was blamed. A seller series now allocates 1.6 KB instead of about 7, and the collector's threads take
+- Allocation was blamed. Executing and formatting a seller series now allocates 1.6 KB, and the collector's threads take
   0.4 to 0.6 us as before (0.3 to 0.9).
 - A row was expected to cost 20 ns. It costs 2.6 us a tile for an estimated 30 to 40 formatted rows, of which the digits
-  are 1.0. A table of four digits was not tried.
+  are 1.0. After the runs above, a table of four digits replaced the arithmetic on eight: in a loop that evicts the L1 cache,
+  160 integers took 0.71 to 1.18 us instead of 1.01 to 1.59, less in each of eight alternations.
 - The 0.9 us in `retainJson` was taken for the cost of the copy. Part of it was probably a stall that any next store pays.
 
 What is left of execution is flat: cache misses on directories and slabs 1.7 us, on the shards' objects 1.3, formatting
@@ -67,8 +68,8 @@ What is left of execution is flat: cache misses on directories and slabs 1.7 us,
 | Bytes for each group: standard, dense, sparse, 150 currencies | 60, 44, 83, 105 | 37, 22, 56, 62 | Totals of 32 bits, less spare room, two leaders for a rare unit |
 | Seller total at a 60 s old pin, us | 100-116 | 32-44 | Consolidating a pin's records while they are still in the window |
 | Top 10 of equal sellers at that pin, ms | 88-104 | 14-30 | That, and undoing only the ranked accumulator |
-| Top 10 over 760 sparse days, ms | 82-87 | 15-28 | Passing over directories instead of probing them; skipping leaders that cannot prune halved it again |
-| First top 10 of equal sellers, ms | 3.8-4.5 | 1.3-3.5 | The same pass. A version with branches in its loop took 5 to 6. |
+| Top 10 over 760 sparse days, ms | 82-87 | 15-28 | Passing over directories instead of probing them, and skipping leaders that cannot prune |
+| First top 10 of equal sellers, ms | 3.8-4.5 | 1.3-3.5 | The same pass, without branches in its loop |
 
 The last three still miss 1 ms. The cost estimate now counts a query's actual series, so a seller with 150 currencies
 leaves the event loop; it then has no cache of answers.
