@@ -136,6 +136,41 @@ paths:
                       results: { type: array, items: { $ref: "#/components/schemas/Result" } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/sql:
+    post:
+      operationId: querySql
+      summary: Answers one SELECT; see sql.md. A refusal of the SQL has its SQLSTATE in the Sql-State header.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query]
+              additionalProperties: false
+              properties:
+                query: { type: string, maxLength: 65536 }
+                parameters: { type: array, items: { type: [string, integer, boolean, array, "null"] } }
+                min_snapshot: { $ref: "#/components/schemas/Count" }
+                snapshot: { $ref: "#/components/schemas/Count" }
+                tag: { type: string }
+                max_staleness_ms: { $ref: "#/components/schemas/Count" }
+            example:
+              query: SELECT currency, SUM(net_cents) FROM seller_daily_revenue WHERE seller_id = $1 GROUP BY 1
+              parameters: [42]
+      responses:
+        "200":
+          description: The rows.
+          headers:
+            Snapshot-Id: { $ref: "#/components/headers/SnapshotId" }
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/AnswerSnapshot"
+                  - $ref: "#/components/schemas/Result"
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/pins:
     post:
       operationId: createPin

@@ -42,10 +42,13 @@ final class ArchitectureTest {
           Set.of("cluster", "datafile", "rollup", "verify"),
           Set.of("iceberg", "ingest", "maintenance", "merge", "query"),
           Set.of("serve"),
+          Set.of("sql"),
+          Set.of("postgres"),
           Set.of("server"),
           Set.of("cli"));
 
-  private static final Set<String> EXACT_PACKAGES = Set.of("schema", "change", "merge", "rollup");
+  private static final Set<String> EXACT_PACKAGES =
+      Set.of("schema", "change", "merge", "rollup", "sql", "postgres");
   private static final Pattern FLOATING_OPCODE =
       Pattern.compile("[DF](A?LOAD|A?STORE|CONST|ADD|SUB|MUL|DIV|REM|NEG|CMP|RETURN|2).*|.2[DF]");
   private static final Pattern FLOATING_DESCRIPTOR =

@@ -78,6 +78,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--tiles", description = "The tile mix: ${COMPLETION-CANDIDATES}.")
   private TileMix tileMix = TileMix.STANDARD;
 
+  @Option(names = "--protocol", description = "How tiles reach snaproll: ${COMPLETION-CANDIDATES}.")
+  private TileProtocol protocol = TileProtocol.HTTP;
+
   @Mixin private final EventRateOptions eventOptions = new EventRateOptions();
 
   @Option(
@@ -210,13 +213,16 @@ final class BenchCommand implements Callable<Integer> {
                     ClusterEndpoints.createForRunningCluster(nodeUrls, ingestUrls),
                     lake,
                     List.of());
-        yield new SnaprollServer(cluster, launcher, processes, marketplace);
+        yield new SnaprollServer(cluster, launcher, processes, marketplace, protocol);
       }
     };
   }
 
   private void validateOptions() throws IOException {
     eventOptions.validateRates(spec);
+    requireOption(
+        protocol == TileProtocol.HTTP || (serverKind == Server.Kind.SNAPROLL && nodeUrls.isEmpty()),
+        "--protocol=" + protocol + " needs --server=snaproll, and no --url");
     requireOption(
         ingestRequestSizes.stream().allMatch(size -> size <= MAX_EVENTS_PER_REQUEST),
         "--ingest=%s must be at most %d".formatted(ingestRequestSizes, MAX_EVENTS_PER_REQUEST));

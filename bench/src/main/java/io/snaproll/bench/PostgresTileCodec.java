@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +18,8 @@ import org.jspecify.annotations.Nullable;
  * others report their session's token, since one server never answers from an older state.
  */
 final class PostgresTileCodec implements TileCodec {
-  private static final int PROTOCOL_VERSION = 3 << 16;
   private static final int INTEGER_TYPE_OID = 23;
   private static final int BINARY_FORMAT = 1;
-  private static final int HEADER_LENGTH = 1 + Integer.BYTES;
   private static final String SNAPSHOT_STATEMENT = "snapshot";
 
   private final boolean isTopPrecomputed;
@@ -61,94 +58,54 @@ final class PostgresTileCodec implements TileCodec {
     if (isSampled) {
       writeExecution(SNAPSHOT_STATEMENT, new int[0], output);
     }
-    endMessage(startMessage('S', output), output);
+    PostgresMessages.writeSync(output);
     pendingReadyMessageCount++;
   }
 
   /** The server trusts local connections, so nothing needs to wait for its greeting. */
   private void writeStartup(ByteBuf output) {
-    int lengthIndex = output.writerIndex();
-    output.writeInt(0).writeInt(PROTOCOL_VERSION);
-    Stream.of("user", PostgresProcess.USER, "default_transaction_isolation", "repeatable read", "")
-        .forEach(text -> writeString(text, output));
-    endMessage(lengthIndex, output);
+    PostgresMessages.writeStartup(
+        output, "user", PostgresProcess.USER, "default_transaction_isolation", "repeatable read");
     pendingReadyMessageCount++;
-    writeParse(SNAPSHOT_STATEMENT, PostgresQueries.SNAPSHOT_QUERY, 0, output);
+    PostgresMessages.writeParse(
+        SNAPSHOT_STATEMENT, PostgresQueries.SNAPSHOT_QUERY, 0, INTEGER_TYPE_OID, output);
     for (TileType type : TileType.ALL) {
       String query = PostgresQueries.formatQuery(type, isTopPrecomputed);
-      writeParse(
-          type.name(), query, PostgresQueries.FIXED_PARAMETER_COUNT + type.sellerCount, output);
+      int parameterCount = PostgresQueries.FIXED_PARAMETER_COUNT + type.sellerCount;
+      PostgresMessages.writeParse(type.name(), query, parameterCount, INTEGER_TYPE_OID, output);
     }
   }
 
-  private static void writeParse(String name, String query, int parameterCount, ByteBuf output) {
-    int lengthIndex = startMessage('P', output);
-    writeString(name, output);
-    writeString(query, output);
-    output.writeShort(parameterCount);
-    for (int index = 0; index < parameterCount; index++) {
-      output.writeInt(INTEGER_TYPE_OID);
-    }
-    endMessage(lengthIndex, output);
-  }
-
-  /** Writes Bind and Execute for the unnamed portal, without a row limit. */
   private static void writeExecution(String statementName, int[] parameters, ByteBuf output) {
-    int lengthIndex = startMessage('B', output);
-    writeString("", output);
-    writeString(statementName, output);
-    output.writeShort(1).writeShort(BINARY_FORMAT).writeShort(parameters.length);
+    int lengthIndex =
+        PostgresMessages.startBind(statementName, BINARY_FORMAT, parameters.length, output);
     for (int parameter : parameters) {
       output.writeInt(Integer.BYTES).writeInt(parameter);
     }
-    output.writeShort(1).writeShort(BINARY_FORMAT);
-    endMessage(lengthIndex, output);
-    lengthIndex = startMessage('E', output);
-    writeString("", output);
-    endMessage(lengthIndex, output.writeInt(0));
-  }
-
-  /** Returns the index of the message's length field. */
-  private static int startMessage(char type, ByteBuf output) {
-    return output.writeByte(type).writeInt(0).writerIndex() - Integer.BYTES;
-  }
-
-  private static void endMessage(int lengthIndex, ByteBuf output) {
-    output.setInt(lengthIndex, output.writerIndex() - lengthIndex);
-  }
-
-  private static void writeString(String text, ByteBuf output) {
-    output.writeCharSequence(text, UTF_8);
-    output.writeByte(0);
+    PostgresMessages.endBindAndExecute(lengthIndex, BINARY_FORMAT, output);
   }
 
   @Override
   public boolean readResponse(ByteBuf bytes) {
-    response.writeBytes(bytes);
-    while (response.readableBytes() >= HEADER_LENGTH) {
-      int start = response.readerIndex();
-      int end = start + 1 + response.getInt(start + 1);
-      if (end > response.writerIndex()) {
-        break;
-      }
-      byte type = response.getByte(start);
-      if (type == 'E') {
-        String fields =
-            response.toString(start + HEADER_LENGTH, end - start - HEADER_LENGTH, UTF_8);
-        throw new RunFailedException(
-            "PostgreSQL failed %s: %s"
-                .formatted(requireNonNull(tile).formatTarget(), fields.replace('\0', ' ')));
-      } else if (type == 'Z') {
-        pendingReadyMessageCount--;
-      } else if (type == 'D' && isSampled) {
-        sampledRows.add(readRow(response.skipBytes(HEADER_LENGTH)));
-      }
-      response.readerIndex(end);
-    }
+    PostgresMessages.readMessages(response.writeBytes(bytes), this::handleMessage);
     if (pendingReadyMessageCount == 0 && isSampled) {
       snapshotId = sampledRows.removeLast()[0];
     }
     return pendingReadyMessageCount == 0;
+  }
+
+  private void handleMessage(byte type, ByteBuf content, int length) {
+    if (type == 'E') {
+      throw new RunFailedException(
+          "PostgreSQL failed %s: %s"
+              .formatted(
+                  requireNonNull(tile).formatTarget(),
+                  content.readString(length, UTF_8).replace('\0', ' ')));
+    } else if (type == 'Z') {
+      pendingReadyMessageCount--;
+    } else if (type == 'D' && isSampled) {
+      sampledRows.add(readRow(content));
+    }
   }
 
   private static long[] readRow(ByteBuf row) {

@@ -13,12 +13,18 @@ final class SnaprollServer implements Server {
   final BenchCluster cluster;
   final ApiClient client;
 
+  private final TileProtocol protocol;
   private final Launcher launcher;
   private final ProcessGroup processes;
   private final ClusterClient clusterClient;
 
   SnaprollServer(
-      BenchCluster cluster, Launcher launcher, ProcessGroup processes, Marketplace marketplace) {
+      BenchCluster cluster,
+      Launcher launcher,
+      ProcessGroup processes,
+      Marketplace marketplace,
+      TileProtocol protocol) {
+    this.protocol = protocol;
     this.cluster = cluster;
     this.launcher = launcher;
     this.processes = processes;
@@ -40,7 +46,7 @@ final class SnaprollServer implements Server {
       if (!ApiClient.JSON.readTree(client.query(0, target, -1).body()).required("rows").isEmpty()) {
         throw new RunFailedException(
             "the cluster at %s already has rows in %s; the benchmark needs an empty lake"
-                .formatted(getTileUrls().getFirst(), view.getName()));
+                .formatted(cluster.endpoints().servingUrls().getFirst(), view.getName()));
       }
     }
     out.println(workload.loadHistory(clusterClient.getHistoryRequestCount()));
@@ -48,7 +54,15 @@ final class SnaprollServer implements Server {
 
   @Override
   public List<URI> getTileUrls() {
-    return cluster.endpoints().servingUrls();
+    List<URI> urls = cluster.endpoints().servingUrls();
+    return protocol == TileProtocol.HTTP
+        ? urls
+        : urls.stream().map(SnaprollServer::toSqlUrl).toList();
+  }
+
+  private static URI toSqlUrl(URI httpUrl) {
+    return URI.create(
+        "postgresql://" + httpUrl.getHost() + ":" + (httpUrl.getPort() + SqlTileCodec.PORT_OFFSET));
   }
 
   @Override
@@ -58,7 +72,9 @@ final class SnaprollServer implements Server {
 
   @Override
   public TileCodec createCodec(URI tileUrl) {
-    return cluster.endpoints().createCodec(tileUrl);
+    return protocol == TileProtocol.HTTP
+        ? cluster.endpoints().createCodec(tileUrl)
+        : new SqlTileCodec(protocol == TileProtocol.SQL);
   }
 
   @Override
@@ -78,7 +94,9 @@ final class SnaprollServer implements Server {
     out.println(
         lake == null
             ? "verify: skipped, because --lake was not given"
-            : "verify: " + launcher.runVerify(processes, lake, getTileUrls().getFirst()));
+            : "verify: "
+                + launcher.runVerify(
+                    processes, lake, cluster.endpoints().servingUrls().getFirst()));
   }
 
   @Override

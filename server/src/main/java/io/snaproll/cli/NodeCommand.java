@@ -36,7 +36,7 @@ final class NodeCommand extends BaseCommand {
       names = "--port",
       paramLabel = "P",
       required = true,
-      description = "HTTP port. Cluster traffic uses P+1, and P+2 is reserved.")
+      description = "HTTP port. Cluster traffic uses P+1, and the PostgreSQL protocol P+2.")
   private Integer port;
 
   @Option(

@@ -19,10 +19,15 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Netty set-up on epoll, or on the JDK's selector where the platform has no epoll. */
 public final class Sockets {
+  private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
   /** Without it, retransmission backoff keeps a link down for minutes after a partition heals. */
@@ -35,6 +40,17 @@ public final class Sockets {
         threadCount,
         new DefaultThreadFactory(name, true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Drops a task that outlives its event loop: an exception would stop the submitting node. */
+  public static Executor toExecutor(Executor eventLoop) {
+    return task -> {
+      try {
+        eventLoop.execute(task);
+      } catch (RejectedExecutionException e) {
+        LOG.debug("Dropping a request that outlived its server", e);
+      }
+    };
   }
 
   public static Channel listen(

@@ -88,6 +88,11 @@ final class AnswerEncoder {
             result.rowCount() * ESTIMATED_ROW_BYTES));
   }
 
+  /** Returns the start of a JSON answer, up to the comma before its results. */
+  static String formatEnvelope(Answer answer) {
+    return new String(getEnvelope(answer).jsonPrefix(), ISO_8859_1);
+  }
+
   private static Envelope getEnvelope(Answer answer) {
     Envelope envelope = lastEnvelope;
     if (envelope == null || !envelope.describes(answer)) {
@@ -107,7 +112,7 @@ final class AnswerEncoder {
         HttpResponseStatus.OK, envelope.headerLines(), body, null, body.readableBytes());
   }
 
-  private static ApiResponse nameSnapshot(Answer answer, ApiResponse response) {
+  static ApiResponse nameSnapshot(Answer answer, ApiResponse response) {
     return response.withHeader("Snapshot-Id", Long.toString(answer.snapshotId()));
   }
 }

@@ -21,6 +21,7 @@ import io.snaproll.access.Permission;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.schema.ValueText;
+import io.snaproll.sql.SqlService;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +40,7 @@ final class ApiRouter {
   static final String ROLLUPS_PREFIX = "/v1/rollups/";
   private static final String SEGMENT_PATTERN = "([^/]+)";
   private static final String QUERIES_PATH = "/v1/queries";
+  private static final String SQL_PATH = "/v1/sql";
 
   /** The second argument is the path's {@code *} segment, or empty. */
   interface Handler extends BiFunction<ApiRequest, String, CompletableFuture<ApiResponse>> {}
@@ -69,6 +71,7 @@ final class ApiRouter {
 
   private final HttpAuthenticator authenticator;
   private final EventEndpoints events;
+  private final SqlService sqlService;
   private final Route rollupRoute;
   private final List<Route> routes;
   private final RequestMetrics requestMetrics;
@@ -80,6 +83,8 @@ final class ApiRouter {
     this.authenticator = authenticator;
     requestMetrics = metrics.getRequestMetrics();
     events = new EventEndpoints(node);
+    sqlService = new SqlService(node.getCluster(), node::getServe);
+    SqlEndpoint sql = new SqlEndpoint(sqlService, node.getCluster().environment());
     QueryEndpoints queries = new QueryEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
     DrainEndpoints drains = new DrainEndpoints(node.getCluster());
@@ -98,6 +103,7 @@ final class ApiRouter {
         List.of(
             rollupRoute,
             new Route(POST, QUERIES_PATH, QUERY, (request, _) -> queries.postQueries(request)),
+            new Route(POST, SQL_PATH, QUERY, (request, _) -> sql.postSql(request)),
             new Route(POST, "/v1/tables/*/events", WRITE_EVENTS, events::postTableEvents),
             new Route(POST, "/v1/events", WRITE_EVENTS, (request, _) -> events.postEvents(request)),
             new Route(POST, "/v1/pins", PIN, (request, _) -> snapshots.createPin(request)),
@@ -126,6 +132,10 @@ final class ApiRouter {
         .toList();
   }
 
+  SqlService getSqlService() {
+    return sqlService;
+  }
+
   RequestMetrics getRequestMetrics() {
     return requestMetrics;
   }
@@ -146,7 +156,9 @@ final class ApiRouter {
   }
 
   static boolean isQuery(HttpRequest request) {
-    return request.uri().startsWith(ROLLUPS_PREFIX) || request.uri().startsWith(QUERIES_PATH);
+    return request.uri().startsWith(ROLLUPS_PREFIX)
+        || request.uri().startsWith(QUERIES_PATH)
+        || request.uri().startsWith(SQL_PATH);
   }
 
   /** Throws the refusal of a request that lacks a valid token, the permission or a known path. */

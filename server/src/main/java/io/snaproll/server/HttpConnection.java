@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.snaproll.cluster.Sockets;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.server.ApiRouter.Accepted;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,15 +66,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.router = router;
     this.budget = budget;
     this.shedder = shedder;
-    this.eventLoop =
-        task -> {
-          try {
-            eventLoop.execute(task);
-          } catch (RejectedExecutionException e) {
-            // The caller may be one of the node's threads, where an exception stops the process.
-            LOG.debug("Dropping a request that outlived the HTTP server", e);
-          }
-        };
+    this.eventLoop = Sockets.toExecutor(eventLoop);
   }
 
   @Override

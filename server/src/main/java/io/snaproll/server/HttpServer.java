@@ -15,9 +15,12 @@ import io.snaproll.runtime.ThreadPriority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +40,8 @@ final class HttpServer implements AutoCloseable {
   private final Duration stallTimeout;
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, LoadShedder> sheddersByEventLoop = new HashMap<>();
-  private final Channel listener;
+  private final List<Channel> listeners = new ArrayList<>();
+  private final int port;
 
   HttpServer(
       ApiRouter router,
@@ -76,17 +80,30 @@ final class HttpServer implements AutoCloseable {
           eventLoop.scheduleWithFixedDelay(
               shedder::beginIteration, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
-    listener =
-        Sockets.listen(eventLoops, address.getAddress(), address.getPort(), this::initialize);
+    port = addListener(address, this::initialize);
   }
 
   int getPort() {
-    return ((InetSocketAddress) listener.localAddress()).getPort();
+    return port;
+  }
+
+  /** Serves another protocol on the same event loops, and returns its port. */
+  int addListener(InetSocketAddress address, BiConsumer<Channel, LoadShedder> initializer)
+      throws IOException {
+    listeners.add(
+        Sockets.listen(
+            eventLoops,
+            address.getAddress(),
+            address.getPort(),
+            channel ->
+                initializer.accept(
+                    channel, requireNonNull(sheddersByEventLoop.get(channel.eventLoop())))));
+    return ((InetSocketAddress) listeners.getLast().localAddress()).getPort();
   }
 
   /** Stops accepting connections and waits for the requests in flight. */
   void drain(Duration timeout) throws InterruptedException {
-    listener.close().awaitUninterruptibly();
+    listeners.forEach(listener -> listener.close().awaitUninterruptibly());
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     do {
       Thread.sleep(DRAIN_POLL_INTERVAL);
@@ -98,7 +115,7 @@ final class HttpServer implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void initialize(Channel channel) {
+  private void initialize(Channel channel, LoadShedder shedder) {
     HttpDecoderConfig config =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_URL_BYTES + REQUEST_LINE_OVERHEAD_BYTES)
@@ -109,11 +126,7 @@ final class HttpServer implements AutoCloseable {
         .addLast(
             new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
             new HttpRequestDecoder(config),
-            new HttpConnection(
-                router,
-                budget,
-                requireNonNull(sheddersByEventLoop.get(channel.eventLoop())),
-                channel.eventLoop()));
+            new HttpConnection(router, budget, shedder, channel.eventLoop()));
     if (tls != null) {
       tls.secure(channel);
     }

@@ -14,11 +14,15 @@ import org.slf4j.LoggerFactory;
 /**
  * The protections that {@link ListenerSettings} ask for, which last as long as the process.
  *
+ * @param tokens null without a secret
  * @param peerTls null without a secret
  * @param clientTls null without a certificate
  */
 record ListenerSecurity(
-    HttpAuthenticator authenticator, @Nullable PeerTls peerTls, @Nullable TlsContext clientTls) {
+    HttpAuthenticator authenticator,
+    @Nullable TokenAuthenticator tokens,
+    @Nullable PeerTls peerTls,
+    @Nullable TlsContext clientTls) {
   private static final Logger LOG = LoggerFactory.getLogger(ListenerSecurity.class);
   private static final long RELOAD_INTERVAL_MILLIS = 5_000;
 
@@ -31,7 +35,7 @@ record ListenerSecurity(
     Secrets secrets = settings.secrets();
     if (secrets == null) {
       return new ListenerSecurity(
-          new SameOriginAuthenticator(settings.advertiseHost()), null, clientTls);
+          new SameOriginAuthenticator(settings.advertiseHost()), null, null, clientTls);
     }
     if (clientTls == null && !settings.address().isLoopbackAddress()) {
       LOG.warn("Without --tls-cert, tokens and answers cross the network in plain text");
@@ -39,7 +43,10 @@ record ListenerSecurity(
     TokenAuthenticator tokens =
         new TokenAuthenticator(secrets, lakeId, environment::currentTimeMillis);
     return new ListenerSecurity(
-        HttpAuthenticator.ofBearerTokens(tokens), PeerTls.create(secrets, lakeId), clientTls);
+        HttpAuthenticator.ofBearerTokens(tokens),
+        tokens,
+        PeerTls.create(secrets, lakeId),
+        clientTls);
   }
 
   private static TlsContext watchCertificate(

@@ -101,6 +101,15 @@ public final class NodeProcess {
           listener.secrets());
       InetSocketAddress address = new InetSocketAddress(listener.address(), options.port());
       try (HttpServer server = new HttpServer(router, address, security.clientTls(), environment)) {
+        PostgresListener.start(
+            server,
+            router.getSqlService(),
+            metrics.getRequestMetrics(),
+            new InetSocketAddress(
+                listener.address(), options.port() + PostgresListener.PORT_OFFSET),
+            security.tokens(),
+            security.clientTls(),
+            PostgresListener.TIMEOUT);
         node.start();
         node.getMaintenance()
             .startTask("iceberg", new IcebergPublisher(node.getCluster())::publishIfDue);

@@ -49,7 +49,7 @@ final class QueryEndpoints {
     JsonNode body = request.readObject(PAGE_FIELDS);
     List<String> queryTexts = readQueryTexts(body.path("queries"));
     List<Query> queries = new ArrayList<>();
-    long minSnapshot = readOptional(body, "min_snapshot").orElse(0);
+    long minSnapshot = 0;
     for (String queryText : queryTexts) {
       try {
         queries.add(serve.parse(request.caller(), queryText));
@@ -59,9 +59,17 @@ final class QueryEndpoints {
             e.code(), "queries[%d]: %s".formatted(queryTexts.indexOf(queryText), e.detail()));
       }
     }
+    ReadOptions options = readOptions(body, minSnapshot);
+    return serve
+        .read(queries, options, request.eventLoop())
+        .thenApply(answer -> AnswerEncoder.encodePage(answer, request.allocator()));
+  }
+
+  /** Reads the fields that choose a snapshot, which is at least {@code minSnapshot}. */
+  static ReadOptions readOptions(JsonNode body, long minSnapshot) {
     ReadOptions options =
         new ReadOptions(
-            minSnapshot,
+            Math.max(minSnapshot, readOptional(body, "min_snapshot").orElse(0)),
             readOptional(body, "snapshot"),
             Optional.ofNullable(readTag(body)),
             readOptional(body, "max_staleness_ms"),
@@ -69,9 +77,7 @@ final class QueryEndpoints {
     if (options.snapshot().isPresent() && options.tag().isPresent()) {
       throw RequestException.invalid("snapshot and tag exclude each other");
     }
-    return serve
-        .read(queries, options, request.eventLoop())
-        .thenApply(answer -> AnswerEncoder.encodePage(answer, request.allocator()));
+    return options;
   }
 
   private static ApiResponse encode(ApiRequest request, Query query, Answer answer) {

@@ -40,10 +40,18 @@ final class RequestMetrics {
     if (status.code() >= HttpResponseStatus.BAD_REQUEST.code()) {
       recordRefusal(request, status.code());
     } else if (ApiRouter.isQuery(request)) {
-      queryDuration.recordNanos(System.nanoTime() - startNanos);
+      recordQuery(System.nanoTime() - startNanos);
     } else if (isCommit(request)) {
       commitDuration.recordNanos(System.nanoTime() - startNanos);
     }
+  }
+
+  void recordQuery(long durationNanos) {
+    queryDuration.recordNanos(durationNanos);
+  }
+
+  void recordQueryRefusal(ErrorCode code) {
+    refusals.labelValues("query", code.wireName()).inc();
   }
 
   /** {@code request} is null if its head could not be parsed. */

@@ -39,7 +39,8 @@ public final class TestCredentials {
   }
 
   /** Writes a self-signed certificate. An RSA key gets the PKCS #1 form, an EC key PKCS #8. */
-  static PemFiles writeCertificate(Path directory, String name, KeyPair keys) throws Exception {
+  public static PemFiles writeCertificate(Path directory, String name, KeyPair keys)
+      throws Exception {
     boolean isRsa = keys.getPrivate().getAlgorithm().equals("RSA");
     X500Principal subject = new X500Principal("CN=" + name);
     PemFiles files =

@@ -54,13 +54,22 @@ public final class TestNode implements AutoCloseable {
   TestNode(
       Path directory, long snapshotRetentionMillis, InterceptedStore.Interceptor initialInterceptor)
       throws IOException {
+    this(directory, SCHEMA, snapshotRetentionMillis, initialInterceptor);
+  }
+
+  TestNode(
+      Path directory,
+      SchemaDefinition schema,
+      long snapshotRetentionMillis,
+      InterceptedStore.Interceptor initialInterceptor)
+      throws IOException {
     interceptor = initialInterceptor;
     Lake lake =
         Lake.create(
             new InterceptedStore(
                 DirectoryStore.create(directory),
                 (operation, key) -> interceptor.intercept(operation, key)),
-            new LakeConfig("lake", 0, SCHEMA, 2, 1, 2, snapshotRetentionMillis, 600_000, "UTC", 0));
+            new LakeConfig("lake", 0, schema, 2, 1, 2, snapshotRetentionMillis, 600_000, "UTC", 0));
     Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
     node =
         new Node(
@@ -91,8 +100,13 @@ public final class TestNode implements AutoCloseable {
 
   /** Commits new rows and returns their snapshot id, which may not be visible yet. */
   public long commitRows(int rowCount, int labelLength) throws IOException {
+    return commitLines(formatRows(rowCount, labelLength));
+  }
+
+  /** Commits JSON lines to the first table. */
+  long commitLines(String lines) throws IOException {
     Schema schema = node.getCluster().lake().schema();
-    InputStream body = new ByteArrayInputStream(formatRows(rowCount, labelLength).getBytes(UTF_8));
+    InputStream body = new ByteArrayInputStream(lines.getBytes(UTF_8));
     List<RowBatch> batches =
         new EventParser(schema).parse(body, EventFormat.JSON_LINES, schema.tables().getFirst());
     return node.getIngest().submit(batches, null, 0).join();

@@ -1,0 +1,71 @@
+package io.snaproll.acceptance.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.acceptance.Fixtures;
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Cluster;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** SQL on the ports of real nodes, where most reads need another node's shards. */
+class SqlTest {
+  private static final String TOTAL_SQL =
+      "SELECT snapshot_id(), SUM(net_cents) FROM seller_daily_revenue WHERE currency = 'USD'";
+
+  @Test
+  void aTokenCarriesAWriteToAnyNodeAndATransactionKeepsItsSnapshot() throws SQLException {
+    try (Cluster cluster = Cluster.builder("sql").setReplicas("1").addNodes(2).startCluster();
+        Connection first = connect(cluster.getClient(0));
+        Connection second = connect(cluster.getClient(1));
+        Connection transaction = connect(cluster.getClient(1))) {
+      transaction.setAutoCommit(false);
+      List<Long> empty = queryTotal(transaction, 0);
+      transaction.commit();
+      List<Long> held = queryTotal(transaction, empty.getFirst());
+      for (int count = 1; count <= 20; count++) {
+        long snapshotId =
+            Fixtures.commitOrders(
+                cluster.getClient(0), Fixtures.formatOrder("o" + count, 1, count, 100));
+        List<Long> total = queryTotal(count % 2 == 0 ? first : second, snapshotId);
+        assertThat(total.getFirst()).isGreaterThanOrEqualTo(snapshotId);
+        assertThat(total.getLast()).isEqualTo(100L * count);
+        assertThat(query(transaction)).isEqualTo(held);
+      }
+    }
+  }
+
+  private static Connection connect(ApiClient client) throws SQLException {
+    int port = URI.create(client.getUrl()).getPort() + 2;
+    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + port + "/snaproll?user=u");
+  }
+
+  private static List<Long> queryTotal(Connection connection, long minSnapshotId)
+      throws SQLException {
+    try (var statement = connection.prepareStatement("SET snaproll.min_snapshot = ?")) {
+      statement.setLong(1, minSnapshotId);
+      statement.execute();
+    }
+    return query(connection);
+  }
+
+  /** Retries what the HTTP API answers with 503. */
+  private static List<Long> query(Connection connection) throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try (var statement = connection.prepareStatement(TOTAL_SQL);
+          ResultSet results = statement.executeQuery()) {
+        results.next();
+        return List.of(results.getLong(1), results.getLong(2));
+      } catch (SQLException e) {
+        if (!"55000".equals(e.getSQLState()) || !connection.getAutoCommit() || attempt == 30) {
+          throw e;
+        }
+      }
+    }
+  }
+}

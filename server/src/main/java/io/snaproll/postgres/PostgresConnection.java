@@ -1,0 +1,208 @@
+package io.snaproll.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.snaproll.access.Caller;
+import io.snaproll.access.TokenAuthenticator;
+import io.snaproll.common.RequestException;
+import io.snaproll.sql.SqlException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds the messages of an authenticated connection to its {@link CommandProcessor}. It stops
+ * reading while messages wait, and produces no output until the previous has left, so a client that
+ * pipelines or reads slowly holds a bounded amount of memory. Runs on the connection's event loop.
+ */
+final class PostgresConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
+  private static final int MAX_MESSAGE_BYTES = 256 * 1024;
+  private static final int MAX_STEPS_PER_TURN = 64;
+
+  private final PostgresContext settings;
+  private final String token;
+  private final CommandProcessor processor;
+  private final MessageWriter writer = MessageWriter.getForCurrentThread();
+  private final Queue<ByteBuf> backlog = new ArrayDeque<>(8);
+  private @Nullable Future<?> timer;
+  private boolean isSuspended;
+  private boolean isSending;
+  private long sendStartNanos;
+  private boolean isClosed;
+
+  /** Throws the refusal of an invalid token, a role that may not query, or an invalid option. */
+  PostgresConnection(PostgresContext settings, String token, Map<String, String> options) {
+    this.settings = settings;
+    this.token = token;
+    processor = new CommandProcessor(settings, authenticate(), options);
+  }
+
+  /** A frame keeps its type byte and its length. */
+  static LengthFieldBasedFrameDecoder createFrameDecoder() {
+    return new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES, 1, Integer.BYTES, -Integer.BYTES, 0);
+  }
+
+  static void close(ChannelHandlerContext context) {
+    var _ = context.close();
+  }
+
+  static void closeAfterFailure(ChannelHandlerContext context, Throwable cause) {
+    // A failed TLS handshake arrives as the cause of a DecoderException.
+    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+      LOG.warn("Closing a PostgreSQL connection", cause);
+    }
+    close(context);
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    long millis = processor.session().getMaintenanceIntervalMillis();
+    timer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(() -> maintain(context), millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    isClosed = true;
+    requireNonNull(timer).cancel(false);
+    backlog.forEach(ByteBuf::release);
+    backlog.clear();
+    processor.session().close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    backlog.add((ByteBuf) message);
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    process(context);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof DecoderException && cause.getCause() == null) {
+      terminate(
+          context,
+          MessageReader.createError(
+              "a message's length is not from 4 to " + MAX_MESSAGE_BYTES + " bytes"));
+    } else {
+      closeAfterFailure(context, cause);
+    }
+  }
+
+  private Caller authenticate() {
+    TokenAuthenticator tokens = settings.tokens();
+    return tokens == null ? Caller.LOCAL : tokens.authenticate(token);
+  }
+
+  private void maintain(ChannelHandlerContext context) {
+    processor.session().maintain();
+    try {
+      authenticate();
+    } catch (RequestException e) {
+      terminate(context, SqlException.from(e));
+    }
+    if (isSending && System.nanoTime() - sendStartNanos > settings.timeout().toNanos()) {
+      close(context);
+    }
+  }
+
+  private void process(ChannelHandlerContext context) {
+    if (!isSuspended && !isClosed) {
+      try {
+        authenticate();
+        takeTurn(context);
+      } catch (RuntimeException e) {
+        terminate(context, SqlException.from(e));
+      }
+    }
+    if (context.channel().config().isAutoRead() != backlog.isEmpty()) {
+      context.channel().config().setAutoRead(backlog.isEmpty());
+    }
+  }
+
+  /** Works until it must wait, has a chunk to send, or should let other connections run. */
+  private void takeTurn(ChannelHandlerContext context) {
+    for (int i = 0;
+        i < MAX_STEPS_PER_TURN && hasWork() && processor.findAwaited() == null && !writer.isFull();
+        i++) {
+      if (processor.isBusy()) {
+        processor.resume();
+        continue;
+      }
+      ByteBuf message = backlog.remove();
+      try {
+        char type = (char) message.readUnsignedByte();
+        if (type == 'X') {
+          isClosed = true;
+          break;
+        }
+        processor.handleMessage(type, new MessageReader(message.skipBytes(Integer.BYTES)));
+      } finally {
+        message.release();
+      }
+    }
+    ChannelFuture sent =
+        writer.isEmpty()
+            ? context.newSucceededFuture()
+            : context.writeAndFlush(writer.drain(context.alloc()));
+    if (isClosed) {
+      close(context);
+    } else if (!sent.isSuccess() || hasWork()) {
+      suspend(context, sent);
+    }
+  }
+
+  private boolean hasWork() {
+    return processor.isBusy() || !backlog.isEmpty();
+  }
+
+  /** A scheduled task, unlike a submitted one, lets the event loop serve its other connections. */
+  private void suspend(ChannelHandlerContext context, ChannelFuture sent) {
+    isSuspended = true;
+    isSending = true;
+    sendStartNanos = System.nanoTime();
+    Runnable resumption =
+        () -> {
+          isSuspended = false;
+          process(context);
+        };
+    sent.addListener(
+        _ -> {
+          isSending = false;
+          CompletableFuture<?> awaited = processor.findAwaited();
+          if (!sent.isSuccess()) {
+            close(context);
+          } else if (awaited != null) {
+            var _ = awaited.whenCompleteAsync((_, _) -> resumption.run(), settings.eventLoop());
+          } else {
+            var _ = context.executor().schedule(resumption, 0, TimeUnit.NANOSECONDS);
+          }
+        });
+  }
+
+  private void terminate(ChannelHandlerContext context, SqlException error) {
+    isClosed = true;
+    writer.writeError(error, true);
+    var _ = context.writeAndFlush(writer.drain(context.alloc()));
+    close(context);
+  }
+}

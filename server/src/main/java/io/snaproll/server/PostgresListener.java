@@ -1,0 +1,46 @@
+package io.snaproll.server;
+
+import io.snaproll.access.TlsContext;
+import io.snaproll.access.TokenAuthenticator;
+import io.snaproll.cluster.Sockets;
+import io.snaproll.postgres.PostgresContext;
+import io.snaproll.sql.SqlService;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the PostgreSQL protocol on the event loops of the HTTP server. */
+final class PostgresListener {
+  /** The distance from the HTTP port. */
+  static final int PORT_OFFSET = 2;
+
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private PostgresListener() {}
+
+  /** Returns the port. The listener is drained and closed with {@code server}. */
+  static int start(
+      HttpServer server,
+      SqlService sql,
+      RequestMetrics metrics,
+      InetSocketAddress address,
+      @Nullable TokenAuthenticator tokens,
+      @Nullable TlsContext tls,
+      Duration timeout)
+      throws IOException {
+    return server.addListener(
+        address,
+        (channel, shedder) ->
+            new PostgresContext(
+                    sql,
+                    tokens,
+                    tls,
+                    timeout,
+                    Sockets.toExecutor(channel.eventLoop()),
+                    shedder::shouldRefuseQuery,
+                    metrics::recordQuery,
+                    metrics::recordQueryRefusal)
+                .initialize(channel));
+  }
+}

@@ -1,0 +1,233 @@
+package io.snaproll.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.ValueText;
+import io.snaproll.sql.Expression.Call;
+import io.snaproll.sql.Expression.Parameter;
+import io.snaproll.sql.Expression.Slot;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition of WHERE that the query path evaluates. It becomes URL parameters, in which each
+ * value is formatted from its type, or percent-encoded if it is text. Immutable.
+ *
+ * @param operator IN, EQUALS_ANY, a comparison, IS_NULL, or NOT for IS NOT NULL
+ * @param operands constants, whose types are comparable with the dimension's
+ */
+record DimensionCondition(
+    int dimensionIndex, Column dimension, Operator operator, List<Term> operands) {
+  private static final int MAX_QUERY_LENGTH = 1 << 20;
+  private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
+  private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
+  private static final Set<Operator> CONSTANT_OPERATORS =
+      EnumSet.of(
+          Operator.ADD,
+          Operator.SUBTRACT,
+          Operator.MULTIPLY,
+          Operator.DIVIDE,
+          Operator.CAST,
+          Operator.COALESCE,
+          Operator.DATE_TRUNC,
+          Operator.NOW,
+          Operator.CURRENT_DATE);
+
+  /** Returns null unless {@code condition}, whose types are valid, restricts one dimension. */
+  static @Nullable DimensionCondition match(
+      Expression condition, ViewRelation relation, ExpressionCompiler compiler) {
+    if (!(condition instanceof Call original)) {
+      return null;
+    }
+    Call call = normalize(original);
+    Operator operator = call.operator();
+    boolean isSupported =
+        switch (operator) {
+          case IN, EQUALS_ANY, LESS, AT_MOST, GREATER, AT_LEAST, IS_NULL -> true;
+          default ->
+              original.isCallOf(Operator.NOT) && original.getOperand(0).isCallOf(Operator.IS_NULL);
+        };
+    if (!isSupported) {
+      return null;
+    }
+    List<Expression> operands =
+        (operator == Operator.NOT ? (Call) call.getOperand(0) : call).operands();
+    List<Expression> constants = operands.subList(1, operands.size());
+    if (!relation.isDimension(operands.getFirst())
+        || !constants.stream().allMatch(DimensionCondition::isConstant)) {
+      return null;
+    }
+    int index = ((Slot) operands.getFirst()).index();
+    Column dimension = relation.view().dimensions().get(index);
+    SqlType type = dimension.type().isInteger() ? SqlType.BIGINT : SqlType.of(dimension.type());
+    List<Term> terms = new ArrayList<>();
+    for (Expression constant : constants) {
+      terms.add(
+          operator == Operator.EQUALS_ANY
+              ? compiler.compileParameter((Parameter) constant, type, true)
+              : compiler.compile(constant, type));
+    }
+    return new DimensionCondition(index, dimension, operator, terms);
+  }
+
+  /** Returns whether {@code expression} is cheap and known before the query is read. */
+  static boolean isConstant(Expression expression) {
+    return !expression.contains(
+        node ->
+            node instanceof Slot
+                || (node instanceof Call call && !CONSTANT_OPERATORS.contains(call.operator())));
+  }
+
+  /** Puts a column first, and turns equalities on it, alone or joined by OR, into IN. */
+  private static Call normalize(Call call) {
+    if (call.operator() == Operator.OR) {
+      List<Expression> merged = new ArrayList<>();
+      for (Expression operand : call.operands()) {
+        Call alternative = operand instanceof Call nested ? normalize(nested) : call;
+        if (alternative.operator() != Operator.IN
+            || (!merged.isEmpty() && !merged.getFirst().equals(alternative.getOperand(0)))) {
+          return call;
+        }
+        merged.addAll(
+            alternative
+                .operands()
+                .subList(merged.isEmpty() ? 0 : 1, alternative.operands().size()));
+      }
+      return Expression.createCall(Operator.IN, merged);
+    }
+    boolean swaps = call.operands().size() == 2 && call.getOperand(1) instanceof Slot;
+    Operator operator =
+        switch (call.operator()) {
+          case EQUAL -> Operator.IN;
+          case LESS -> swaps ? Operator.GREATER : Operator.LESS;
+          case AT_MOST -> swaps ? Operator.AT_LEAST : Operator.AT_MOST;
+          case GREATER -> swaps ? Operator.LESS : Operator.GREATER;
+          case AT_LEAST -> swaps ? Operator.AT_MOST : Operator.AT_LEAST;
+          default -> null;
+        };
+    return operator == null
+        ? call
+        : Expression.createCall(operator, swaps ? call.operands().reversed() : call.operands());
+  }
+
+  /** The query path joins all such conditions on one dimension by OR, so it can take only one. */
+  boolean listsValues() {
+    return operator == Operator.IN
+        || operator == Operator.EQUALS_ANY
+        || operator == Operator.IS_NULL;
+  }
+
+  /** Returns whether a condition that {@link #listsValues} admits at most one. */
+  boolean hasAtMostOneValue(Frame frame) {
+    return listValues(frame).stream().filter(Objects::nonNull).distinct().count() <= 1;
+  }
+
+  /** Appends parameters, each of which starts with an ampersand. */
+  void appendParameters(Frame frame, boolean isUnit, StringBuilder query) {
+    int startLength = query.length();
+    switch (operator) {
+      case IS_NULL -> append(".is_null", "true", query);
+      case NOT -> append(".is_null", "false", query);
+      case IN, EQUALS_ANY -> {
+        List<?> values = listValues(frame);
+        for (int i = 0; i < values.size(); i++) {
+          appendComparison(
+              values.get(i), operands.get(operator == Operator.IN ? i : 0).type(), query);
+        }
+      }
+      default ->
+          appendComparison(operands.getFirst().evaluate(frame), operands.getFirst().type(), query);
+    }
+    if (query.length() > startLength) {
+      return;
+    }
+    // No value matches, which an empty range says.
+    String anyValue = dimension.type().isVarchar() ? "" : ValueText.format(dimension.type(), 0);
+    append(".gt", anyValue, query);
+    append(".lt", anyValue, query);
+    if (isUnit && listsValues()) {
+      // The query path accepts a unit's list, here an empty one, but not its range.
+      append(".is_null", "true", query);
+    }
+  }
+
+  private List<?> listValues(Frame frame) {
+    if (operator == Operator.EQUALS_ANY) {
+      return operands.getFirst().evaluate(frame) instanceof List<?> elements ? elements : List.of();
+    }
+    List<@Nullable Object> values = new ArrayList<>(operands.size());
+    for (Term operand : operands) {
+      values.add(operand.evaluate(frame));
+    }
+    return values;
+  }
+
+  /** Appends nothing if no value of the dimension can match. */
+  private void appendComparison(@Nullable Object value, SqlType type, StringBuilder query) {
+    ColumnType columnType = dimension.type();
+    switch (value) {
+      case null -> {}
+      case DimensionValue text ->
+          append(getSuffix(true), URLEncoder.encode(Values.format(type, text), UTF_8), query);
+      case Boolean flag -> appendNumber(flag ? 1 : 0, true, query);
+      case Long time when type.isTemporal() -> {
+        SqlType target = SqlType.of(columnType);
+        long floor = Times.convert(time, type, target);
+        appendNumber(floor, Times.convert(floor, target, type) == time, query);
+      }
+      case Long integer when columnType.isInteger() && columnType.canHold(integer) ->
+          appendNumber(integer, true, query);
+      default -> appendUnscaled(Numbers.toDecimal(value).movePointRight(columnType.scale()), query);
+    }
+  }
+
+  private void appendUnscaled(BigDecimal unscaled, StringBuilder query) {
+    BigDecimal floor = unscaled.setScale(0, RoundingMode.FLOOR);
+    if (floor.compareTo(MIN_LONG) >= 0
+        && floor.compareTo(MAX_LONG) <= 0
+        && dimension.type().canHold(floor.longValue())) {
+      appendNumber(floor.longValue(), floor.compareTo(unscaled) == 0, query);
+    } else if (!listsValues() && isLowerBound() == (floor.signum() < 0)) {
+      append(".is_null", "false", query);
+    }
+  }
+
+  /** Unless {@code isExact}, the constant lies between {@code floor} and the next value. */
+  private void appendNumber(long floor, boolean isExact, StringBuilder query) {
+    if (isExact || !listsValues()) {
+      append(getSuffix(isExact), ValueText.format(dimension.type(), floor), query);
+    }
+  }
+
+  private boolean isLowerBound() {
+    return operator == Operator.GREATER || operator == Operator.AT_LEAST;
+  }
+
+  private String getSuffix(boolean isExact) {
+    return switch (operator) {
+      case GREATER -> ".gt";
+      case AT_LEAST -> isExact ? ".gte" : ".gt";
+      case LESS -> isExact ? ".lt" : ".lte";
+      case AT_MOST -> ".lte";
+      default -> "";
+    };
+  }
+
+  private void append(String suffix, String encodedValue, StringBuilder query) {
+    query.append('&').append(dimension.name()).append(suffix).append('=').append(encodedValue);
+    if (query.length() > MAX_QUERY_LENGTH) {
+      throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+          "the values in WHERE take more than " + MAX_QUERY_LENGTH + " bytes");
+    }
+  }
+}

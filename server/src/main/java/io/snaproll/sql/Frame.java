@@ -1,0 +1,22 @@
+package io.snaproll.sql;
+
+import io.snaproll.access.Caller;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the expressions of one execution read. One thread at a time uses it. */
+final class Frame {
+  final Caller caller;
+  final List<@Nullable Object> parameters;
+  final long timeMicros;
+  long snapshotId;
+  RowSet rows = Relation.Constant.ONE_ROW.rows();
+  int row;
+
+  Frame(Caller caller, List<@Nullable Object> parameters, long timeMillis) {
+    this.caller = caller;
+    this.parameters = parameters;
+    timeMicros = TimeUnit.MILLISECONDS.toMicros(timeMillis);
+  }
+}

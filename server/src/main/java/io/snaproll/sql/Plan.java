@@ -1,0 +1,28 @@
+package io.snaproll.sql;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SELECT for one schema and any caller. Immutable.
+ *
+ * @param pushdown null unless the relation is a view
+ */
+record Plan(
+    List<ResultColumn> columns,
+    Relation relation,
+    @Nullable Pushdown pushdown,
+    Residual residual,
+    Term offset,
+    Term limit) {
+
+  /** Returns OFFSET or LIMIT, or {@code defaultCount} if it is NULL. */
+  static long evaluateCount(Term count, long defaultCount, Frame frame) {
+    long value = count.evaluate(frame) instanceof Long number ? number : defaultCount;
+    if (value < 0) {
+      throw SqlState.INVALID_PARAMETER_VALUE.createError(
+          "LIMIT and OFFSET must not be negative; got " + value);
+    }
+    return value;
+  }
+}

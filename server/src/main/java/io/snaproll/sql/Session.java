@@ -1,0 +1,286 @@
+package io.snaproll.sql;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.snaproll.access.Caller;
+import io.snaproll.access.Permission;
+import io.snaproll.query.ReadOptions;
+import io.snaproll.sql.Expression.Literal;
+import io.snaproll.sql.Expression.Parameter;
+import io.snaproll.sql.Statement.Control;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one SQL connection. Unless SET selects a snapshot, a read is at or after every
+ * snapshot that the session has read. All reads of a transaction are at the snapshot of its first;
+ * outside BEGIN, a transaction lasts until {@link #endImplicitTransaction}. Owned by a
+ * single-threaded executor, and executes one statement at a time.
+ */
+public final class Session {
+  /** The parameter that reports the snapshot of the latest SELECT. */
+  public static final String SNAPSHOT_ID = "snaproll.snapshot_id";
+
+  private static final String MIN_SNAPSHOT = "snaproll.min_snapshot";
+  private static final long MAX_MAINTENANCE_INTERVAL_MILLIS = 1_000;
+  private static final RowSet NO_ROWS = RowSet.of(List.of());
+
+  /** Whether BEGIN has opened a transaction, and whether a statement of it has failed. */
+  public enum Status {
+    IDLE,
+    OPEN,
+    FAILED
+  }
+
+  /** The protocol's objects that statements close. */
+  public interface Listener {
+    /** Closes a prepared statement, or all if {@code name} is null. */
+    void deallocate(@Nullable String name);
+
+    void handleTransactionEnd();
+  }
+
+  private final SqlService service;
+  private final Caller caller;
+  private final Executor executor;
+  private final Listener listener;
+  private final Settings defaults;
+  private Settings settings;
+  private Settings settingsAfterCommit;
+  private Settings settingsAfterRollback;
+  private Status status = Status.IDLE;
+  private @Nullable SnapshotPin pin;
+  private long transactionTimeMillis;
+  private long requestedMinSnapshotId;
+  private long highestSnapshotId;
+  private long lastSnapshotId = -1;
+
+  /** {@code options} are assignments, with names in lower case, that RESET ALL returns to. */
+  public Session(
+      SqlService service,
+      Caller caller,
+      Map<String, String> options,
+      Executor executor,
+      Listener listener) {
+    caller.checkPermission(Permission.QUERY);
+    this.service = service;
+    this.caller = caller;
+    this.executor = executor;
+    this.listener = listener;
+    Settings initial = Settings.DEFAULT;
+    for (Map.Entry<String, String> option : options.entrySet()) {
+      if (option.getKey().equals(MIN_SNAPSHOT)) {
+        highestSnapshotId = Settings.parseCount(MIN_SNAPSHOT, option.getValue());
+      } else {
+        initial = initial.assign(option.getKey(), option.getValue());
+      }
+    }
+    defaults = initial;
+    settings = initial;
+    settingsAfterCommit = initial;
+    settingsAfterRollback = initial;
+  }
+
+  public static Map<String, String> getReportedParameters() {
+    return Settings.REPORTED_CONSTANTS;
+  }
+
+  public Status status() {
+    return status;
+  }
+
+  /** Returns the snapshot of the latest SELECT, or -1. */
+  public long lastSnapshotId() {
+    return lastSnapshotId;
+  }
+
+  /** Returns a future that is complete or completes on the executor. */
+  public CompletableFuture<Result> execute(Prepared prepared, List<@Nullable Object> parameters) {
+    Statement statement = prepared.statement;
+    if (status == Status.FAILED && statement != Control.COMMIT && statement != Control.ROLLBACK) {
+      throw SqlState.IN_FAILED_TRANSACTION.createError(
+          "a statement of this transaction has failed; send ROLLBACK");
+    }
+    return switch (statement) {
+      case Statement.Select _ -> select(prepared, parameters);
+      case Statement.Assign assign -> complete(assign(assign, prepared, parameters));
+      case Statement.Show(String name) ->
+          completedFuture(
+              new Result(
+                  "SHOW",
+                  RowSet.of(
+                      List.<@Nullable Object[]>of(new Object[] {Values.ofText(show(name))}))));
+      case Statement.Deallocate(String name) -> {
+        listener.deallocate(name);
+        yield complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE");
+      }
+      case Control control -> complete(control(control));
+    };
+  }
+
+  /** Records that the client was sent an error. */
+  public void failTransaction() {
+    if (status == Status.IDLE) {
+      endTransaction(settingsAfterRollback);
+    } else {
+      status = Status.FAILED;
+      releasePin();
+    }
+  }
+
+  public void endImplicitTransaction() {
+    if (status == Status.IDLE) {
+      endTransaction(settingsAfterCommit);
+    }
+  }
+
+  /** Returns how often {@link #maintain} must be called. */
+  public long getMaintenanceIntervalMillis() {
+    return Math.clamp(
+        service.cluster().lake().config().snapshotRetentionMillis() / 8,
+        1,
+        MAX_MAINTENANCE_INTERVAL_MILLIS);
+  }
+
+  public void maintain() {
+    if (pin != null) {
+      pin.maintain();
+    }
+  }
+
+  public void close() {
+    endTransaction(defaults);
+  }
+
+  private static CompletableFuture<Result> complete(String command) {
+    return completedFuture(new Result(command, NO_ROWS));
+  }
+
+  private CompletableFuture<Result> select(Prepared prepared, List<@Nullable Object> parameters) {
+    ReadOptions options;
+    if (pin == null) {
+      transactionTimeMillis = service.cluster().environment().currentTimeMillis();
+      options =
+          new ReadOptions(
+              getMinSnapshotId(),
+              settings.snapshot(),
+              settings.tag(),
+              settings.maxStalenessMillis(),
+              false);
+    } else {
+      options =
+          new ReadOptions(
+              0, OptionalLong.of(pin.snapshotId()), Optional.empty(), OptionalLong.empty(), false);
+    }
+    return service
+        .select(caller, prepared, parameters, options, transactionTimeMillis, executor)
+        .thenApply(this::recordSnapshot);
+  }
+
+  private Result recordSnapshot(Result result) {
+    lastSnapshotId = result.answer().snapshotId();
+    highestSnapshotId = Math.max(highestSnapshotId, lastSnapshotId);
+    if (pin == null) {
+      pin = new SnapshotPin(service.cluster(), caller, result.answer(), executor);
+    }
+    return result;
+  }
+
+  private long getMinSnapshotId() {
+    return Math.max(requestedMinSnapshotId, highestSnapshotId);
+  }
+
+  private String show(String name) {
+    return switch (name) {
+      case SNAPSHOT_ID -> lastSnapshotId < 0 ? "" : Long.toString(lastSnapshotId);
+      case MIN_SNAPSHOT -> Long.toString(getMinSnapshotId());
+      default -> settings.show(name);
+    };
+  }
+
+  private String assign(
+      Statement.Assign assign, Prepared prepared, List<@Nullable Object> parameters) {
+    String name = assign.name();
+    String value = assign.value() instanceof Literal literal ? (String) literal.value() : null;
+    if (assign.value() instanceof Parameter(int index)) {
+      Object parameter = parameters.get(index);
+      value =
+          parameter == null
+              ? null
+              : Values.format(prepared.parameterTypes().get(index).type(), parameter);
+    }
+    if (name.startsWith("snaproll.")) {
+      prepareSnapshotChange("SET " + name);
+    }
+    if (name.equals(MIN_SNAPSHOT)) {
+      // A rollback does not take a session token back.
+      requestedMinSnapshotId = value == null ? 0 : Settings.parseCount(name, value);
+    } else {
+      settings = settings.assign(name, value);
+      settingsAfterCommit =
+          assign.isLocal() ? settingsAfterCommit : settingsAfterCommit.assign(name, value);
+    }
+    return "SET";
+  }
+
+  private void prepareSnapshotChange(String command) {
+    if (status == Status.OPEN && pin != null) {
+      throw SqlState.ACTIVE_TRANSACTION.createError(
+          "%s must precede the first SELECT of a transaction; this one reads snapshot %d"
+              .formatted(command, pin.snapshotId()));
+    }
+    releasePin();
+  }
+
+  private String control(Control control) {
+    return switch (control) {
+      case BEGIN -> {
+        status = Status.OPEN;
+        yield "BEGIN";
+      }
+      case COMMIT, ROLLBACK -> {
+        boolean commits = control == Control.COMMIT && status != Status.FAILED;
+        endTransaction(commits ? settingsAfterCommit : settingsAfterRollback);
+        yield commits ? "COMMIT" : "ROLLBACK";
+      }
+      case SET_TRANSACTION -> "SET";
+      case RESET_ALL -> {
+        resetSettings("RESET ALL");
+        yield "RESET";
+      }
+      case DISCARD_ALL -> {
+        resetSettings("DISCARD ALL");
+        listener.deallocate(null);
+        yield "DISCARD ALL";
+      }
+    };
+  }
+
+  private void resetSettings(String command) {
+    prepareSnapshotChange(command);
+    settings = defaults;
+    settingsAfterCommit = defaults;
+    requestedMinSnapshotId = 0;
+  }
+
+  private void endTransaction(Settings remaining) {
+    status = Status.IDLE;
+    settings = remaining;
+    settingsAfterCommit = remaining;
+    settingsAfterRollback = remaining;
+    releasePin();
+    listener.handleTransactionEnd();
+  }
+
+  private void releasePin() {
+    if (pin != null) {
+      pin.release();
+      pin = null;
+    }
+  }
+}

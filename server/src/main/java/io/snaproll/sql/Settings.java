@@ -1,0 +1,126 @@
+package io.snaproll.sql;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
+import io.snaproll.schema.ValueText;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What SET changes and a rollback restores. Immutable. */
+record Settings(
+    OptionalLong snapshot,
+    Optional<String> tag,
+    OptionalLong maxStalenessMillis,
+    String applicationName) {
+  static final String SERVER_VERSION = "14.0 (snaproll)";
+  static final Settings DEFAULT =
+      new Settings(OptionalLong.empty(), Optional.empty(), OptionalLong.empty(), "");
+
+  /** The parameters that have one value, and that a client is told when it connects. */
+  static final Map<String, String> REPORTED_CONSTANTS =
+      Map.of(
+          "server_version", SERVER_VERSION,
+          "server_encoding", "UTF8",
+          "client_encoding", "UTF8",
+          "DateStyle", "ISO, MDY",
+          "TimeZone", "UTC",
+          "integer_datetimes", "on",
+          "standard_conforming_strings", "on");
+
+  /** The parameters that have one value, and the spellings of it that SET accepts. */
+  private static final Map<String, Pattern> CONSTANT_PATTERNS =
+      Map.of(
+          "client_encoding", Pattern.compile("utf-?8|unicode|sql_ascii"),
+          "datestyle", Pattern.compile("iso(, *(mdy|dmy|ymd))?"),
+          "timezone", Pattern.compile("(etc/)?(utc|gmt)"),
+          "standard_conforming_strings", Pattern.compile("on"),
+          "search_path", Pattern.compile("(\"?\\$user\"?, *)?public"),
+          // No result has a floating-point number.
+          "extra_float_digits", Pattern.compile("-?\\d+"));
+
+  private static final int MAX_VALUE_LENGTH = 256;
+
+  /**
+   * Changes a setting, or clears it if {@code value} is null. A snapshot and a tag clear each
+   * other.
+   */
+  Settings assign(String name, @Nullable String value) {
+    if (value != null && value.length() > MAX_VALUE_LENGTH) {
+      throw createValueError(name, value, "expected at most " + MAX_VALUE_LENGTH + " characters");
+    }
+    return switch (name) {
+      case "snaproll.snapshot" ->
+          new Settings(
+              parseOptionalCount(name, value),
+              Optional.empty(),
+              maxStalenessMillis,
+              applicationName);
+      case "snaproll.tag" ->
+          new Settings(
+              OptionalLong.empty(),
+              Optional.ofNullable(value),
+              maxStalenessMillis,
+              applicationName);
+      case "snaproll.max_staleness_ms" ->
+          new Settings(snapshot, tag, parseOptionalCount(name, value), applicationName);
+      case "application_name" ->
+          new Settings(snapshot, tag, maxStalenessMillis, requireNonNullElse(value, ""));
+      default -> {
+        Pattern pattern = CONSTANT_PATTERNS.get(name);
+        if (pattern == null) {
+          throw SqlException.unsupported("setting " + name);
+        }
+        if (value != null && !pattern.matcher(Ascii.toLowerCase(value)).matches()) {
+          throw createValueError(name, value, "it is always " + show(name));
+        }
+        yield this;
+      }
+    };
+  }
+
+  String show(String name) {
+    return switch (name) {
+      case "snaproll.snapshot" -> format(snapshot);
+      case "snaproll.tag" -> tag.orElse("");
+      case "snaproll.max_staleness_ms" -> format(maxStalenessMillis);
+      case "application_name" -> applicationName;
+      case "search_path" -> Catalog.VIEW_SCHEMA;
+      case "transaction_isolation" -> "repeatable read";
+      case "transaction_read_only" -> "on";
+      default ->
+          REPORTED_CONSTANTS.entrySet().stream()
+              .filter(entry -> Ascii.equalsIgnoreCase(entry.getKey(), name))
+              .map(Map.Entry::getValue)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      SqlState.UNDEFINED_OBJECT.createError("setting " + name + " does not exist"));
+    };
+  }
+
+  static long parseCount(String name, String value) {
+    Long count = Longs.tryParse(value);
+    if (count == null || count < 0) {
+      throw createValueError(name, value, "expected an integer that is not negative");
+    }
+    return count;
+  }
+
+  private static OptionalLong parseOptionalCount(String name, @Nullable String value) {
+    return value == null ? OptionalLong.empty() : OptionalLong.of(parseCount(name, value));
+  }
+
+  private static String format(OptionalLong value) {
+    return value.isPresent() ? Long.toString(value.getAsLong()) : "";
+  }
+
+  private static SqlException createValueError(String name, String value, String reason) {
+    return SqlState.INVALID_PARAMETER_VALUE.createError(
+        "%s=%s is invalid: %s".formatted(name, ValueText.quote(value), reason));
+  }
+}

@@ -1,0 +1,90 @@
+package io.snaproll.sql;
+
+import io.snaproll.access.Caller;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Outcome;
+import io.snaproll.serve.Answer;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the snapshot of a transaction queryable. It proposes a pin only once the snapshot nears its
+ * expiry, so a short transaction writes nothing to the log. Owned by the session's executor.
+ */
+final class SnapshotPin {
+  private static final long TTL_MILLIS = Duration.ofMinutes(10).toMillis();
+  private static final long MIN_DELAY_MILLIS = 1_000;
+
+  private final Cluster cluster;
+  private final Caller caller;
+  private final Executor executor;
+  private final long snapshotId;
+  private long dueMillis;
+  private @Nullable String pinId;
+  private boolean isHeld;
+  private boolean isProposing;
+  private boolean isReleased;
+
+  SnapshotPin(Cluster cluster, Caller caller, Answer answer, Executor executor) {
+    this.cluster = cluster;
+    this.caller = caller;
+    this.executor = executor;
+    snapshotId = answer.snapshotId();
+    // A tag or another pin holds an old snapshot, which leaves time for a short transaction.
+    long retentionMillis = getRetentionMillis();
+    long minDelayMillis = Math.min(MIN_DELAY_MILLIS, retentionMillis / 4);
+    postpone(Math.max(minDelayMillis, retentionMillis / 2 - answer.stalenessMillis()));
+  }
+
+  long snapshotId() {
+    return snapshotId;
+  }
+
+  /** Creates or renews the pin if that is due. */
+  void maintain() {
+    if (isProposing || cluster.environment().monotonicMillis() < dueMillis) {
+      return;
+    }
+    String id = pinId != null ? pinId : "sql-" + UUID.randomUUID();
+    pinId = id;
+    isProposing = true;
+    Command command =
+        isHeld
+            ? new Command.RenewPin(id, TTL_MILLIS, caller.getPrincipal())
+            : new Command.CreatePin(id, snapshotId, TTL_MILLIS, caller.getPrincipal());
+    cluster.proposer().propose(command, outcome -> executor.execute(() -> handleOutcome(outcome)));
+  }
+
+  void release() {
+    isReleased = true;
+    if (pinId != null && !isProposing) {
+      cluster.proposer().propose(new Command.DeletePin(pinId, caller.getPrincipal()), _ -> {});
+    }
+  }
+
+  private void handleOutcome(Outcome outcome) {
+    isProposing = false;
+    isHeld = outcome instanceof Outcome.Held;
+    if (outcome instanceof Outcome.Refused refusal
+        && refusal.code() == ErrorCode.SNAPSHOT_EXPIRED) {
+      dueMillis = Long.MAX_VALUE;
+    } else {
+      postpone(isHeld ? TTL_MILLIS / 2 : getRetentionMillis() / 8);
+    }
+    if (isReleased) {
+      release();
+    }
+  }
+
+  private void postpone(long delayMillis) {
+    dueMillis = cluster.environment().monotonicMillis() + delayMillis;
+  }
+
+  private long getRetentionMillis() {
+    return cluster.lake().config().snapshotRetentionMillis();
+  }
+}

@@ -1,0 +1,201 @@
+package io.snaproll.sql;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.math.LongMath;
+import io.snaproll.access.Caller;
+import io.snaproll.access.Permission;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.query.Query;
+import io.snaproll.query.ReadOptions;
+import io.snaproll.runtime.Environment;
+import io.snaproll.schema.Schema;
+import io.snaproll.serve.Answer;
+import io.snaproll.serve.ServeService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prepares statements, and answers SELECT through {@link ServeService}, which applies the caller's
+ * filter and chooses the snapshot. Parsing and large evaluations run on threads of its own. A
+ * future that it returns completes on the caller's single-threaded executor. Thread-safe.
+ */
+public final class SqlService {
+  private static final int MAX_STATEMENT_LENGTH = 64 * 1024;
+  private static final int MAX_STATEMENT_COUNT = 256;
+  private static final int MAX_CACHED_CHARACTER_COUNT = 1 << 20;
+  private static final int RESULT_HEAP_DIVISOR = 4;
+
+  private record CacheKey(String text, List<ParameterType> declaredTypes) {}
+
+  /** The statements that were prepared for one schema, which go when it changes. */
+  private record PlanCache(Catalog catalog, Cache<CacheKey, List<Prepared>> statements) {
+    PlanCache(Schema schema) {
+      this(
+          new Catalog(schema),
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
+              .weigher(
+                  (CacheKey key, List<Prepared> statements) ->
+                      key.text().length() + countEntries(statements))
+              .build());
+    }
+  }
+
+  private final Cluster cluster;
+  private final Supplier<ServeService> serveSupplier;
+  private final Executor parseExecutor;
+  private final Executor evaluationExecutor;
+  private final Semaphore memoryPermits;
+  private volatile PlanCache planCache;
+
+  /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */
+  public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier) {
+    this(cluster, serveSupplier, Runtime.getRuntime().maxMemory() / RESULT_HEAP_DIVISOR);
+  }
+
+  /** All results that clients have yet to read may hold {@code maxResultBytes}. */
+  public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier, long maxResultBytes) {
+    this.cluster = cluster;
+    this.serveSupplier = serveSupplier;
+    Environment environment = cluster.environment();
+    parseExecutor = environment.createExecutor("sql-parse", environment.processorCount());
+    evaluationExecutor = environment.createExecutor("sql-evaluate", environment.processorCount());
+    memoryPermits = new Semaphore(Math.toIntExact(maxResultBytes / Allowance.BYTES_PER_PERMIT));
+    planCache = new PlanCache(cluster.lake().schema());
+  }
+
+  /** Counts the columns and parameters, which {@code *} and {@code $999} give in few characters. */
+  public static int countEntries(List<Prepared> statements) {
+    return statements.stream()
+        .mapToInt(prepared -> prepared.columns().size() + prepared.parameterTypes().size())
+        .sum();
+  }
+
+  /** Prepares each statement of {@code text} for the current schema. */
+  public CompletableFuture<List<Prepared>> prepare(
+      String text, List<ParameterType> declaredTypes, Executor executor) {
+    if (text.length() > MAX_STATEMENT_LENGTH) {
+      throw SqlState.STATEMENT_TOO_COMPLEX.createError(
+          "the SQL has %d characters; the limit is %d"
+              .formatted(text.length(), MAX_STATEMENT_LENGTH));
+    }
+    PlanCache cache = getPlanCache();
+    CacheKey key = new CacheKey(text, declaredTypes);
+    List<Prepared> cached = cache.statements().getIfPresent(key);
+    return cached != null
+        ? completedFuture(cached)
+        : resumeOn(executor, CompletableFuture.supplyAsync(() -> parse(key, cache), parseExecutor));
+  }
+
+  /** Returns false if the schema has changed, so that the text must be prepared again. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean isCurrent(Prepared prepared) {
+    return prepared.schema == cluster.lake().schema();
+  }
+
+  /**
+   * Answers a SELECT.
+   *
+   * @param timeMillis the value of {@code now()}
+   */
+  public CompletableFuture<Result> select(
+      Caller caller,
+      Prepared prepared,
+      List<@Nullable Object> parameters,
+      ReadOptions options,
+      long timeMillis,
+      Executor executor) {
+    caller.checkPermission(Permission.QUERY);
+    Plan plan = requireNonNull(prepared.plan);
+    Frame frame = new Frame(caller, parameters, timeMillis);
+    long startRow = Plan.evaluateCount(plan.offset(), 0, frame);
+    long endRow =
+        LongMath.saturatedAdd(startRow, Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame));
+    ServeService serve = serveSupplier.get();
+    List<Query> queries = List.of();
+    if (plan.pushdown() != null) {
+      Query query = serve.parse(caller, plan.pushdown().formatQuery(frame, endRow));
+      if (query.view().id() != plan.pushdown().relation().view().id()) {
+        throw SqlState.UNAVAILABLE.createError(
+            "view " + query.view() + " has just been replaced; send the statement again");
+      }
+      queries = List.of(query.keepRows());
+    }
+    return resumeOn(executor, serve.read(queries, options, executor))
+        .thenCompose(answer -> evaluate(plan, answer, startRow, endRow, frame, executor));
+  }
+
+  Cluster cluster() {
+    return cluster;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private PlanCache getPlanCache() {
+    PlanCache cache = planCache;
+    Schema schema = cluster.lake().schema();
+    if (cache.catalog().schema() != schema) {
+      cache = new PlanCache(schema);
+      planCache = cache;
+    }
+    return cache;
+  }
+
+  private static List<Prepared> parse(CacheKey key, PlanCache cache) {
+    List<List<Token>> texts = Lexer.split(key.text());
+    if (texts.size() > MAX_STATEMENT_COUNT) {
+      throw SqlState.STATEMENT_TOO_COMPLEX.createError(
+          "the SQL has %d statements; the limit is %d"
+              .formatted(texts.size(), MAX_STATEMENT_COUNT));
+    }
+    List<Prepared> statements = new ArrayList<>();
+    for (List<Token> tokens : texts) {
+      Statement statement = StatementParser.parse(ClientQueries.translate(tokens));
+      statements.add(new Prepared(statement, cache.catalog(), key.declaredTypes()));
+    }
+    cache.statements().put(key, statements);
+    return statements;
+  }
+
+  private CompletableFuture<Result> evaluate(
+      Plan plan, Answer answer, long startRow, long endRow, Frame frame, Executor executor) {
+    RowSet source =
+        switch (plan.relation()) {
+          case ViewRelation view -> view.wrap(answer.results().getFirst().getRows());
+          case Relation.Constant constant -> constant.rows();
+        };
+    frame.snapshotId = answer.snapshotId();
+    Allowance allowance = new Allowance(memoryPermits);
+    allowance.startClock();
+    Supplier<Result> evaluation =
+        () -> {
+          try {
+            allowance.reserveBytes(
+                (long) source.rowCount() * Long.BYTES * (plan.relation().columns().size() + 2));
+            return new Result(
+                plan.residual().evaluate(source, startRow, endRow, frame, allowance),
+                answer,
+                allowance);
+          } catch (RuntimeException e) {
+            allowance.release();
+            throw e;
+          }
+        };
+    return plan.residual().isCheap(source.rowCount())
+        ? completedFuture(evaluation.get())
+        : resumeOn(executor, CompletableFuture.supplyAsync(evaluation, evaluationExecutor));
+  }
+
+  private static <T> CompletableFuture<T> resumeOn(Executor executor, CompletableFuture<T> future) {
+    return future.isDone() ? future : future.whenCompleteAsync((_, _) -> {}, executor);
+  }
+}

@@ -1,0 +1,96 @@
+package io.snaproll.sql;
+
+import static io.snaproll.query.ResultRows.NO_LONG;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.query.ResultRows;
+import io.snaproll.schema.Measure;
+import io.snaproll.schema.View;
+import io.snaproll.sql.Expression.Slot;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A view as a relation: its dimensions, and then its measures, all of which are NUMERIC. */
+final class ViewRelation implements Relation {
+  private final View view;
+  private final List<ResultColumn> columns;
+  private final SqlType[] types;
+  private final Measure[] measures;
+  private final int dimensionCount;
+
+  ViewRelation(View view) {
+    this.view = view;
+    columns =
+        Stream.concat(
+                view.dimensions().stream()
+                    .map(d -> new ResultColumn(d.name(), SqlType.of(d.type()))),
+                view.measures().stream().map(m -> new ResultColumn(m.name(), SqlType.NUMERIC)))
+            .toList();
+    types = columns.stream().map(ResultColumn::type).toArray(SqlType[]::new);
+    measures = view.measures().toArray(Measure[]::new);
+    dimensionCount = view.dimensions().size();
+  }
+
+  View view() {
+    return view;
+  }
+
+  @Override
+  public List<ResultColumn> columns() {
+    return columns;
+  }
+
+  boolean isDimension(Expression expression) {
+    return expression instanceof Slot(int index) && index < dimensionCount;
+  }
+
+  boolean isMeasure(Expression expression) {
+    return expression instanceof Slot(int index) && index >= dimensionCount;
+  }
+
+  boolean isNullable(int column) {
+    return column < dimensionCount
+        ? view.dimensions().get(column).nullable()
+        : measures[column - dimensionCount].nonNullCountIndex() >= 0;
+  }
+
+  /** Presents a result, of whose dimensions only those in {@code group_by} may be read. */
+  RowSet wrap(ResultRows rows) {
+    int timeColumn = view.timeDimensionIndex();
+    return new RowSet() {
+      @Override
+      public int rowCount() {
+        return rows.rowCount();
+      }
+
+      @Override
+      public @Nullable Object getValue(int row, int column) {
+        if (column >= dimensionCount) {
+          return rows.getSum(row, measures[column - dimensionCount]);
+        }
+        DimensionValue value = rows.getDimension(row, column);
+        if (value.isNull()) {
+          return null;
+        }
+        return switch (types[column]) {
+          case TEXT -> value;
+          case BOOLEAN -> value.number() != 0;
+          case NUMERIC ->
+              BigDecimal.valueOf(value.number(), view.dimensions().get(column).type().scale());
+          default -> value.number();
+        };
+      }
+
+      @Override
+      public long getLong(int row, int column) {
+        if (column >= dimensionCount) {
+          Measure measure = measures[column - dimensionCount];
+          return measure.type().scale() == 0 ? rows.getUnscaledSum(row, measure) : NO_LONG;
+        }
+        return column == timeColumn ? rows.getTime(row) : NO_LONG;
+      }
+    };
+  }
+}

@@ -1,0 +1,51 @@
+package io.snaproll.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.access.Caller;
+import io.snaproll.schema.SchemaDefinition;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The answers are tested elsewhere; this checks how much of the work the query path gets. */
+class PlannerTest {
+  private static final Catalog CATALOG =
+      new Catalog(
+          SchemaDefinition.capture(
+                  """
+                  CREATE TABLE t (id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL,
+                    seller BIGINT NOT NULL, day DATE NOT NULL, unit VARCHAR NOT NULL,
+                    cents BIGINT NOT NULL, tip BIGINT) WITH (version_column = 'version');
+                  CREATE MATERIALIZED VIEW v WITH (unit_column = 'unit') AS
+                  SELECT seller, day, unit, COUNT(*) AS n, SUM(cents) AS cents, SUM(tip) AS tip
+                  FROM t GROUP BY 1, 2, 3;\
+                  """)
+              .compile());
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          seller, SUM(cents) c FROM v WHERE unit = 'a&b' GROUP BY 1 ORDER BY c DESC LIMIT 10 => group_by=seller&order_by=-cents&unit=a%26b&limit=10
+          * FROM v WHERE seller = 1 OR 2 = seller LIMIT 10 => group_by=seller,day,unit&seller=1&seller=2&limit=10
+          * FROM v WHERE seller = 1 AND seller = 2 LIMIT 10 => group_by=seller,day,unit&seller=1
+          * FROM v WHERE seller >= 1.5 AND day > CURRENT_DATE - 1 => group_by=seller,day,unit&seller.gt=1&day.gt=1969-12-31
+          * FROM v ORDER BY tip DESC LIMIT 10 => group_by=seller,day,unit
+          * FROM v ORDER BY tip DESC NULLS LAST LIMIT 10 => group_by=seller,day,unit&order_by=-tip&limit=10
+          SUM(cents - 2 * n) / SUM(n) FROM v GROUP BY unit => group_by=unit
+          SUM(cents - tip) FROM v GROUP BY unit => group_by=unit,seller,day
+          SUM(cents) FROM v GROUP BY date_trunc('month', day), unit => group_by=unit,day
+          MAX(day) FROM v => group_by=day,unit
+          COUNT(*) FROM v => group_by=seller,day,unit
+          """)
+  void pushesDownWhatTheQueryPathCanDo(String sql, String expected) {
+    Statement statement = StatementParser.parse(Lexer.split("SELECT " + sql).getFirst());
+    Plan plan = new Prepared(statement, CATALOG, List.of()).plan;
+    Frame frame = new Frame(Caller.LOCAL, List.of(), 0);
+    long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);
+    assertThat(plan.pushdown().formatQuery(frame, endRow)).isEqualTo("v?" + expected);
+  }
+}
