@@ -1,5 +1,6 @@
 package io.snaproll.serve;
 
+import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
@@ -62,7 +63,7 @@ final class Checkpointer {
             continue;
           }
           if (!shard.canRead(heldId)) {
-            replicator.requestRepair(shard.shardId());
+            repairIfStillHeld(shard, heldId);
           } else if (isWriter && heldId < retention.oldestSnapshotId()) {
             writeIfReadable(shard, heldId);
           }
@@ -73,6 +74,13 @@ final class Checkpointer {
       }
     } catch (IOException e) {
       LOG.atWarn().addKeyValue("error", e).log("Cannot checkpoint the shards");
+    }
+  }
+
+  /** A pin that was deleted during this visit has been released, which needs no repair. */
+  private void repairIfStillHeld(Shard shard, long heldId) {
+    if (Longs.contains(cluster.state().getRetention().listHeldSnapshotIds(), heldId)) {
+      replicator.requestRepair(shard.shardId());
     }
   }
 

@@ -1,14 +1,14 @@
 package io.snaproll.serve;
 
 import io.snaproll.rollup.Shard;
-import io.snaproll.runtime.Environment;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a batch of snapshots to disjoint groups of shards on background threads. The groups pass
+ * Applies a batch of snapshots to disjoint groups of shards on threads of its own. The groups pass
  * through the batch independently, so it suits only shards that no reader sees yet. Thread-safe.
  */
 final class ParallelApplier {
@@ -18,9 +18,9 @@ final class ParallelApplier {
   private final int threadCount;
   private final Executor executor;
 
-  ParallelApplier(Environment environment) {
-    threadCount = Math.min(environment.processorCount(), MAX_THREAD_COUNT);
-    executor = environment.createBackgroundExecutor("restore-apply", threadCount);
+  ParallelApplier(int processorCount, BiFunction<String, Integer, Executor> executorFactory) {
+    threadCount = Math.min(processorCount, MAX_THREAD_COUNT);
+    executor = executorFactory.apply("restore-apply", threadCount);
   }
 
   /**

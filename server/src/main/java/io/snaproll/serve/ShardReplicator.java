@@ -6,6 +6,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.Environment;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -28,7 +29,11 @@ final class ShardReplicator implements ShardReplay.Listener {
   private final ShardReplay.Context context;
   private final Cluster cluster;
   private final Executor executor;
-  private final ShardRestorer restorer;
+  private final ShardRestorer backgroundRestorer;
+
+  /** Used while the node serves nothing, so that there is no query to yield to. */
+  private final ShardRestorer foregroundRestorer;
+
   private final SnapshotWaiters waiters;
   private final BitSet repairShardIds = new BitSet();
   private volatile @Nullable ShardReplay replay;
@@ -41,8 +46,11 @@ final class ShardReplicator implements ShardReplay.Listener {
   ShardReplicator(ShardReplay.Context context) {
     this.context = context;
     cluster = context.cluster();
-    executor = cluster.environment().createExecutor("apply", 1);
-    restorer = new ShardRestorer(context, this::isCaughtUp);
+    Environment environment = cluster.environment();
+    executor = environment.createExecutor("apply", 1);
+    backgroundRestorer =
+        new ShardRestorer(context, this::isCaughtUp, environment::createBackgroundExecutor);
+    foregroundRestorer = new ShardRestorer(context, this::isCaughtUp, environment::createExecutor);
     waiters = new SnapshotWaiters();
   }
 
@@ -98,7 +106,7 @@ final class ShardReplicator implements ShardReplay.Listener {
     if (current != null) {
       current.wakeIfWaitingForLog();
     }
-    restorer.wake();
+    wakeRestorers();
   }
 
   private void wake() {
@@ -106,7 +114,12 @@ final class ShardReplicator implements ShardReplay.Listener {
     if (current != null) {
       current.wake();
     }
-    restorer.wake();
+    wakeRestorers();
+  }
+
+  private void wakeRestorers() {
+    backgroundRestorer.wake();
+    foregroundRestorer.wake();
   }
 
   private void reconcile() {
@@ -126,6 +139,7 @@ final class ShardReplicator implements ShardReplay.Listener {
     if (!restoring && !missingIds.isEmpty()) {
       restoring = true;
       repairShardIds.clear();
+      ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
       restorer.restore(missingIds, restored -> executor.execute(() -> adopt(restored)));
     }
     waiters.expire(cluster.environment().monotonicMillis());

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,15 @@ final class ShardRestorer {
   private final ParallelApplier parallelApplier;
   private volatile @Nullable ShardReplay replay;
 
-  ShardRestorer(ShardReplay.Context context, LongPredicate isCaughtUp) {
+  ShardRestorer(
+      ShardReplay.Context context,
+      LongPredicate isCaughtUp,
+      BiFunction<String, Integer, Executor> executorFactory) {
     this.context = context;
     this.isCaughtUp = isCaughtUp;
     cluster = context.cluster();
-    executor = cluster.environment().createBackgroundExecutor("restore", 1);
-    parallelApplier = new ParallelApplier(cluster.environment());
+    executor = executorFactory.apply("restore", 1);
+    parallelApplier = new ParallelApplier(cluster.environment().processorCount(), executorFactory);
   }
 
   /** Hands over the caught-up shards, or none if the restore failed and should be repeated. */

@@ -32,6 +32,7 @@ public final class Node {
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
   private final QuerySample querySample;
+  private final StartupGate startupGate;
   private volatile boolean ready;
   private volatile boolean warmingUp;
   private volatile boolean stopping;
@@ -44,6 +45,7 @@ public final class Node {
         hasRole(Role.MERGE) ? new MergeService(cluster, keyIndexFactory, checkpointMillis) : null;
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, checkpointMillis) : null;
     querySample = new QuerySample(cluster);
+    startupGate = new StartupGate(cluster);
     maintenance =
         new Maintenance(
             cluster,
@@ -57,6 +59,7 @@ public final class Node {
     cluster.start();
     findMerge().ifPresent(MergeService::start);
     findServe().ifPresent(ServeService::start);
+    startupGate.start();
     maintenance.start();
   }
 
@@ -81,7 +84,9 @@ public final class Node {
     if (stopping) {
       throw RequestException.unavailable("node " + cluster.self().nodeId() + " is shutting down");
     }
-    return requireRole(ingest, Role.INGEST);
+    IngestService service = requireRole(ingest, Role.INGEST);
+    startupGate.checkOpen();
+    return service;
   }
 
   /** Returns the serve role, or throws the refusal that a client should get. */
@@ -129,6 +134,7 @@ public final class Node {
 
   private boolean isCaughtUp() {
     return isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS)
+        && (ingest == null || !startupGate.isClosed())
         && (merge == null || merge.isCaughtUp())
         && (serve == null || serve.isCaughtUp());
   }

@@ -110,6 +110,14 @@ class SequencerTest {
     assertThat(entry.proposals().size()).isEqualTo(10_000);
   }
 
+  @Test
+  void drainedLeaderNamesItsSuccessor() throws Exception {
+    Cluster other = nodes.startNode(lake);
+    LocalCluster.commit(other, new Command.DrainMember(node.self()));
+    waitUntil(other::isLeader, TIMEOUT);
+    assertCommittedOnce();
+  }
+
   /** A second application would refuse the tag, and a lost one would be missing from the lake. */
   private void assertCommittedOnce() throws IOException {
     Outcome outcome = LocalCluster.commit(node, CREATE_TAG);

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeTest {
   @Test
-  void refusesReadsUntilItsShardsAreRestored(@TempDir Path directory) throws Exception {
+  void refusesReadsAndEventsUntilItsShardsAreRestored(@TempDir Path directory) throws Exception {
     InterceptedStore.Interceptor failCheckpointAccess =
         (_, key) -> {
           if (key.startsWith("checkpoints/")) {
@@ -31,10 +31,12 @@ class NodeTest {
           .hasMessage("node node is restoring its shards")
           .extracting(failure -> RequestException.from(failure).code())
           .isEqualTo(ErrorCode.UNAVAILABLE);
+      assertThatThrownBy(node::getIngest).hasMessageContaining("restoring");
 
       testNode.setInterceptor((_, _) -> {});
       waitUntil(node::isReady, TIMEOUT);
       assertThat(node.getServe().isCaughtUp()).isTrue();
+      node.getIngest().checkBacklog();
     }
   }
 }
