@@ -36,7 +36,8 @@ an allowance that is added to the retention.
 1. The leader's heartbeat says "N is the newest". A node that resumes after a pause reads old heartbeats from its socket
    buffer and believes itself fresh; a deposed leader says so wrongly.
 2. Each node polls the store for entry N+1 and notes its own monotonic time from before the read. Chosen. It costs ten
-   reads and listings a second per node, and a follower's `staleness_ms` moves between 0 and about 100.
+   reads and listings a second per node, and a follower's `staleness_ms` moves between 0 and about 100. [Later](cluster-size.md)
+   the leader took over most of these polls.
 
 ## Leadership
 
