@@ -65,6 +65,14 @@ The guest was too small for a scaling curve: every run saturated its 10 vCPUs. T
 
 In the last run with 32 serving nodes, Jackson's decoding was 58% of a serving node's transport threads.
 
+Three nodes with the default compilers took 87,000 events/s in 150 requests/s, with the lake in memory, alternating the builds around "Bound each
+node's traffic in large clusters". The commit rate varied with the host's load, so compare at equal rates. The gain is between none and 8%, which is within the noise.
+
+| build | commits/s: cores of the median node, without the compilers |
+| --- | --- |
+| before | 67: 0.70; 98: 0.83; 132: 0.99 |
+| after | 75: 0.76; 110: 0.82; 121: 0.88 |
+
 ## Recovery of all nodes
 
 [A long run](long-runs.md) guessed that after a full restart the replay chases the events that ingest accepts meanwhile. It does.
