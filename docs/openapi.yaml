@@ -19,6 +19,9 @@ paths:
         - { name: table, in: path, required: true, schema: { type: string }, example: orders }
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/ContentEncoding"
+        - { name: Load-Id, in: header, description: "Commits only if this load is at Load-Previous-Position, and moves it to Load-Position.", schema: { type: string } }
+        - { name: Load-Previous-Position, in: header, description: Absent if the load has no position yet., schema: { type: string } }
+        - { name: Load-Position, in: header, schema: { type: string } }
       requestBody:
         required: true
         content:
@@ -51,6 +54,24 @@ paths:
               {"_table":"orders","order_id":"o-0","version":3,"_deleted":true}
       responses:
         "200": { $ref: "#/components/responses/Commit" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/loads/{load_id}:
+    get:
+      operationId: getLoad
+      summary: Returns the position of one of the caller's loads.
+      parameters:
+        - { name: load_id, in: path, required: true, schema: { type: string }, example: orders-2027-01 }
+      responses:
+        "200":
+          description: The Load-Position of the last committed request, or null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position]
+                properties:
+                  position: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/rollups/{view}:

@@ -101,6 +101,17 @@ public final class Fixtures {
         "seller_daily_revenue?group_by=currency&seller_id=%d&%s".formatted(sellerId, selector));
   }
 
+  /** Returns the sum of the samples whose name and labels begin with {@code prefix}. */
+  public static long readMetric(ApiClient client, String prefix) {
+    return client
+        .getPath("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+        .sum();
+  }
+
   /** Asserts a total of USD orders without refunds; {@code orderCount} 0 means no row. */
   public static void assertTotal(Response response, int orderCount, long cents) {
     assertRows(

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ClusterCommand.class,
       TokenCommand.class,
+      LoadCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       VerifyCommand.class,

@@ -42,7 +42,10 @@ final class GroupWriter {
     executor = cluster.environment().createExecutor("ingest-write", THREAD_COUNT);
   }
 
-  /** Returns at once. {@code callback} runs exactly once, on any thread, and must not block. */
+  /**
+   * Returns at once. A request that moves cursors must be the only one. {@code callback} runs
+   * exactly once, on any thread, and must not block.
+   */
   void commit(List<IngestRequest> requests, Consumer<Outcome> callback) {
     long baseSnapshotId = cluster.state().getLatest().id();
     List<List<RequestBatch>> batchesByTable = groupByTable(requests);
@@ -54,7 +57,11 @@ final class GroupWriter {
                 new Outcome.Refused(ErrorCode.UNAVAILABLE, "cannot write to the lake; retry"));
           } else {
             Command command =
-                new Command.CommitEvents(List.of(files), requests.size(), listKeys(requests));
+                new Command.CommitEvents(
+                    List.of(files),
+                    requests.size(),
+                    listKeys(requests),
+                    requests.getFirst().cursorUpdates());
             cluster.proposer().propose(baseSnapshotId, command, callback);
           }
         };

@@ -1,5 +1,6 @@
 package io.snaproll.ingest;
 
+import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.RowBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ record IngestRequest(
     List<RowBatch> batches,
     @Nullable String idempotencyKey,
     long bodyDigest,
+    List<CursorUpdate> cursorUpdates,
     long rowCount,
     long sizeBytes,
     long submitMillis,

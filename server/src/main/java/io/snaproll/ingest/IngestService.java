@@ -3,6 +3,7 @@ package io.snaproll.ingest;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.Outcome;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
@@ -19,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * Group commit with backpressure. A request that finds the node idle starts at once; those that
  * arrive during a commit form the next group. Groups overlap only if the one in flight is large or
  * slow, or if a full one is waiting, which keeps the number of small files low on a fast store.
- * Groups are held while the window of {@link VisibilityLag} is full. State belongs to the ingest
- * executor, which never blocks and also completes the results.
+ * Groups are held while the window of {@link VisibilityLag} is full. A request that moves cursors
+ * first waits until they are at its expected positions, so a source can send its next request
+ * before the last one has committed. State belongs to the ingest executor, which never blocks and
+ * also completes the results.
  */
 public final class IngestService {
   private static final long TIMEOUT_MILLIS = 15_000;
@@ -43,9 +46,11 @@ public final class IngestService {
     long sizeBytes;
     long startMillis;
 
-    /** A request beyond the limits gets a group of its own. */
+    /** A request that moves cursors, or is beyond the limits, gets a group of its own. */
     boolean canAdd(IngestRequest request) {
-      return rowCount + request.rowCount() <= MAX_GROUP_ROW_COUNT
+      return request.cursorUpdates().isEmpty()
+          && requests.getFirst().cursorUpdates().isEmpty()
+          && rowCount + request.rowCount() <= MAX_GROUP_ROW_COUNT
           && sizeBytes + request.sizeBytes() <= MAX_GROUP_BYTES;
     }
 
@@ -54,11 +59,13 @@ public final class IngestService {
     }
   }
 
+  private final Cluster cluster;
   private final Environment environment;
   private final long maxReservedBytes;
   private final GroupWriter writer;
   private final Executor executor;
   private final Trigger startTrigger;
+  private final List<IngestRequest> earlyRequests = new ArrayList<>();
   private final Deque<Group> waitingGroups = new ArrayDeque<>();
   private final List<Group> inFlightGroups = new ArrayList<>();
   private final VisibilityLag lag;
@@ -79,6 +86,7 @@ public final class IngestService {
   }
 
   IngestService(Cluster cluster, long maxReservedBytes) {
+    this.cluster = cluster;
     this.maxReservedBytes = maxReservedBytes;
     environment = cluster.environment();
     writer = new GroupWriter(cluster);
@@ -94,11 +102,25 @@ public final class IngestService {
    */
   public CompletableFuture<Long> submit(
       List<RowBatch> batches, @Nullable String idempotencyKey, long bodyDigest) {
+    return admit(batches, idempotencyKey, bodyDigest, List.of());
+  }
+
+  /** Commits {@code batches} and moves the cursors in one step, or fails with CONFLICT. */
+  public CompletableFuture<Long> submit(List<RowBatch> batches, List<CursorUpdate> cursorUpdates) {
+    return admit(batches, null, 0, cursorUpdates);
+  }
+
+  private CompletableFuture<Long> admit(
+      List<RowBatch> batches,
+      @Nullable String idempotencyKey,
+      long bodyDigest,
+      List<CursorUpdate> cursorUpdates) {
     IngestRequest request =
         new IngestRequest(
             batches,
             idempotencyKey,
             bodyDigest,
+            cursorUpdates,
             batches.stream().mapToLong(RowBatch::rowCount).sum(),
             batches.stream().mapToLong(RowBatch::estimateSizeBytes).sum() + REQUEST_OVERHEAD_BYTES,
             environment.monotonicMillis(),
@@ -137,6 +159,28 @@ public final class IngestService {
   }
 
   private void enqueue(IngestRequest request) {
+    Outcome.Refused conflict =
+        request.cursorUpdates().isEmpty()
+            ? null
+            : cluster.state().findCursorConflict(request.cursorUpdates());
+    if (conflict == null) {
+      addToGroup(request);
+    } else if (environment.monotonicMillis() - request.submitMillis() < HOLD_TIMEOUT_MILLIS) {
+      earlyRequests.add(request);
+    } else {
+      release(request.sizeBytes());
+      fail(request, conflict.code(), conflict.detail());
+    }
+    scheduleTick();
+  }
+
+  private void enqueueEarlyRequests() {
+    List<IngestRequest> requests = List.copyOf(earlyRequests);
+    earlyRequests.clear();
+    requests.forEach(this::enqueue);
+  }
+
+  private void addToGroup(IngestRequest request) {
     if (waitingGroups.isEmpty() || !waitingGroups.getLast().canAdd(request)) {
       waitingGroups.add(new Group());
     }
@@ -145,7 +189,6 @@ public final class IngestService {
     group.rowCount += request.rowCount();
     group.sizeBytes += request.sizeBytes();
     startTrigger.fire();
-    scheduleTick();
   }
 
   private void startGroups() {
@@ -223,6 +266,7 @@ public final class IngestService {
           failAll(group, ErrorCode.UNAVAILABLE, describeUnknownOutcome(detail));
       default -> throw new IllegalStateException("CommitEvents had the outcome " + outcome);
     }
+    enqueueEarlyRequests();
     startTrigger.fire();
   }
 
@@ -238,7 +282,8 @@ public final class IngestService {
   }
 
   private void scheduleTick() {
-    if (!tickScheduled && !(waitingGroups.isEmpty() && inFlightGroups.isEmpty())) {
+    if (!tickScheduled
+        && !(earlyRequests.isEmpty() && waitingGroups.isEmpty() && inFlightGroups.isEmpty())) {
       tickScheduled = true;
       environment.schedule(holding ? HOLDING_TICK_MILLIS : TICK_MILLIS, executor, this::tick);
     }
@@ -263,6 +308,7 @@ public final class IngestService {
         TIMEOUT_MILLIS,
         ErrorCode.UNAVAILABLE,
         "the request waited " + TIMEOUT_MILLIS + " ms for earlier commits; retry");
+    enqueueEarlyRequests();
     startGroups();
     scheduleTick();
   }

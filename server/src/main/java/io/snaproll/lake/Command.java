@@ -27,10 +27,19 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Command {
   /**
    * Commits one group of ingest requests. Each row of {@code files} carries the index of its
-   * request, which is below {@code requestCount}.
+   * request, which is below {@code requestCount}. The whole group is refused unless every cursor is
+   * at its expected position.
    */
-  record CommitEvents(List<EventFile> files, int requestCount, List<KeyedRequest> keyedRequests)
-      implements Command {}
+  record CommitEvents(
+      List<EventFile> files,
+      int requestCount,
+      List<KeyedRequest> keyedRequests,
+      List<CursorUpdate> cursorUpdates)
+      implements Command {
+    public CommitEvents(List<EventFile> files, int requestCount, List<KeyedRequest> keyedRequests) {
+      this(files, requestCount, keyedRequests, List.of());
+    }
+  }
 
   /** A request that came with an idempotency key, as digests of the key and of its content. */
   record KeyedRequest(int requestIndex, long keyDigestHigh, long keyDigestLow, long bodyDigest) {}

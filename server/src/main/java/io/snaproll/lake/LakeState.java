@@ -32,6 +32,7 @@ public final class LakeState {
   private final Packs packs;
   private final Map<Long, Long> appliedProposals;
   private final IdempotencyKeys idempotencyKeys;
+  private final Cursors cursors;
   private final Holds pins;
   private final Holds tags;
   private volatile OrphanBoundary orphanBoundary;
@@ -47,6 +48,7 @@ public final class LakeState {
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys(), MAX_IDEMPOTENCY_KEY_COUNT);
+    cursors = new Cursors(manifest.cursors());
     pins = new Holds("pin", manifest.pins());
     tags = new Holds("tag", manifest.tags());
     orphanBoundary = manifest.orphanBoundary();
@@ -69,6 +71,7 @@ public final class LakeState {
         pins.list(),
         tags.list(),
         lastVerification,
+        cursors.copyPositions(),
         new LinkedHashMap<>(appliedProposals),
         idempotencyKeys.encode());
   }
@@ -95,6 +98,15 @@ public final class LakeState {
 
   public synchronized Retention getRetention() {
     return new Retention(oldestRetainedSnapshotId, pins.list(), tags.list());
+  }
+
+  public synchronized @Nullable String findCursorPosition(String name) {
+    return cursors.findPosition(name);
+  }
+
+  /** Returns the refusal that a commit with {@code updates} would get now, or null. */
+  public synchronized Outcome.@Nullable Refused findCursorConflict(List<CursorUpdate> updates) {
+    return cursors.findConflict(updates);
   }
 
   public synchronized @Nullable Hold findTag(String name) {
@@ -269,6 +281,11 @@ public final class LakeState {
           "the lake has its limit of %d recent idempotency keys; send fewer, larger requests"
               .formatted(MAX_IDEMPOTENCY_KEY_COUNT));
     }
+    Outcome.Refused conflict = cursors.findConflict(events.cursorUpdates());
+    if (conflict != null) {
+      return conflict;
+    }
+    events.cursorUpdates().forEach(cursors::move);
     long[] snapshotIds = new long[events.requestCount()];
     Arrays.fill(snapshotIds, entry.snapshotId());
     List<Integer> rejectedIndexes = new ArrayList<>();

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshots consecutive and never empty: every snapshot that is retained or not yet packed.
  *     Those up to the last pack's end still list their replaced files, which must not be read.
+ * @param cursors the position of each cursor, from the least to the most recently moved
  * @param appliedProposals the base snapshot id of each proposal id that could be sent again
  */
 public record Manifest(
@@ -22,6 +23,7 @@ public record Manifest(
     List<Hold> pins,
     List<Hold> tags,
     @Nullable Verification lastVerification,
+    Map<String, String> cursors,
     Map<Long, Long> appliedProposals,
     List<byte[]> idempotencyKeys) {
 
@@ -38,6 +40,7 @@ public record Manifest(
         List.of(),
         List.of(),
         null,
+        Map.of(),
         Map.of(),
         List.of());
   }

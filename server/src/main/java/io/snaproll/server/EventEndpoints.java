@@ -2,6 +2,7 @@ package io.snaproll.server;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
@@ -17,13 +18,14 @@ import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** {@code POST /v1/tables/TABLE/events} and {@code POST /v1/events}. */
+/** {@code POST /v1/tables/TABLE/events}, {@code POST /v1/events} and {@code GET /v1/loads/ID}. */
 final class EventEndpoints {
   static final long MAX_BODY_BYTES = 256L << 20;
 
@@ -34,6 +36,8 @@ final class EventEndpoints {
   private static final long MAX_QUEUE_MILLIS = 5_000;
 
   record Acknowledgement(long snapshotId, long rowCount) {}
+
+  record Load(@Nullable String position) {}
 
   private record ParsedBody(List<RowBatch> batches, long digest) {}
 
@@ -87,18 +91,41 @@ final class EventEndpoints {
 
   private CompletableFuture<ApiResponse> ingest(ApiRequest request, @Nullable Table table) {
     IngestService ingest = node.getIngest();
-    String idempotencyKey = request.head().headers().get("Idempotency-Key");
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
             () -> parse(request, table, ingest, deadlineMillis), selectExecutor(request))
         .thenCompose(
             body -> {
               long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
-              return IngestPath.submit(
-                      node, request.caller(), body.batches(), idempotencyKey, body.digest())
+              return commit(request, body)
                   .thenApply(snapshotId -> new Acknowledgement(snapshotId, rowCount));
             })
         .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));
+  }
+
+  private CompletableFuture<Long> commit(ApiRequest request, ParsedBody body) {
+    HttpHeaders headers = request.head().headers();
+    String idempotencyKey = headers.get("Idempotency-Key");
+    String loadId = headers.get("Load-Id");
+    if (loadId == null) {
+      return IngestPath.submit(
+          node, request.caller(), body.batches(), idempotencyKey, body.digest());
+    }
+    if (idempotencyKey != null) {
+      throw RequestException.invalid("a request has either Load-Id or Idempotency-Key");
+    }
+    return IngestPath.submitLoadChunk(
+        node,
+        request.caller(),
+        body.batches(),
+        loadId,
+        headers.get("Load-Previous-Position"),
+        headers.get("Load-Position", ""));
+  }
+
+  CompletableFuture<ApiResponse> getLoad(ApiRequest request, String loadId) {
+    Load load = new Load(IngestPath.findLoadPosition(node, request.caller(), loadId));
+    return ApiResponse.ofJson(HttpResponseStatus.OK, load).toFuture();
   }
 
   /**
@@ -130,6 +157,8 @@ final class EventEndpoints {
       // The request outlives its commit, which may wait for seconds.
       request.bodyChunks().clear();
       return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));
+    } catch (CharacterCodingException _) {
+      throw RequestException.invalid("the body is not valid UTF-16");
     } catch (IOException e) {
       throw RequestException.invalid("the body is not valid gzip: " + e.getMessage());
     }

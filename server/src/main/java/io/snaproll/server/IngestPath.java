@@ -3,17 +3,22 @@ package io.snaproll.server;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.ValueText;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The one way from any protocol to a commit of events. It checks the caller's role and gives each
- * principal idempotency keys of its own, so that none can block or probe those of another.
+ * principal idempotency keys and loads of its own, so that none can block or probe those of
+ * another.
  */
 final class IngestPath {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
+  private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
   private IngestPath() {}
 
@@ -33,5 +38,43 @@ final class IngestPath {
     }
     String scopedKey = idempotencyKey == null ? null : caller.getPrincipal() + "/" + idempotencyKey;
     return node.getIngest().submit(batches, scopedKey, bodyDigest);
+  }
+
+  /** Commits {@code batches} only if the caller's load is at {@code previousPosition}. */
+  static CompletableFuture<Long> submitLoadChunk(
+      Node node,
+      Caller caller,
+      List<RowBatch> batches,
+      String loadId,
+      @Nullable String previousPosition,
+      String position) {
+    CursorUpdate update =
+        new CursorUpdate(
+            formatCursorName(caller, loadId),
+            previousPosition == null
+                ? null
+                : checkLoadValue("Load-Previous-Position", previousPosition),
+            checkLoadValue("Load-Position", position));
+    return node.getIngest().submit(batches, List.of(update));
+  }
+
+  static @Nullable String findLoadPosition(Node node, Caller caller, String loadId) {
+    return node.getCluster().state().findCursorPosition(formatCursorName(caller, loadId));
+  }
+
+  private static String formatCursorName(Caller caller, String loadId) {
+    caller.checkPermission(Permission.WRITE_EVENTS);
+    return CursorUpdate.LOAD_PREFIX
+        + caller.getPrincipal()
+        + "/"
+        + checkLoadValue("Load-Id", loadId);
+  }
+
+  private static String checkLoadValue(String name, String value) {
+    if (!LOAD_VALUE.matcher(value).matches()) {
+      throw RequestException.invalid(
+          "%s %s does not match %s".formatted(name, ValueText.quote(value), LOAD_VALUE));
+    }
+    return value;
   }
 }

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -114,7 +115,7 @@ public final class NodeClient {
   }
 
   /** Sends {@code fields}, if any, as a JSON object and parses the reply. */
-  <T> T callJson(String method, String path, Map<String, ?> fields, Class<T> replyType)
+  public <T> T callJson(String method, String path, Map<String, ?> fields, Class<T> replyType)
       throws IOException, InterruptedException {
     String reply = call(method, path, fields);
     try {
@@ -137,6 +138,15 @@ public final class NodeClient {
           .method(method, BodyPublishers.ofString(Json.MAPPER.writeValueAsString(fields)));
     }
     return sendWithRetries(request.build(), BodyHandlers.ofString(), () -> 0).body();
+  }
+
+  /** Starts one attempt at a request that has a short reply. */
+  public CompletableFuture<HttpResponse<String>> startPost(
+      String path, Map<String, String> headers, byte[] body) {
+    HttpRequest.Builder request =
+        createRequest(path).timeout(IDLE_TIMEOUT).POST(BodyPublishers.ofByteArray(body));
+    headers.forEach(request::header);
+    return http.sendAsync(request.build(), BodyHandlers.ofString());
   }
 
   /** Writes a view at one snapshot to {@code target} as CSV. Returns only if the file is whole. */
@@ -209,14 +219,14 @@ public final class NodeClient {
     }
   }
 
-  private static String describeFailure(@Nullable Throwable cause) {
+  public static String describeFailure(@Nullable Throwable cause) {
     if (cause instanceof SSLHandshakeException) {
       return cause.getMessage() + "; SNAPROLL_CA_FILE can name a private certificate authority";
     }
     return cause instanceof ConnectException ? "cannot connect" : String.valueOf(cause);
   }
 
-  private static String describeError(HttpResponse<String> response) {
+  public static String describeError(HttpResponse<String> response) {
     try {
       return abbreviate(
           Json.MAPPER.readTree(response.body()).path("detail").asString(response.body()));

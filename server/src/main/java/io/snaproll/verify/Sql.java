@@ -5,19 +5,19 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Quoting for DuckDB's dialect. */
-final class Sql {
+public final class Sql {
   private Sql() {}
 
-  static String quoteName(String name) {
+  public static String quoteName(String name) {
     return '"' + name.replace("\"", "\"\"") + '"';
   }
 
-  static String quoteText(String text) {
+  public static String quoteText(String text) {
     return "'" + text.replace("'", "''") + "'";
   }
 
   /** Quotes a path for a table function, which would expand it as a glob pattern. */
-  static String quotePath(String path) {
+  public static String quotePath(String path) {
     String pattern = path.replaceAll("[*?\\[]", "[$0]");
     // In a pattern DuckDB takes a backslash for a directory separator, and cannot escape it.
     return quoteText(pattern.equals(path) ? path : pattern.replace('\\', '?'));

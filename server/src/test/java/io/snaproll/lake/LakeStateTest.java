@@ -217,6 +217,36 @@ class LakeStateTest {
   }
 
   @Test
+  void commitsOnlyIfEveryCursorIsAtItsExpectedPosition() {
+    assertThat(moveCursors(new CursorUpdate("a", null, "1"))).isTrue();
+    logTimeMillis += Duration.ofDays(30).toMillis();
+    reloadFromManifest();
+
+    assertThat(moveCursors(new CursorUpdate("a", null, "1"))).isFalse();
+    assertThat(moveCursors(new CursorUpdate("b", null, "1"), new CursorUpdate("a", "2", "3")))
+        .isFalse();
+    assertThat(state.findCursorPosition("b")).isNull();
+    assertThat(moveCursors(new CursorUpdate("b", null, "1"), new CursorUpdate("a", "1", "2")))
+        .isTrue();
+    assertThat(state.getLatest().totalRowCount()).isEqualTo(2 * createFile().rowCount());
+  }
+
+  @Test
+  void forgetsOnlyTheLeastRecentlyMovedLoad() {
+    moveCursors(new CursorUpdate("other", null, "1"));
+    for (int i = 0; i < Cursors.MAX_LOAD_COUNT; i++) {
+      moveCursors(new CursorUpdate("load/" + i, null, "1"));
+    }
+    moveCursors(new CursorUpdate("load/0", "1", "2"));
+    reloadFromManifest();
+    moveCursors(new CursorUpdate("load/new", null, "1"));
+
+    assertThat(state.toManifest().cursors())
+        .containsKeys("other", "load/0", "load/2", "load/new")
+        .doesNotContainKey("load/1");
+  }
+
+  @Test
   void refusesAGap() {
     assertThatIllegalStateException()
         .isThrownBy(() -> state.apply(new LogEntry(2, 0, 0, List.of())));
@@ -226,6 +256,11 @@ class LakeStateTest {
     KeyedRequest request = new KeyedRequest(0, keyDigest, 0, bodyDigest);
     Outcome outcome = apply(new CommitEvents(List.of(createFile()), 1, List.of(request)));
     return ((Outcome.EventsCommitted) outcome).snapshotIds();
+  }
+
+  private boolean moveCursors(CursorUpdate... updates) {
+    return apply(new CommitEvents(List.of(createFile()), 1, List.of(), List.of(updates)))
+        instanceof Outcome.EventsCommitted;
   }
 
   private Outcome apply(Command command) {

@@ -1,6 +1,6 @@
 package io.snaproll.ingest.parse;
 
-/** The encoding of a request's rows. Both are UTF-8. */
+/** The encoding of a request's rows. Both are UTF-8, or UTF-16 with a byte order mark. */
 public enum EventFormat {
   /** One JSON object on each line. */
   JSON_LINES,

@@ -6,8 +6,6 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +18,6 @@ public final class EventParser {
 
   /** The longest VARCHAR value, in UTF-8 bytes. */
   public static final int MAX_STRING_BYTES = 65_535;
-
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final Schema schema;
 
@@ -39,7 +35,7 @@ public final class EventParser {
   public List<RowBatch> parse(InputStream body, EventFormat format, @Nullable Table table)
       throws IOException {
     RequestRows rows = new RequestRows(schema);
-    InputStream text = skipByteOrderMark(body);
+    InputStream text = Utf8Input.open(body);
     switch (format) {
       case JSON_LINES -> ScanningJsonReader.read(text, rows, table);
       case CSV -> {
@@ -47,19 +43,10 @@ public final class EventParser {
           throw RequestException.invalid(
               "CSV holds the rows of one table; send it to /v1/tables/TABLE/events");
         }
-        CsvRowReader.read(new StrictUtf8Reader(text), rows, table);
+        CsvRowReader.read(text, rows, table);
       }
     }
     return rows.listBatches();
-  }
-
-  private static InputStream skipByteOrderMark(InputStream body) throws IOException {
-    PushbackInputStream text = new PushbackInputStream(body, BYTE_ORDER_MARK.length);
-    byte[] prefix = text.readNBytes(BYTE_ORDER_MARK.length);
-    if (!Arrays.equals(prefix, BYTE_ORDER_MARK)) {
-      text.unread(prefix);
-    }
-    return text;
   }
 
   static RequestException createRowError(long lineNumber, @Nullable String reason) {

@@ -2,6 +2,7 @@ package io.snaproll.ingest.parse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
@@ -74,6 +75,16 @@ final class RowBuilder {
   /** Returns the index of a field, which may be named once in a row. */
   int claimField(String name) {
     return claim(findField(name));
+  }
+
+  /** Like {@link #claimField(String)}; the names of a table differ in more than their case. */
+  int claimFieldIgnoringCase(String name) {
+    return claimField(
+        Arrays.stream(fields)
+            .map(Column::name)
+            .filter(field -> Ascii.equalsIgnoreCase(field, name))
+            .findFirst()
+            .orElse(name));
   }
 
   /** Like {@link #claimField(String)}; it allocates nothing while rows keep their field order. */

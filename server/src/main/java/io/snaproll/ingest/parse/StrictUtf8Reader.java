@@ -37,7 +37,8 @@ final class StrictUtf8Reader extends Reader {
         break;
       }
       if (result.isError()) {
-        throw new IllegalArgumentException("byte 0x%02X is not valid UTF-8".formatted(bytes.get()));
+        throw new IllegalArgumentException(
+            "byte 0x%02X is not valid UTF-8; save the text as UTF-8".formatted(bytes.get()));
       }
       if (atEnd) {
         return -1;

@@ -3,6 +3,8 @@ package io.snaproll.ingest.parse;
 import static io.snaproll.ingest.parse.EventFormat.CSV;
 import static io.snaproll.ingest.parse.EventFormat.JSON_LINES;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +21,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -28,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventParserTest {
   private static final Schema SCHEMA =
@@ -96,6 +100,36 @@ class EventParserTest {
             "items 2|1|1||-|-|-|-",
             "items 3|1|1|-|-|-|-|-",
             "items deleted 4|2|-|-|-|-|-|-");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id;v;quantity;note\r\n1;2;3;\" é,;\"\r\n",
+        "sep=;\nid;v;quantity;note\n1;2;3;\" é,;\"",
+        "id\tv\tquantity\tnote\r1\t2\t3\t é,;\r",
+        "\"ID\", V ,Quantity,NOTE\n1,2,3,\" é,;\"\n",
+        "Items,,,\nExported,5 January,,\n,,,\nid,v,quantity,note\n,,,\n  \n1,2,3,\" é,;\"\n,,,\n",
+        ",id,v,quantity,note,,\n,1,2,3,\" é,;\",,\n"
+      })
+  void parsesCsvOfSpreadsheets(String body) throws IOException {
+    for (Charset charset : List.of(UTF_8, UTF_16LE, UTF_16BE)) {
+      byte[] bytes = ("\uFEFF" + body).getBytes(charset);
+      assertThat(
+              formatRows(
+                  new EventParser(SCHEMA).parse(new ByteArrayInputStream(bytes), CSV, ITEMS)))
+          .containsExactly("items 1|2|3| é,;|-|-|-|-");
+    }
+  }
+
+  @Test
+  void refusesAmbiguousCsv() {
+    assertInvalid("Items\n\nid;v;quantity\n1;1;2.000\n", CSV, ITEMS, "line 4: ", "thousands");
+    assertInvalid("id,v,quantity\n1,1.23457E+15,1\n", CSV, ITEMS, "line 2: ", "drops digits");
+    assertInvalid("id,v,quantity,\n1,1,1,x\n", CSV, ITEMS, "line 2: ", "no name in the header");
+    assertInvalid("1,1,1\nid,v,quantity\n", CSV, ITEMS, "line 1: ", "column '1' is unknown");
+    assertInvalid("Items\nItem id,v\nabc,def\n", CSV, ITEMS, "line 2: ", "'Item id' is unknown");
+    assertInvalid("i\0d\0,\0v\0", CSV, ITEMS, "line 1: ", "UTF-16");
   }
 
   @ParameterizedTest

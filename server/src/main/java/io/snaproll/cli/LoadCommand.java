@@ -1,0 +1,108 @@
+package io.snaproll.cli;
+
+import io.snaproll.load.FileLoader;
+import io.snaproll.verify.NodeClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.List;
+import me.tongfei.progressbar.DelegatingProgressBarConsumer;
+import me.tongfei.progressbar.ProgressBar;
+import me.tongfei.progressbar.ProgressBarBuilder;
+import me.tongfei.progressbar.ProgressBarStyle;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "load",
+    description =
+        "Loads CSV, JSON Lines or Parquet files. Run it again to continue after a failure.")
+@SuppressWarnings("NullAway.Init")
+final class LoadCommand extends BaseCommand {
+  private static final int BAR_WIDTH = 79;
+
+  @Mixin private final UrlOption urlOption = new UrlOption();
+
+  @Option(names = "--table", paramLabel = "T", required = true, description = "Table of the rows.")
+  private String table;
+
+  @Option(
+      names = "--parquet-time-zone",
+      paramLabel = "ZONE",
+      description = "IANA zone of Parquet timestamps that have none, such as UTC.")
+  private @Nullable String timeZone;
+
+  @Option(names = "--reload", description = "Also sends the rows that an earlier run has loaded.")
+  private boolean reload;
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "1..*",
+      description = "Files in the order of their events, each optionally compressed with gzip.")
+  private List<Path> files;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (timeZone != null && !ZoneId.getAvailableZoneIds().contains(timeZone)) {
+      throw new IllegalArgumentException(
+          "--parquet-time-zone '" + timeZone + "' is not an IANA zone name such as UTC");
+    }
+    long totalBytes = 0;
+    for (Path file : files) {
+      totalBytes += Files.size(file);
+      if (!Files.isRegularFile(file)) {
+        throw new IllegalArgumentException(
+            file + " is not a regular file, which a rerun needs in order to read it again");
+      }
+    }
+    NodeClient client = urlOption.createClient();
+    String result;
+    try (ProgressBar bar = createProgressBar(totalBytes)) {
+      FileLoader loader = new FileLoader(client, table, files, timeZone, bar::stepTo);
+      try {
+        loader.load(!reload);
+      } catch (IOException e) {
+        throw new IOException(
+            "%s. Before this error, %s; the same command continues from there"
+                .formatted(e.getMessage(), loader.describeResult()),
+            e);
+      }
+      bar.stepTo(totalBytes);
+      result = loader.describeResult();
+    }
+    getOut().println(result);
+    return 0;
+  }
+
+  /** Draws only on a terminal, so that a log gets just the result. */
+  @SuppressWarnings("SystemConsoleNull")
+  private ProgressBar createProgressBar(long totalBytes) {
+    boolean visible = System.console() != null && System.console().isTerminal();
+    return new ProgressBarBuilder()
+        .setTaskName(table)
+        .setInitialMax(totalBytes)
+        .setUnit(" MB", 1_000_000)
+        .setStyle(ProgressBarStyle.ASCII)
+        .setUpdateIntervalMillis(250)
+        .setConsumer(
+            new DelegatingProgressBarConsumer(
+                line -> {
+                  if (visible) {
+                    getErr().printf("\r%s", line);
+                  }
+                },
+                BAR_WIDTH) {
+              @Override
+              public void close() {
+                if (visible) {
+                  getErr().println();
+                }
+              }
+            })
+        .build();
+  }
+}

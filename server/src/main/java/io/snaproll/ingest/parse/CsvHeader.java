@@ -1,0 +1,82 @@
+package io.snaproll.ingest.parse;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.PushbackInputStream;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The header row of a CSV text, found without the schema so that {@code load} and a node agree on
+ * it. It is the first line of two or more column names, provided that every earlier line has fewer
+ * values than it has, as a title or a {@code sep=} line does. Failing that, it is the first line
+ * with several values, and the node names the column that it does not know.
+ *
+ * @param lineNumber from 1
+ * @param line the header's bytes, ending with a line feed
+ */
+public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
+  /** The header must end within this many bytes. */
+  public static final int MAX_END_OFFSET = 32 << 10;
+
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final Pattern LINE = Pattern.compile("([^\r\n]*+)(?:\r\n|\r|\n|\\z)");
+  private static final Pattern COLUMN_NAME = Pattern.compile("[A-Za-z_]\\w*");
+  private static final CharMatcher PADDING = CharMatcher.anyOf("\" \t");
+
+  /**
+   * Consumes the UTF-8 {@code text} to the end of its header. It must allow {@link #MAX_END_OFFSET}
+   * bytes to be pushed back.
+   *
+   * @throws IllegalArgumentException if the input is not text
+   */
+  public static CsvHeader read(PushbackInputStream text) throws IOException {
+    byte[] prefix = text.readNBytes(MAX_END_OFFSET);
+    Matcher lines = LINE.matcher(new String(prefix, ISO_8859_1));
+    CsvHeader header = new CsvHeader(1, new byte[] {'\n'}, ',');
+    int endOffset = 0;
+    int maxValueCount = 0;
+    for (int lineNumber = 1; lines.find(); lineNumber++) {
+      String line = lines.group(1);
+      if (maxValueCount < 2 && line.indexOf('\0') >= 0) {
+        throw new IllegalArgumentException(
+            "line %d: a NUL byte indicates a workbook, or UTF-16 without a byte order mark; save the file as CSV in UTF-8"
+                .formatted(lineNumber));
+      }
+      char delimiter = selectDelimiter(line);
+      List<String> values = splitValues(line, delimiter);
+      boolean hasNames =
+          values.size() > 1 && values.stream().allMatch(COLUMN_NAME.asMatchPredicate());
+      if (values.size() > maxValueCount && (hasNames || maxValueCount < 2)) {
+        header = new CsvHeader(lineNumber, (line + "\n").getBytes(ISO_8859_1), delimiter);
+        endOffset = lines.end();
+        if (hasNames) {
+          break;
+        }
+      }
+      maxValueCount = Math.max(maxValueCount, values.size());
+    }
+    if (endOffset == MAX_END_OFFSET) {
+      throw new IllegalArgumentException(
+          "line %d: the header must end within %d bytes"
+              .formatted(header.lineNumber, MAX_END_OFFSET));
+    }
+    text.unread(prefix, endOffset, prefix.length - endOffset);
+    return header;
+  }
+
+  private static char selectDelimiter(String line) {
+    return DELIMITERS.stream()
+        .max(Comparator.comparingInt(delimiter -> CharMatcher.is(delimiter).countIn(line)))
+        .orElseThrow();
+  }
+
+  private static List<String> splitValues(String line, char delimiter) {
+    return Splitter.on(delimiter).trimResults(PADDING).omitEmptyStrings().splitToList(line);
+  }
+}

@@ -1,0 +1,58 @@
+package io.snaproll.lake;
+
+import io.snaproll.common.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cursors of a {@link LakeState}, whose lock guards them. Only the most recently moved cursors
+ * of file loads are kept: a load without one starts at its first row, which has the same result.
+ */
+final class Cursors {
+  static final int MAX_LOAD_COUNT = 1_000;
+
+  /** From the least to the most recently moved. */
+  private final SequencedMap<String, String> positionsByName;
+
+  Cursors(Map<String, String> positionsByName) {
+    this.positionsByName = new LinkedHashMap<>(positionsByName);
+  }
+
+  @Nullable String findPosition(String name) {
+    return positionsByName.get(name);
+  }
+
+  /** Returns null if every cursor is at its expected position. */
+  Outcome.@Nullable Refused findConflict(List<CursorUpdate> updates) {
+    for (CursorUpdate update : updates) {
+      String position = findPosition(update.name());
+      if (!Objects.equals(position, update.expectedPosition())) {
+        return new Outcome.Refused(
+            ErrorCode.CONFLICT,
+            "cursor %s is at position %s, not at %s"
+                .formatted(update.name(), position, update.expectedPosition()));
+      }
+    }
+    return null;
+  }
+
+  void move(CursorUpdate update) {
+    if (positionsByName.putLast(update.name(), update.position()) == null) {
+      List<String> loadNames =
+          positionsByName.keySet().stream()
+              .filter(name -> name.startsWith(CursorUpdate.LOAD_PREFIX))
+              .toList();
+      if (loadNames.size() > MAX_LOAD_COUNT) {
+        positionsByName.remove(loadNames.getFirst());
+      }
+    }
+  }
+
+  Map<String, String> copyPositions() {
+    return new LinkedHashMap<>(positionsByName);
+  }
+}

@@ -1,0 +1,118 @@
+package io.snaproll.load;
+
+import com.google.common.primitives.Bytes;
+import io.snaproll.ingest.parse.CsvHeader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits UTF-8 text between rows, and repeats a CSV header in each chunk. It parses no value: the
+ * node does, so a file and a request accept the same input.
+ */
+final class TextChunkReader implements ChunkReader {
+  private final Path file;
+  private final PushbackInputStream text;
+  private final @Nullable CsvHeader header;
+  private final LongSupplier storedBytes;
+  private final byte[] buffer = new byte[Chunk.MAX_BYTES];
+  private boolean started;
+  private int size;
+  private long lineNumber;
+
+  TextChunkReader(Path file, InputStream utf8, boolean json, LongSupplier storedBytes)
+      throws IOException {
+    this.file = file;
+    this.storedBytes = storedBytes;
+    text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET);
+    header = json ? null : CsvHeader.read(text);
+    lineNumber = header == null ? 1 : header.lineNumber() + 1;
+  }
+
+  @Override
+  public @Nullable Chunk readChunk() throws IOException {
+    size += text.readNBytes(buffer, size, buffer.length - size);
+    // A header without rows is sent too, in case it is a row without a header.
+    if (size == 0 && started) {
+      return null;
+    }
+    started = true;
+    long firstLineNumber = lineNumber;
+    int end = skipRows();
+    long lineCount = lineNumber - firstLineNumber;
+    byte[] rows = Arrays.copyOf(buffer, end);
+    size -= end;
+    System.arraycopy(buffer, end, buffer, 0, size);
+    long fileOffset = Math.max(0, storedBytes.getAsLong() - size);
+    if (header == null) {
+      return new Chunk(
+          rows,
+          Chunk.JSON_LINES,
+          line -> formatLine(firstLineNumber + line - 1),
+          lineCount,
+          fileOffset);
+    }
+    long headerLineNumber = header.lineNumber();
+    return new Chunk(
+        Bytes.concat(header.line(), rows),
+        Chunk.CSV,
+        line -> formatLine(line == 1 ? headerLineNumber : firstLineNumber + line - 2),
+        lineCount + 1,
+        fileOffset);
+  }
+
+  /** Returns the end of the chunk's last row, and advances the line number to the next row. */
+  private int skipRows() {
+    int end = 0;
+    int rowCount = 0;
+    int lineCount = 0;
+    boolean quoted = false;
+    int closingQuoteIndex = -1;
+    // The last byte is left for the next chunk, since a line feed may follow a carriage return.
+    for (int i = 0; i < size - 1 && rowCount < Chunk.MAX_ROW_COUNT; i++) {
+      byte character = buffer[i];
+      if (character <= '\r') {
+        if (character == '\n' || (character == '\r' && buffer[i + 1] != '\n')) {
+          lineCount++;
+          if (!quoted) {
+            end = i + 1;
+            rowCount++;
+            lineNumber += lineCount;
+            lineCount = 0;
+          }
+        }
+      } else if (header != null && character == '"') {
+        if (quoted) {
+          quoted = false;
+          closingQuoteIndex = i;
+        } else {
+          // A quote within an unquoted field is text.
+          quoted = i == end || i == closingQuoteIndex + 1 || buffer[i - 1] == header.delimiter();
+        }
+      }
+    }
+    if (size < buffer.length && rowCount < Chunk.MAX_ROW_COUNT) {
+      lineNumber += size == 0 ? 0 : lineCount + 1;
+      return size;
+    }
+    if (end == 0) {
+      throw new IllegalArgumentException(
+          "line %d: the row is longer than %d bytes; a closing quote or a line break is missing"
+              .formatted(lineNumber, buffer.length));
+    }
+    return end;
+  }
+
+  private String formatLine(long number) {
+    return file + ": line " + number;
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+}
