@@ -5,7 +5,7 @@ This continues `rollup-in-place.md` and `top-n.md`.
 ## Problem
 
 300,000 tiles/s need 35 us of a node's CPU for each, and a tile took 39 to 44. The goal was to take 4 us from parsing,
-execution, JSON, rankings and apply. **It is missed: they lost about 2.4 us of 16.4.**
+execution, JSON, rankings and apply. **It is missed: they lost 2.6 us of 16.7**, as the mean of nine pairs of runs.
 
 ## Measurement
 
@@ -21,6 +21,9 @@ from their cells". Other parts of the node changed in between, so the samples ar
 | Apply | 2.4, 2.2, 2.3 | 2.0, 1.9, 2.1 | 2.0, 2.0, 2.2 | 2.0, 1.8, 1.8 |
 | **Sum** | 17.1, 17.8, 16.5 | 14.9, 13.4, 15.1 | 16.0, 15.1, 16.2 | 15.3, 13.8, 12.0 |
 | Kernel and Netty, unchanged | 24.8, 25.1, 23.5 | 24.6, 25.2, 24.3 | 23.1, 22.3, 23.4 | 25.1, 22.5, 23.1 |
+
+A third series, with the table of digits below, gave sums of 18.3, 16.7 and 17.0 before, and 14.2, 15.0 and 14.2 after. In its first
+run the host withheld CPU time and tiles failed.
 
 Runs of one build differ by up to 3 us, so the changes could be separated only by the methods in the profile:
 
@@ -52,8 +55,8 @@ Runs of one build differ by up to 3 us, so the changes could be separated only b
 - Allocation was blamed. Executing and formatting a seller series now allocates 1.6 KB, and the collector's threads take
   0.4 to 0.6 us as before (0.3 to 0.9).
 - A row was expected to cost 20 ns. It costs 2.6 us a tile for an estimated 30 to 40 formatted rows, of which the digits
-  are 1.0. After the runs above, a table of four digits replaced the arithmetic on eight: in a loop that evicts the L1 cache,
-  160 integers took 0.71 to 1.18 us instead of 1.01 to 1.59, less in each of eight alternations.
+  are 1.0. A table of four digits (the commit "Look up four digits at a time") won in a loop that evicts the L1 cache: 160
+  integers took 0.71 to 1.18 us instead of 1.01 to 1.59. In a node it took 1.04 to 1.08 us a tile against 0.95 to 1.04, so it was removed.
 - The 0.9 us in `retainJson` was taken for the cost of the copy. Part of it was probably a stall that any next store pays.
 
 What is left of execution is flat: cache misses on directories and slabs 1.7 us, on the shards' objects 1.3, formatting

@@ -3,7 +3,6 @@ package io.snaproll.query;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
 import tools.jackson.core.io.NumberOutput;
 
 /**
@@ -17,12 +16,6 @@ final class IntegerText {
   private static final long ASCII_ZEROS = 0x3030303030303030L;
 
   private static final long LAST_DIGIT_BIT = 1L << 56;
-
-  private static final int QUAD_LIMIT = 10_000;
-
-  /** The four digits of each index; even from the L2 cache they are quicker than arithmetic. */
-  private static final int[] QUADS =
-      IntStream.range(0, QUAD_LIMIT).map(IntegerText::splitQuad).toArray();
 
   private IntegerText() {}
 
@@ -49,13 +42,16 @@ final class IntegerText {
     return offset + Long.BYTES - zeroCount;
   }
 
-  /** Returns the eight digits of {@code value}, the first in the lowest byte. */
+  /**
+   * Returns the eight digits of {@code value}, the first in the lowest byte. Each step halves all
+   * lanes at once; multiplications and shifts divide by 10,000, by 100 and by 10.
+   */
   private static long splitDigits(long value) {
-    int high = (int) value / QUAD_LIMIT;
-    return QUADS[high] | ((long) QUADS[(int) value - high * QUAD_LIMIT] << Integer.SIZE);
-  }
-
-  private static int splitQuad(int value) {
-    return (value / 1_000) | (value / 100 % 10) << 8 | (value / 10 % 10) << 16 | (value % 10) << 24;
+    long high = (value * 109_951_163) >>> 40;
+    long quads = high | ((value - high * 10_000) << 32);
+    long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | ((quads - hundreds * 100) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - tens * 10) << 8);
   }
 }
