@@ -36,7 +36,7 @@ index needs neither key order nor range scans, deletes nothing, and has the comm
 - **A check in each slot.** A flipped filter bit would count an order twice. Verifying the directory at start would take
   time in proportion to the keys, and would miss damage to a page that is read again later.
 - **Mapped directories, `pread` for blocks.** A page fault on a cold block would read ahead and delay safepoints. Mapped
-  blocks were not measured.
+  blocks were not measured. [A later entry](key-index-beyond-memory.md) removed the mapping, and changed the slots and the rows.
 - **Rows, not their changes, as values.** Stored changes would be as small and faster to retract, but tie the index to the
   set of views. Not built.
 - **No separate value log.** Compaction would move 12 bytes instead of 52, but superseded rows would need a second
@@ -116,7 +116,5 @@ start is the JIT compiler's.
 
 ## Not measured or not done
 
-- An index larger than the page cache. The reads of a bucket are sequential, so cold blocks do not overlap within it.
-- An I/O error on a mapped directory stops the process instead of replacing the index.
 - A process that resumes after a long pause replays all that it missed; only an index that opens considers a download.
 - A workload that keeps overwriting the same keys can hold up to 8 copies of them before a compaction.
