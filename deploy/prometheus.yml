@@ -13,4 +13,4 @@ scrape_configs:
     authorization:
       credentials_file: snaproll.token
     static_configs:
-      - targets: [node1:8400, node2:8400, node3:8400]
+      - targets: [a.example.com:8400, b.example.com:8400, c.example.com:8400]
