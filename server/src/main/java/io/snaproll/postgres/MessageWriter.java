@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.snaproll.query.IntegerText;
+import io.snaproll.query.TextCache;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.Session;
@@ -21,6 +23,8 @@ import java.util.Arrays;
 final class MessageWriter {
   private static final int CHUNK_BYTE_COUNT = 56 * 1024;
   private static final int BUFFER_LENGTH = 64 * 1024;
+  private static final int MAX_NUMBER_FIELD_BYTES = Integer.BYTES + ValueText.MAX_LENGTH;
+  private static final int CACHED_DATE_COUNT = 1_024;
   private static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle INTS =
@@ -33,6 +37,7 @@ final class MessageWriter {
         }
       };
 
+  private final TextCache dateTexts = new TextCache(CACHED_DATE_COUNT);
   private final byte[] initialBuffer = new byte[BUFFER_LENGTH];
   private byte[] buffer = initialBuffer;
   private int length;
@@ -115,11 +120,21 @@ final class MessageWriter {
   }
 
   /** Writes a length and then the text of {@code value}. */
-  void writeField(ColumnType type, long value) {
-    reserve(Integer.BYTES + ValueText.MAX_LENGTH);
-    int end = ValueText.format(type, value, buffer, length + Integer.BYTES);
-    INTS.set(buffer, length, end - length - Integer.BYTES);
-    length = end;
+  void writeIntegerField(long value) {
+    reserve(MAX_NUMBER_FIELD_BYTES);
+    endField(IntegerText.format(value, buffer, length + Integer.BYTES));
+  }
+
+  /** Writes a length and then the text of a date. */
+  void writeDateField(long epochDay) {
+    reserve(MAX_NUMBER_FIELD_BYTES);
+    int start = length + Integer.BYTES;
+    int end = dateTexts.tryWrite((int) epochDay, epochDay, buffer, start);
+    if (end == start) {
+      end = ValueText.format(ColumnType.DATE, epochDay, buffer, start);
+      dateTexts.store((int) epochDay, epochDay, buffer, start, end);
+    }
+    endField(end);
   }
 
   void writeError(SqlException error, boolean isFatal) {
@@ -141,6 +156,11 @@ final class MessageWriter {
           case FAILED -> 'E';
         };
     begin('Z').writeByte(indicator).end();
+  }
+
+  private void endField(int end) {
+    INTS.set(buffer, length, end - length - Integer.BYTES);
+    length = end;
   }
 
   private MessageWriter writeBytes(byte[] bytes) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.snaproll.change.DimensionValue;
-import io.snaproll.schema.ColumnType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.ResultColumn;
@@ -123,10 +122,12 @@ final class Portal {
 
   private static void writeLong(long value, SqlType type, boolean isBinary, MessageWriter writer) {
     if (!isBinary) {
-      if (type == SqlType.TIMESTAMP || type == SqlType.TIMESTAMPTZ) {
-        writer.writeField(Values.format(type, value).getBytes(US_ASCII));
+      if (!type.isTemporal()) {
+        writer.writeIntegerField(value);
+      } else if (type == SqlType.DATE) {
+        writer.writeDateField(value);
       } else {
-        writer.writeField(type == SqlType.DATE ? ColumnType.DATE : ColumnType.BIGINT, value);
+        writer.writeField(Values.format(type, value).getBytes(US_ASCII));
       }
       return;
     }

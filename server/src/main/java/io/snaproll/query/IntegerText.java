@@ -9,7 +9,7 @@ import tools.jackson.core.io.NumberOutput;
  * Formats integers eight digits at a time, in the bytes of one {@code long}. It hardly branches on
  * the number of digits, which the processor cannot predict for sums. Stateless.
  */
-final class IntegerText {
+public final class IntegerText {
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long WORD_LIMIT = 100_000_000;
@@ -20,7 +20,7 @@ final class IntegerText {
   private IntegerText() {}
 
   /** Writes {@code value} and returns its end; 20 bytes from {@code offset} may be overwritten. */
-  static int format(long value, byte[] target, int offset) {
+  public static int format(long value, byte[] target, int offset) {
     return value >= 0 && value < WORD_LIMIT
         ? formatLeadingWord(value, target, offset)
         : formatLongValue(value, target, offset);

@@ -6,7 +6,7 @@ import static io.snaproll.query.IntegerText.WORDS;
  * A direct-mapped cache of short texts. An entry is a tag and three words, which are quicker to
  * copy than an array; the last byte is the text's length. One thread owns it.
  */
-final class TextCache {
+public final class TextCache {
   /** The number of bytes that are accessed from the start of a text. */
   static final int ACCESSED_LENGTH = 3 * Long.BYTES;
 
@@ -16,14 +16,14 @@ final class TextCache {
   private final long[] entries;
 
   /** {@code capacity} is a power of two. */
-  TextCache(int capacity) {
+  public TextCache(int capacity) {
     entries = new long[capacity * ENTRY_LENGTH];
   }
 
   /**
    * Writes the text of {@code tag} and returns its end, which is {@code offset} if it is absent.
    */
-  int tryWrite(int slot, long tag, byte[] target, int offset) {
+  public int tryWrite(int slot, long tag, byte[] target, int offset) {
     int index = (slot * ENTRY_LENGTH) & (entries.length - 1);
     long lastWord = entries[index + 3];
     if (entries[index] != tag) {
@@ -36,7 +36,7 @@ final class TextCache {
   }
 
   /** Stores the text from {@code start} up to {@code end}, unless it is too long. */
-  void store(int slot, long tag, byte[] source, int start, int end) {
+  public void store(int slot, long tag, byte[] source, int start, int end) {
     if (end - start < ACCESSED_LENGTH) {
       int index = (slot * ENTRY_LENGTH) & (entries.length - 1);
       long lastWord = (long) WORDS.get(source, start + 2 * Long.BYTES);

@@ -7,6 +7,7 @@ import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.Expression.Call;
+import io.snaproll.sql.Expression.Literal;
 import io.snaproll.sql.Expression.Parameter;
 import io.snaproll.sql.Expression.Slot;
 import java.math.BigDecimal;
@@ -77,7 +78,14 @@ record DimensionCondition(
               ? compiler.compileParameter((Parameter) constant, type, true)
               : compiler.compile(constant, type));
     }
-    return new DimensionCondition(index, dimension, operator, terms);
+    // Beside a wider type in a list, a quoted literal has that type instead of the dimension's.
+    boolean isAmbiguous =
+        constants.stream()
+                .anyMatch(
+                    constant ->
+                        constant instanceof Literal literal && literal.value() instanceof String)
+            && terms.stream().anyMatch(term -> term.type().compareTo(type) > 0);
+    return isAmbiguous ? null : new DimensionCondition(index, dimension, operator, terms);
   }
 
   /** Returns whether {@code expression} is cheap and known before the query is read. */

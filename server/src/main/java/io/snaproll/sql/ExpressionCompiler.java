@@ -81,12 +81,16 @@ final class ExpressionCompiler {
 
   private boolean isUntyped(Expression expression) {
     if (expression instanceof Parameter(int index)) {
-      while (parameterTypes.size() <= index) {
-        parameterTypes.add(ParameterType.UNKNOWN);
-      }
+      declareParameter(index);
       return parameterTypes.get(index).type() == SqlType.UNKNOWN;
     }
     return expression instanceof Literal literal && literal.type() == SqlType.UNKNOWN;
+  }
+
+  private void declareParameter(int index) {
+    while (parameterTypes.size() <= index) {
+      parameterTypes.add(ParameterType.UNKNOWN);
+    }
   }
 
   private Term compileCall(Call call) {
@@ -214,10 +218,11 @@ final class ExpressionCompiler {
 
   /** In {@code $1 IS NULL OR day = $1}, the second use decides the type. */
   private Term compileNullTest(Expression operand) {
-    Term.Evaluator value =
-        operand instanceof Parameter(int index) && isUntyped(operand)
-            ? frame -> frame.parameters.get(index)
-            : compileValue(operand).evaluator();
+    if (operand instanceof Parameter(int index)) {
+      declareParameter(index);
+      return new Term(SqlType.BOOLEAN, frame -> frame.parameters.get(index) == null);
+    }
+    Term value = compileValue(operand);
     return new Term(SqlType.BOOLEAN, frame -> value.evaluate(frame) == null);
   }
 

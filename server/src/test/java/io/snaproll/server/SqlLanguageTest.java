@@ -164,6 +164,18 @@ class SqlLanguageTest {
   }
 
   @Test
+  void infersTypesFromTheWholeCondition() throws SQLException {
+    try (Connection connection = node.connect()) {
+      String sql = "SELECT DISTINCT day FROM revenue WHERE ";
+      assertThat(query(connection, sql + "day IN ('2027-01-26 10:00', TIMESTAMP '2027-01-27')"))
+          .containsExactly("2027-01-27");
+      assertThat(
+              query(connection, sql + "? IS NULL OR day = '2027-01-27'", (Object) new long[] {1}))
+          .containsExactly("2027-01-27");
+    }
+  }
+
+  @Test
   void listsViewsAndColumns() throws SQLException {
     try (Connection connection = node.connect()) {
       assertThat(
