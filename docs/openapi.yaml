@@ -311,6 +311,32 @@ paths:
         "204": { description: The result is stored. }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/schema:
+    post:
+      operationId: changeSchema
+      summary: Applies DDL as one change. Sending the same request again has no further effect.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [base_version, ddl]
+              additionalProperties: false
+              properties:
+                base_version: { $ref: "#/components/schemas/Count" }
+                ddl: { type: string }
+            example: { base_version: 0, ddl: ALTER TABLE orders ADD COLUMN channel VARCHAR }
+      responses:
+        "200": { $ref: "#/components/responses/Schema" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getSchema
+      summary: Returns the schema, its changes and the state of each view.
+      responses:
+        "200": { $ref: "#/components/responses/Schema" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/status:
     get:
       operationId: getStatus
@@ -391,6 +417,54 @@ components:
       schema: { $ref: "#/components/schemas/Count" }
 
   responses:
+    Schema:
+      description: The newest schema that the node knows.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [version, tables, views, changes, warnings]
+            properties:
+              version: { $ref: "#/components/schemas/Count" }
+              tables:
+                type: array
+                items:
+                  type: object
+                  required: [name, columns]
+                  properties:
+                    name: { type: string }
+                    columns:
+                      type: array
+                      items:
+                        type: object
+                        required: [name, type, nullable]
+                        properties:
+                          name: { type: string }
+                          type: { type: string }
+                          nullable: { type: boolean }
+              views:
+                type: array
+                items:
+                  type: object
+                  required: [name, schema_version, state, backfill_percent, first_snapshot_id, failure]
+                  properties:
+                    name: { type: string }
+                    schema_version: { $ref: "#/components/schemas/Count" }
+                    state: { type: string, enum: [ready, backfilling, failed] }
+                    backfill_percent: { type: integer, minimum: 0, maximum: 100 }
+                    first_snapshot_id: { type: [integer, "null"], format: int64 }
+                    failure: { type: [string, "null"] }
+              changes:
+                description: The DDL of each version, from that of init on.
+                type: array
+                items:
+                  type: object
+                  required: [version, snapshot_id, ddl]
+                  properties:
+                    version: { $ref: "#/components/schemas/Count" }
+                    snapshot_id: { $ref: "#/components/schemas/Count" }
+                    ddl: { type: string }
+              warnings: { type: array, items: { type: string } }
     Commit:
       description: The rows are durable.
       content:

@@ -69,16 +69,17 @@ final class ClusterCommand extends BaseCommand {
       String ddl =
           schemaFile == null
               ? Resources.toString(Resources.getResource("marketplace.sql"), UTF_8)
-              : LakeSettings.readSchemaFile(schemaFile);
+              : LakeSettings.readSchemaFile("--schema", schemaFile);
       Lake lake = settings.createLake(lakeDirectory.toString(), ddl, getErr());
       getOut().println(InitCommand.describeNewLake(lake));
       return;
     }
     Lake lake = Lake.open(store);
     if (schemaFile != null
-        && !LakeSettings.readSchemaFile(schemaFile).equals(lake.config().schema().ddl())) {
+        && !LakeSettings.readSchemaFile("--schema", schemaFile)
+            .equals(lake.config().schema().ddl())) {
       throw new IllegalArgumentException(
-          "--schema %s differs from the schema of the existing lake %s; omit it or use another --dir"
+          "--schema %s differs from the schema that lake %s was created with; omit it, and use `snaproll schema`"
               .formatted(schemaFile, lakeDirectory));
     }
     settings.checkMatches(lake, spec.commandLine().getParseResult());

@@ -21,13 +21,14 @@ final class DuckDbViewCommand extends BaseCommand {
   @Override
   public Integer call() throws IOException {
     Lake lake = lakeOption.openLake();
-    Table table = lake.schema().findTable(tableName).orElse(null);
+    SnapshotSql sql = SnapshotSql.load(lake, snapshotOptions.resolveSnapshotId(lake));
+    Table table = sql.getSchema().findTable(tableName).orElse(null);
     if (table == null) {
       throw new IllegalArgumentException(
           "--table '%s' does not exist; the tables are %s"
-              .formatted(tableName, lake.schema().tables()));
+              .formatted(tableName, sql.getSchema().tables()));
     }
-    SnapshotSql sql = SnapshotSql.load(lake, snapshotOptions.resolveSnapshotId(lake));
+
     getOut().println(sql.formatCreateView(table));
     return 0;
   }

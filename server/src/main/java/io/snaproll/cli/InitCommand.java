@@ -24,7 +24,8 @@ final class InitCommand extends BaseCommand {
   @Override
   public Integer call() throws IOException {
     Lake lake =
-        settings.createLake(lakeOption.getUri(), LakeSettings.readSchemaFile(schemaFile), getErr());
+        settings.createLake(
+            lakeOption.getUri(), LakeSettings.readSchemaFile("--schema", schemaFile), getErr());
     getOut().println(describeNewLake(lake));
     return 0;
   }

@@ -83,14 +83,14 @@ final class LakeSettings {
   private int dailyTagCount = 35;
 
   /** Reads DDL in a form that does not depend on the editor that saved it. */
-  static String readSchemaFile(Path file) throws IOException {
+  static String readSchemaFile(String option, Path file) throws IOException {
     if (!Files.isReadable(file) || Files.isDirectory(file)) {
-      throw new IllegalArgumentException("--schema " + file + " is not a readable file");
+      throw new IllegalArgumentException(option + " " + file + " is not a readable file");
     }
     try {
       return Files.readString(file).replaceFirst("^\uFEFF", "").replace("\r\n", "\n");
     } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException("--schema " + file + " is not UTF-8 text", e);
+      throw new IllegalArgumentException(option + " " + file + " is not UTF-8 text", e);
     }
   }
 
@@ -99,7 +99,8 @@ final class LakeSettings {
    */
   Lake createLake(String uri, String ddl, PrintWriter log) throws IOException {
     LakeConfig config = createConfig(SchemaDefinition.capture(ddl));
-    Recompute.checkViews(config.schema()).forEach(warning -> log.println("warning: " + warning));
+    Recompute.checkViews(config.schema().compile())
+        .forEach(warning -> log.println("warning: " + warning));
     ObjectStore store = ObjectStores.create(uri);
     store.checkConditionalWrites();
     return Lake.create(store, config);

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       TokenCommand.class,
       LoadCommand.class,
       StatusCommand.class,
+      SchemaCommand.class,
       DrainCommand.class,
       VerifyCommand.class,
       DuckDbViewCommand.class

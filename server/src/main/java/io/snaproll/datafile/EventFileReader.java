@@ -88,6 +88,11 @@ final class EventFileReader {
     return content;
   }
 
+  /** Returns the table of the decoded rows, which may have more columns than the file. */
+  Table getTable() {
+    return table;
+  }
+
   List<RowGroup> getRowGroups() {
     return rowGroups;
   }
@@ -97,7 +102,7 @@ final class EventFileReader {
     Rows rows = new Rows(new RowBatch(table, rowCount), new long[rowCount]);
     for (RowGroup rowGroup : selectedGroups) {
       int start = rows.batch().addRows((int) rowGroup.numRows());
-      for (int i = 0; i <= FileLayout.getOriginColumnIndex(table); i++) {
+      for (int i = 0; i <= FileLayout.getOriginColumnIndex(file); i++) {
         decodeChunk(rowGroup.columns().get(i), i, rows, start);
       }
     }
@@ -154,9 +159,9 @@ final class EventFileReader {
           batch.setBytes(columnIndex, start + i, texts.get(i));
         }
       }
-    } else if (columnIndex == FileLayout.getOriginColumnIndex(table)) {
+    } else if (columnIndex == FileLayout.getOriginColumnIndex(file)) {
       System.arraycopy(toLongs(page), 0, rows.origins(), start, size);
-    } else if (columnIndex == FileLayout.getDeletedColumnIndex(table)) {
+    } else if (columnIndex == FileLayout.getDeletedColumnIndex(file)) {
       System.arraycopy(((Page.BooleanPage) page).values(), 0, batch.deletedArray(), start, size);
     } else {
       long[] values = toLongs(page);

@@ -90,7 +90,12 @@ final class EventFileWriter {
     byte[] content = file.toByteArray();
     store.put(key, content);
     return new EventFile(
-        table.id(), key, encodedRowCount, content.length, computeChecksum(content));
+        table.id(),
+        key,
+        encodedRowCount,
+        content.length,
+        computeChecksum(content),
+        table.columns().size());
   }
 
   static int computeChecksum(byte[] content) {

@@ -8,6 +8,7 @@ import dev.hardwood.metadata.LogicalType.TimeUnit;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RepetitionType;
 import dev.hardwood.schema.FileSchema;
+import io.snaproll.lake.EventFile;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Table;
@@ -27,12 +28,12 @@ enum FileLayout {
   static final String VERSION_KEY = "snaproll.format";
   static final String VERSION = "events 1";
 
-  static int getDeletedColumnIndex(Table table) {
-    return table.columns().size();
+  static int getDeletedColumnIndex(EventFile file) {
+    return file.columnCount();
   }
 
-  static int getOriginColumnIndex(Table table) {
-    return table.columns().size() + 1;
+  static int getOriginColumnIndex(EventFile file) {
+    return file.columnCount() + 1;
   }
 
   /** A delete has only its key and version, so every other column is optional. */

@@ -9,9 +9,12 @@ import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Writes the pack that replaces consecutive packs of one level; see {@link Pack}. */
 public final class MergedPackWriter {
@@ -31,9 +34,8 @@ public final class MergedPackWriter {
       }
       Map<Slice, Slice> copiesBySource = new HashMap<>();
       for (Table table : lake.schema().tables()) {
-        List<Slice> slices = listSlices(segments, table);
-        if (!slices.isEmpty()) {
-          String key = DataKeys.formatPacked(table, level, baseSnapshotId, randomId);
+        for (List<Slice> slices : groupSlices(segments, table)) {
+          String key = DataKeys.formatPacked(table, level, baseSnapshotId, randomId + files.size());
           files.add(ParquetConcatenation.write(lake.store(), slices, key, copiesBySource::put));
         }
       }
@@ -54,11 +56,17 @@ public final class MergedPackWriter {
         files);
   }
 
-  private static List<Slice> listSlices(List<Segment> segments, Table table) {
+  /**
+   * The row groups of a Parquet file have the same columns, so an added column starts a new file.
+   */
+  private static Collection<List<Slice>> groupSlices(List<Segment> segments, Table table) {
     return segments.stream()
         .flatMap(segment -> segment.slices().stream())
         .filter(slice -> slice.file().tableId() == table.id())
-        .toList();
+        .collect(
+            Collectors.groupingBy(
+                slice -> slice.file().columnCount(), TreeMap::new, Collectors.toList()))
+        .values();
   }
 
   private static Segment replaceSlices(Segment segment, Map<Slice, Slice> copiesBySource) {

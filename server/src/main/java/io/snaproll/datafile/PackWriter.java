@@ -8,6 +8,7 @@ import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,10 +22,13 @@ import java.util.TreeMap;
  */
 public final class PackWriter {
   private final Lake lake;
+  private final Schema schema;
   private final Map<Integer, EventFileWriter> writersByTableId = new TreeMap<>();
 
+  /** The files get the columns of the current schema, so no row may be from a later one. */
   public PackWriter(Lake lake) {
     this.lake = lake;
+    schema = lake.schema();
   }
 
   /** Appends accepted rows. Calls come in ascending snapshot order, and then in event order. */
@@ -34,7 +38,9 @@ public final class PackWriter {
     }
     EventFileWriter writer = writersByTableId.get(rows.table().id());
     if (writer == null) {
-      writer = new EventFileWriter(rows.table(), FileLayout.PACKED, rows.rowCount());
+      writer =
+          new EventFileWriter(
+              schema.tables().get(rows.table().id()), FileLayout.PACKED, rows.rowCount());
       writersByTableId.put(rows.table().id(), writer);
     }
     writer.append(rows, snapshotId);
@@ -45,7 +51,7 @@ public final class PackWriter {
       throws IOException {
     List<EventFile> files = new ArrayList<>();
     for (Map.Entry<Integer, EventFileWriter> entry : writersByTableId.entrySet()) {
-      Table table = lake.schema().tables().get(entry.getKey());
+      Table table = schema.tables().get(entry.getKey());
       String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
       files.add(entry.getValue().finish(lake.store(), key));
     }

@@ -2,10 +2,10 @@ package io.snaproll.datafile;
 
 import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.metadata.Statistics;
+import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.schema.RowBatch;
-import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * group, so ascending snapshot ids decode each row group once. Not thread-safe.
  */
 final class PackedFileCursor {
-  private final Table table;
+  private final EventFile file;
   private final EventFileReader reader;
   private final List<RowGroup> rowGroups;
   private EventFileReader.@Nullable Rows decoded;
@@ -25,14 +25,14 @@ final class PackedFileCursor {
 
   /** Blocks on the store. */
   PackedFileCursor(Lake lake, Slice slice) throws IOException {
-    table = lake.schema().tables().get(slice.file().tableId());
+    file = slice.file();
     reader =
         new EventFileReader(lake, slice.file(), EventFileReader.fetchSlice(lake.store(), slice));
     rowGroups = reader.getRowGroups();
   }
 
   RowBatch read(long snapshotId) throws IOException {
-    RowBatch batch = new RowBatch(table);
+    RowBatch batch = new RowBatch(reader.getTable());
     for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
       if (mayContain(rowGroups.get(groupIndex), snapshotId)) {
         EventFileReader.Rows rows = decodeRowGroup(groupIndex);
@@ -55,7 +55,7 @@ final class PackedFileCursor {
 
   private boolean mayContain(RowGroup rowGroup, long snapshotId) {
     Statistics statistics =
-        rowGroup.columns().get(FileLayout.getOriginColumnIndex(table)).metaData().statistics();
+        rowGroup.columns().get(FileLayout.getOriginColumnIndex(file)).metaData().statistics();
     return decodeLong(statistics.minValue()) <= snapshotId
         && snapshotId <= decodeLong(statistics.maxValue());
   }

@@ -56,7 +56,13 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
     for (Slice source : sources) {
       EventFile file = source.file();
       EventFile copy =
-          new EventFile(file.tableId(), key, file.rowCount(), file.sizeBytes(), file.checksum());
+          new EventFile(
+              file.tableId(),
+              key,
+              file.rowCount(),
+              file.sizeBytes(),
+              file.checksum(),
+              file.columnCount());
       copyListener.accept(source, new Slice(offset, copy));
       offset += file.sizeBytes();
     }
@@ -65,7 +71,8 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
         key,
         content.countRows(),
         content.sizeBytes,
-        (int) content.checksum.getValue());
+        (int) content.checksum.getValue(),
+        sources.getFirst().file().columnCount());
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /** The files that ingest writes: one for each table in a group of requests. Both calls block. */
@@ -26,7 +27,11 @@ public final class SmallFiles {
   public static EventFile write(
       Lake lake, List<RequestBatch> batches, long baseSnapshotId, long randomId)
       throws IOException {
-    Table table = batches.getFirst().rows().table();
+    Table table =
+        batches.stream()
+            .map(batch -> batch.rows().table())
+            .max(Comparator.comparingInt(Table::schemaVersion))
+            .orElseThrow();
     long rowCount = batches.stream().mapToLong(batch -> batch.rows().rowCount()).sum();
     EventFileWriter writer = new EventFileWriter(table, FileLayout.SMALL, rowCount);
     for (RequestBatch batch : batches) {

@@ -61,7 +61,8 @@ final class GroupWriter {
                     List.of(files),
                     requests.size(),
                     listKeys(requests),
-                    requests.getFirst().cursorUpdates());
+                    requests.getFirst().cursorUpdates(),
+                    findOldestSchemaVersion(batchesByTable));
             cluster.proposer().propose(baseSnapshotId, command, callback);
           }
         };
@@ -86,6 +87,14 @@ final class GroupWriter {
             }
           });
     }
+  }
+
+  private int findOldestSchemaVersion(List<List<RequestBatch>> batchesByTable) {
+    return batchesByTable.stream()
+        .flatMap(List::stream)
+        .mapToInt(batch -> batch.rows().table().schemaVersion())
+        .min()
+        .orElse(cluster.lake().schema().version());
   }
 
   private static List<List<RequestBatch>> groupByTable(List<IngestRequest> requests) {

@@ -3,6 +3,7 @@ package io.snaproll.lake;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.snaproll.access.Principal;
+import io.snaproll.schema.SchemaDefinition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,21 +24,26 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.MergePacks.class, name = "merge_packs"),
   @JsonSubTypes.Type(value = Command.RaiseOrphanBoundary.class, name = "raise_orphan_boundary"),
   @JsonSubTypes.Type(value = Command.RecordVerification.class, name = "record_verification"),
+  @JsonSubTypes.Type(value = Command.ChangeSchema.class, name = "change_schema"),
+  @JsonSubTypes.Type(value = Command.AdvanceBackfill.class, name = "advance_backfill"),
+  @JsonSubTypes.Type(value = Command.ReportBackfill.class, name = "report_backfill"),
 })
 public sealed interface Command {
   /**
    * Commits one group of ingest requests. Each row of {@code files} carries the index of its
    * request, which is below {@code requestCount}. The whole group is refused unless every cursor is
-   * at its expected position.
+   * at its expected position. {@code schemaVersion} is the oldest version that validated one of the
+   * rows.
    */
   record CommitEvents(
       List<EventFile> files,
       int requestCount,
       List<KeyedRequest> keyedRequests,
-      List<CursorUpdate> cursorUpdates)
+      List<CursorUpdate> cursorUpdates,
+      int schemaVersion)
       implements Command {
     public CommitEvents(List<EventFile> files, int requestCount, List<KeyedRequest> keyedRequests) {
-      this(files, requestCount, keyedRequests, List.of());
+      this(files, requestCount, keyedRequests, List.of(), 0);
     }
   }
 
@@ -81,4 +87,16 @@ public sealed interface Command {
 
   /** Replaces the last {@link Verification}. */
   record RecordVerification(long snapshotId, long differenceCount) implements Command {}
+
+  /** Applies {@code definition} if the schema is at {@code baseVersion}, for which it compiles. */
+  record ChangeSchema(int baseVersion, SchemaDefinition definition, int backfillStepCount)
+      implements Command {}
+
+  /** Takes a step of a {@link Backfill} in this snapshot, if that step is the next one. */
+  record AdvanceBackfill(int viewId, int stepIndex) implements Command {}
+
+  /**
+   * Confirms that a bucket has merged every step of a view, or drops the view for {@code failure}.
+   */
+  record ReportBackfill(int viewId, int bucketId, @Nullable String failure) implements Command {}
 }

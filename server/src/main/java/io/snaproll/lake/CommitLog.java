@@ -33,10 +33,12 @@ public final class CommitLog {
 
   private final ObjectStore store;
   private final LakeConfig config;
+  private final SchemaCatalog catalog;
 
   public CommitLog(Lake lake) {
     store = lake.store();
     config = lake.config();
+    catalog = lake.catalog();
   }
 
   /**
@@ -68,14 +70,15 @@ public final class CommitLog {
       byte[] object = SnapshotKeys.parse(key) < boundary ? null : store.get(key);
       if (object != null) {
         try {
-          return new LakeState(config, Json.decode(MANIFEST_FORMAT, key, object, Manifest.class));
+          return new LakeState(
+              config, catalog, Json.decode(MANIFEST_FORMAT, key, object, Manifest.class));
         } catch (CorruptDataException e) {
           corruption = e;
         }
       }
     }
     if (boundary == 0) {
-      return new LakeState(config, Manifest.createInitial(config));
+      return new LakeState(config, catalog, Manifest.createInitial(config));
     }
     if (readBoundary() > boundary) {
       return loadManifestState();

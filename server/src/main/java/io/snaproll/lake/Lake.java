@@ -6,10 +6,20 @@ import io.snaproll.schema.Schema;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 
-/** An initialized lake: its store, its settings and its compiled schema. Snapshot 0 is empty. */
-public record Lake(ObjectStore store, LakeConfig config, Schema schema) {
+/** An initialized lake: its store, its settings and its compiled schemas. Snapshot 0 is empty. */
+public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) {
   private static final String CONFIG_KEY = "config";
   private static final StoredFormat CONFIG_FORMAT = new StoredFormat("lake-config", 1);
+
+  /** {@code initialSchema} is the compiled schema of {@code config}. */
+  public Lake(ObjectStore store, LakeConfig config, Schema initialSchema) {
+    this(store, config, new SchemaCatalog(initialSchema));
+  }
+
+  /** Returns the newest schema of any state that was loaded from this instance. */
+  public Schema schema() {
+    return catalog.getVersions().getLatest();
+  }
 
   /** Creates a lake in {@code store}, which must not hold one. */
   public static Lake create(ObjectStore store, LakeConfig config) throws IOException {

@@ -35,6 +35,7 @@ public final class LakeState {
   private final Cursors cursors;
   private final Holds pins;
   private final Holds tags;
+  private final SchemaChanges schemaChanges;
   private volatile OrphanBoundary orphanBoundary;
   private volatile long oldestRetainedSnapshotId;
   private volatile Snapshot latest;
@@ -42,8 +43,9 @@ public final class LakeState {
   private volatile Membership membership;
   private volatile @Nullable Verification lastVerification;
 
-  public LakeState(LakeConfig config, Manifest manifest) {
+  public LakeState(LakeConfig config, SchemaCatalog catalog, Manifest manifest) {
     this.config = config;
+    schemaChanges = new SchemaChanges(catalog, config.bucketCount(), manifest.schemaHistory());
     manifest.snapshots().forEach(snapshot -> snapshots.put(snapshot.id(), snapshot));
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
@@ -71,6 +73,7 @@ public final class LakeState {
         pins.list(),
         tags.list(),
         lastVerification,
+        schemaChanges.getHistory(),
         cursors.copyPositions(),
         new LinkedHashMap<>(appliedProposals),
         idempotencyKeys.encode());
@@ -197,6 +200,7 @@ public final class LakeState {
         outcomes.put(proposal.id(), execute(proposal.command(), entry, files));
       }
     }
+    schemaChanges.publish();
     long rowCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();
     Snapshot snapshot =
         new Snapshot(
@@ -270,11 +274,18 @@ public final class LakeState {
           packs.mergePacks(pack, entry.snapshotId(), getGraceEndLogTime(entry));
       case Command.RaiseOrphanBoundary(long snapshotId) -> raiseOrphanBoundary(snapshotId, entry);
       case Command.RecordVerification report -> recordVerification(report, entry);
+      case Command.ChangeSchema change -> schemaChanges.change(change, entry.snapshotId());
+      case Command.AdvanceBackfill step -> schemaChanges.advance(step, entry.snapshotId());
+      case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
     };
   }
 
   private Outcome commitEvents(
       Command.CommitEvents events, LogEntry entry, List<CommittedFile> files) {
+    if (!schemaChanges.acceptsEvents(events.schemaVersion())) {
+      return new Outcome.Refused(
+          ErrorCode.UNAVAILABLE, "a view was created after the events were validated; retry");
+    }
     if (!idempotencyKeys.hasCapacityFor(events.keyedRequests())) {
       return new Outcome.Refused(
           ErrorCode.OVERLOADED,

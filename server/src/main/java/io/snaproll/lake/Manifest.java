@@ -23,6 +23,7 @@ public record Manifest(
     List<Hold> pins,
     List<Hold> tags,
     @Nullable Verification lastVerification,
+    SchemaHistory schemaHistory,
     Map<String, String> cursors,
     Map<Long, Long> appliedProposals,
     List<byte[]> idempotencyKeys) {
@@ -40,6 +41,7 @@ public record Manifest(
         List.of(),
         List.of(),
         null,
+        SchemaHistory.EMPTY,
         Map.of(),
         Map.of(),
         List.of());

@@ -1,26 +1,31 @@
 package io.snaproll.merge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.lake.Backfill;
+import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeRange.Frame;
 import io.snaproll.merge.SnapshotEvents.BucketEvents;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
-import io.snaproll.schema.Contribution;
+import io.snaproll.merge.index.RankRange;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
-import io.snaproll.schema.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +34,16 @@ import org.jspecify.annotations.Nullable;
  * must not get ahead of the durable change log. One thread at a time merges or seals; another may
  * run {@link #writeSealedOverlay} during a merge.
  */
-final class BucketMerger {
+final class BucketMerger implements ViewProjector.Entries {
   private static final int LOOKUP_BATCH_SIZE = 1024;
 
   private final int bucketId;
   private final int shardCount;
   private final KeyIndex index;
   private final LongAdder staleEventCount;
-  private final List<Table> tables;
+  private final SchemaCatalog catalog;
   private final List<RowCodec> codecsByTableId = new ArrayList<>();
-  private final View[][] viewsByTableId;
-  private final Contribution[] contributionsByViewId;
+  private @Nullable ViewProjector projector;
   private int diskReadCount;
   private Overlay overlay = new Overlay();
   private Overlay previousOverlay = new Overlay();
@@ -52,14 +56,7 @@ final class BucketMerger {
     this.index = index;
     this.staleEventCount = staleEventCount;
     shardCount = lake.config().shardCount();
-    Schema schema = lake.schema();
-    tables = schema.tables();
-    viewsByTableId =
-        schema.tables().stream()
-            .map(table -> schema.viewsOf(table).toArray(View[]::new))
-            .toArray(View[][]::new);
-    contributionsByViewId =
-        schema.views().stream().map(Contribution::new).toArray(Contribution[]::new);
+    catalog = lake.catalog();
   }
 
   /**
@@ -67,9 +64,7 @@ final class BucketMerger {
    * disk reads overlap however small the requests were. After an exception the merger is invalid.
    */
   ChangeRange merge(List<SnapshotEvents> snapshots) throws IOException {
-    while (codecsByTableId.size() < tables.size()) {
-      codecsByTableId.add(new RowCodec(tables.get(codecsByTableId.size()), index));
-    }
+    SchemaCatalog.Versions versions = catalog.getVersions();
     diskReadCount = 0;
     KeyBatch keys = collectKeys(snapshots);
     byte[] @Nullable [] earlierValues = {};
@@ -77,15 +72,17 @@ final class BucketMerger {
     List<Frame> frames = new ArrayList<>();
     for (SnapshotEvents snapshot : snapshots) {
       ChangeWriter changes = new ChangeWriter(shardCount);
+      ViewProjector views = prepareProjector(versions, snapshot.snapshotId());
       for (SnapshotEvents.PartitionedBatch batch : snapshot.batches()) {
         BucketEvents events = batch.eventsByBucketId()[bucketId];
         for (int i = 0; events != null && i < events.keys().size(); i++, keyIndex++) {
           if (keyIndex % LOOKUP_BATCH_SIZE == 0) {
             earlierValues = lookUpValues(keys, keyIndex);
           }
-          apply(events, i, earlierValues[keyIndex % LOOKUP_BATCH_SIZE], changes);
+          apply(events, i, earlierValues[keyIndex % LOOKUP_BATCH_SIZE], views, changes);
         }
       }
+      views.finishSnapshot(versions.history(), snapshot.snapshotId(), codecsByTableId, changes);
       byte[] encoded = changes.finish();
       if (encoded.length > 0) {
         frames.add(new Frame(snapshot.snapshotId(), encoded));
@@ -93,6 +90,40 @@ final class BucketMerger {
     }
     return new ChangeRange(
         bucketId, snapshots.getFirst().snapshotId(), snapshots.getLast().snapshotId(), frames);
+  }
+
+  /**
+   * Returns what the bucket can report about the active backfills, once it has merged {@code
+   * snapshotId}. An overflow is an entry of the index, so a restored replica reports it too.
+   */
+  List<Command.ReportBackfill> listBackfillReports(long snapshotId) throws IOException {
+    List<Command.ReportBackfill> reports = new ArrayList<>();
+    for (Backfill backfill : catalog.getVersions().listActiveBackfills()) {
+      byte[] overflow = lookUpValues(ViewProjector.createOverflowKey(backfill.viewId()), 0)[0];
+      if (overflow != null) {
+        String failure = new String(new ByteReader(overflow).readBytes(), UTF_8);
+        reports.add(new Command.ReportBackfill(backfill.viewId(), bucketId, failure));
+      } else if (backfill.countSteps(snapshotId) == backfill.stepCount()
+          && !backfill.confirmedBucketIds().contains(bucketId)) {
+        reports.add(new Command.ReportBackfill(backfill.viewId(), bucketId, null));
+      }
+    }
+    return reports;
+  }
+
+  @Override
+  public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    overlay.scan(range, consumer);
+    Overlay sealed = sealedOverlay;
+    if (sealed != null) {
+      sealed.scan(range, consumer);
+    }
+    index.scan(range, consumer);
+  }
+
+  @Override
+  public void put(KeyBatch key, ByteWriter value) {
+    overlay.put(key, 0, value);
   }
 
   /** Returns the number of disk reads of the last merge. */
@@ -117,6 +148,24 @@ final class BucketMerger {
   void writeSealedOverlay(long snapshotId) throws IOException {
     index.write(snapshotId, requireNonNull(sealedOverlay));
     sealedOverlay = null;
+  }
+
+  /** Each snapshot is merged under its own schema, so that all replicas agree on its changes. */
+  private ViewProjector prepareProjector(SchemaCatalog.Versions versions, long snapshotId)
+      throws IOException {
+    Schema schema = versions.findSchema(snapshotId);
+    if (projector == null || projector.getSchemaVersion() != schema.version()) {
+      for (Table table : schema.tables()) {
+        if (table.id() < codecsByTableId.size()) {
+          codecsByTableId.set(table.id(), codecsByTableId.get(table.id()).extend(table, index));
+        } else {
+          codecsByTableId.add(new RowCodec(table, index));
+        }
+      }
+      projector = new ViewProjector(schema, versions.history(), this);
+    }
+    projector.beginSnapshot(versions.history(), snapshotId);
+    return projector;
   }
 
   private KeyBatch collectKeys(List<SnapshotEvents> snapshots) {
@@ -145,7 +194,11 @@ final class BucketMerger {
 
   /** An event that was applied after {@code earlierValue} was looked up has precedence. */
   private void apply(
-      BucketEvents events, int eventIndex, byte @Nullable [] earlierValue, ChangeWriter changes) {
+      BucketEvents events,
+      int eventIndex,
+      byte @Nullable [] earlierValue,
+      ViewProjector views,
+      ChangeWriter changes) {
     byte[] recentValue = overlay.get(events.keys(), eventIndex);
     byte[] oldValue = recentValue != null ? recentValue : earlierValue;
     RowBatch rows = events.rows();
@@ -154,6 +207,7 @@ final class BucketMerger {
       staleEventCount.increment();
       return;
     }
+    long keyHash = events.keys().getHash(eventIndex);
     RowCodec codec = codecsByTableId.get(rows.table().id());
     ByteWriter newValue = codec.encode(rows, rowIndex, overlay);
     if (oldValue != null) {
@@ -161,11 +215,11 @@ final class BucketMerger {
         return;
       }
       if (!RowCodec.isTombstone(oldValue)) {
-        appendChanges(codec.decode(oldValue, rows, rowIndex), 0, true, changes);
+        views.appendChanges(codec.decode(oldValue, rows, rowIndex), 0, keyHash, true, changes);
       }
     }
     if (!rows.isDeleted(rowIndex)) {
-      appendChanges(rows, rowIndex, false, changes);
+      views.appendChanges(rows, rowIndex, keyHash, false, changes);
     }
     overlay.put(events.keys(), eventIndex, newValue);
   }
@@ -174,15 +228,5 @@ final class BucketMerger {
     long version = rows.getLong(rows.table().versionColumnIndex(), rowIndex);
     long oldVersion = RowCodec.getVersion(oldValue);
     return version < oldVersion || (version == oldVersion && RowCodec.isTombstone(oldValue));
-  }
-
-  private void appendChanges(
-      RowBatch rows, int rowIndex, boolean retraction, ChangeWriter changes) {
-    for (View view : viewsByTableId[rows.table().id()]) {
-      Contribution contribution = contributionsByViewId[view.id()];
-      if (view.evaluate(rows, rowIndex, contribution)) {
-        changes.append(view, contribution, retraction);
-      }
-    }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Command;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
@@ -53,6 +54,7 @@ final class BucketReplica {
   private boolean flushing;
   private boolean checkpointing;
   private boolean stopped;
+  private boolean reporting;
   private @Nullable IOException indexFailure;
 
   BucketReplica(MergeContext context, int bucketId, KeyIndex index) {
@@ -132,8 +134,10 @@ final class BucketReplica {
     return () -> {
       try {
         ChangeRange range = merger.merge(unmerged);
+        List<Command.ReportBackfill> reports = merger.listBackfillReports(range.lastSnapshotId());
         return () -> {
           merging = false;
+          reports.forEach(this::propose);
           diskBound = merger.getDiskReadCount() > 0;
           tail.append(range, context.getNowMillis());
           unsealedChangeBytes += range.estimateSizeBytes();
@@ -171,6 +175,17 @@ final class BucketReplica {
     }
   }
 
+  /** A report that is skipped or lost comes again with the next merge. */
+  private void propose(Command.ReportBackfill report) {
+    if (!reporting) {
+      reporting = true;
+      context
+          .cluster()
+          .proposer()
+          .propose(report, _ -> context.coordinator().execute(() -> reporting = false));
+    }
+  }
+
   /** Each bucket has a phase of its own in the interval, which spreads the work over time. */
   private long computeNextMillis(long intervalMillis) {
     long phaseMillis = intervalMillis * bucketId / context.cluster().lake().config().bucketCount();
@@ -185,7 +200,7 @@ final class BucketReplica {
 
   private boolean isFlushDue(long nowMillis) {
     boolean hasWork =
-        merger.getOverlayBytes() > 0
+        merger.getOverlayBytes() + unsealedChangeBytes > 0
             || getSnapshotId() - durableSnapshotId >= MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT;
     return isFull() || (hasWork && nowMillis >= nextFlushMillis);
   }

@@ -5,6 +5,7 @@ import io.snaproll.datafile.EventReader;
 import io.snaproll.datafile.SmallFiles;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.SchemaHistory;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
@@ -57,11 +58,17 @@ final class EventPrefetcher {
     return nextTakeSnapshotId - 1;
   }
 
-  /** Removes and returns the next snapshots that have been read, up to the size of a batch. */
+  /**
+   * Removes and returns the next snapshots that have been read, up to the size of a batch. A
+   * backfill step ends a batch, since it yields as many changes as one.
+   */
   List<SnapshotEvents> take() {
     List<SnapshotEvents> taken = new ArrayList<>();
     long takenBytes = 0;
-    while (takenBytes < BATCH_BYTES && buffered.containsKey(nextTakeSnapshotId)) {
+    SchemaHistory history = cluster.lake().catalog().getVersions().history();
+    boolean hasStep = false;
+    while (takenBytes < BATCH_BYTES && !hasStep && buffered.containsKey(nextTakeSnapshotId)) {
+      hasStep = history.hasStep(nextTakeSnapshotId);
       SnapshotEvents events = buffered.remove(nextTakeSnapshotId);
       taken.add(events);
       takenBytes += events.sizeBytes();

@@ -1,8 +1,10 @@
 package io.snaproll.merge;
 
+import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
+import java.util.Arrays;
 
 /**
  * Encodes the primary keys of one table, injectively: the table id plus one, then each key column.
@@ -35,6 +37,33 @@ final class KeyEncoder {
       }
     }
     return writer;
+  }
+
+  /**
+   * Sets the key columns of a row to {@code key}; returns false if that is not a key of the table.
+   */
+  boolean tryDecode(byte[] key, RowBatch rows, int rowIndex) {
+    ByteReader reader = new ByteReader(key);
+    if (reader.readUnsigned() != table.id() + 1L) {
+      return false;
+    }
+    for (int columnIndex : columnIndexes) {
+      if (varchars[columnIndex]) {
+        rows.setBytes(columnIndex, rowIndex, readText(reader));
+      } else {
+        rows.setLong(columnIndex, rowIndex, reader.readSigned());
+      }
+    }
+    return true;
+  }
+
+  private static byte[] readText(ByteReader reader) {
+    int code = reader.readUnsignedInt();
+    int start = reader.position();
+    reader.skip(code == 0 ? UuidText.PACKED_BYTES : code - 1);
+    return code == 0
+        ? UuidText.unpack(reader.array(), start)
+        : Arrays.copyOfRange(reader.array(), start, reader.position());
   }
 
   private void writeText(byte[] text) {

@@ -1,6 +1,8 @@
 package io.snaproll.merge;
 
 import com.google.common.collect.Lists;
+import io.snaproll.lake.Backfill;
+import io.snaproll.lake.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -128,7 +130,8 @@ final class MergePipeline {
         merges.add(replica.beginMerge(snapshots));
       }
     }
-    long rowCount = 0;
+    SchemaHistory history = context.cluster().lake().catalog().getVersions().history();
+    long rowCount = history.hasStep(snapshots.getLast().snapshotId()) ? Backfill.STEP_ROW_COUNT : 0;
     for (SnapshotEvents snapshot : snapshots) {
       rowCount += snapshot.rowCount();
     }

@@ -44,6 +44,10 @@ final class RowCodec {
 
   /** Creates a codec that continues the values of {@code index}. */
   RowCodec(Table table, KeyIndex index) throws IOException {
+    this(table, index, new Field[0]);
+  }
+
+  private RowCodec(Table table, KeyIndex index, Field[] earlierFields) throws IOException {
     this.table = table;
     varchars = flagVarchars(table);
     fields =
@@ -57,13 +61,22 @@ final class RowCodec {
                         table.columns().get(i).type().equals(ColumnType.TIMESTAMPTZ),
                         varchars[i] ? new TextDictionary(table.id(), i) : null))
             .toArray(Field[]::new);
-    for (Field field : fields) {
+    System.arraycopy(earlierFields, 0, fields, 0, earlierFields.length);
+    for (Field field : Arrays.copyOfRange(fields, earlierFields.length, fields.length)) {
       if (field.dictionary() != null) {
         field.dictionary().load(index);
       }
     }
     decoded = new RowBatch(table, 1);
     decoded.addRow();
+  }
+
+  /**
+   * Returns the codec of a later version of the table. It takes over the dictionaries, whose last
+   * codes may not be flushed.
+   */
+  RowCodec extend(Table laterTable, KeyIndex index) throws IOException {
+    return new RowCodec(laterTable, index, fields);
   }
 
   static long getVersion(byte[] value) {

@@ -25,6 +25,10 @@ public final class QueryParser {
     }
   }
 
+  public int getSchemaVersion() {
+    return schema.version();
+  }
+
   /**
    * Parses percent-encoded text such as {@code
    * seller_daily_revenue?seller_id=42&group_by=currency}.

@@ -1,11 +1,16 @@
 package io.snaproll.rollup;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * reader takes no lock and never waits: it detects the blocks that have changed since its snapshot,
  * and takes their earlier cells from the {@link UndoLog}.
  *
- * <p>One writer thread calls {@link #apply} and {@link #release}; any thread may call the rest.
+ * <p>One writer thread calls {@link #apply}, {@link #updateSchema} and {@link #release}; any thread
+ * may call the rest.
  */
 public final class Shard {
   private static final int TABLES_PER_VIEW = 2;
@@ -34,11 +40,17 @@ public final class Shard {
   }
 
   private final int shardId;
-  private final List<View> views;
+
+  /** It changes before the tables do. */
+  private volatile Schema schema;
+
   private volatile State state;
 
-  /** For each view, its groups and then its totals. A reader takes them after the state. */
-  private volatile Table[] tables;
+  /**
+   * For each view id, its groups and then its totals; null if it is dropped. A reader takes them
+   * after the state.
+   */
+  private volatile @Nullable Table[] tables;
 
   private boolean applying;
 
@@ -50,19 +62,34 @@ public final class Shard {
   private Shard(
       Schema schema, int shardId, long snapshotId, Function<TableLayout, Table> tableLoader) {
     this.shardId = shardId;
-    views = schema.views();
-    Table[] loaded = new Table[TABLES_PER_VIEW * views.size()];
-    for (View view : views) {
-      loaded[getTableIndex(view, false)] = tableLoader.apply(TableLayout.of(view, false));
-      loaded[getTableIndex(view, true)] = tableLoader.apply(TableLayout.of(view, true));
-    }
-    tables = loaded;
+    this.schema = schema;
+    tables = loadTables(schema, tableLoader);
     state = new State(snapshotId, snapshotId, new long[0]);
   }
 
-  /** Creates a shard from the result of {@link #writeCheckpoint} at {@code snapshotId}. */
+  private static @Nullable Table[] loadTables(
+      Schema schema, Function<TableLayout, Table> tableLoader) {
+    @Nullable Table[] loaded = new Table[TABLES_PER_VIEW * schema.nextViewId()];
+    for (View view : schema.views()) {
+      loaded[getTableIndex(view, false)] = tableLoader.apply(TableLayout.of(view, false));
+      loaded[getTableIndex(view, true)] = tableLoader.apply(TableLayout.of(view, true));
+    }
+    return loaded;
+  }
+
+  /** Returns the schema version that {@link #restore} needs at least for {@code payload}. */
+  public static int readSchemaVersion(byte[] payload) {
+    return new ByteReader(payload).readUnsignedInt();
+  }
+
+  /**
+   * Creates a shard from the result of {@link #writeCheckpoint} at {@code snapshotId}. A view that
+   * the checkpoint lacks was created after that snapshot, so it is empty.
+   */
   public static Shard restore(Schema schema, int shardId, long snapshotId, byte[] payload) {
     ByteReader reader = new ByteReader(payload);
+    checkArgument(
+        reader.readUnsignedInt() <= schema.version(), "the checkpoint is of a later schema");
     long storedShardId = reader.readUnsigned();
     long storedSnapshotId = reader.readUnsigned();
     if (storedShardId != shardId || storedSnapshotId != snapshotId) {
@@ -70,8 +97,25 @@ public final class Shard {
           "the checkpoint is of shard_id=%d at snapshot=%d; expected shard_id=%d at snapshot=%d"
               .formatted(storedShardId, storedSnapshotId, shardId, snapshotId));
     }
+    Map<Integer, Integer> offsetsByTableIndex = new HashMap<>();
+    while (reader.hasRemaining()) {
+      int tableIndex = reader.readUnsignedInt();
+      int length = reader.readUnsignedInt();
+      offsetsByTableIndex.put(tableIndex, reader.position());
+      reader.skip(length);
+    }
     return new Shard(
-        schema, shardId, snapshotId, layout -> TableCheckpoint.read(reader, layout, snapshotId));
+        schema,
+        shardId,
+        snapshotId,
+        layout -> {
+          Integer offset = offsetsByTableIndex.get(getTableIndex(layout.view(), layout.totals()));
+          if (offset == null) {
+            return Table.createEmpty(layout, 0);
+          }
+          reader.seek(offset);
+          return TableCheckpoint.read(reader, layout, snapshotId);
+        });
   }
 
   /**
@@ -133,6 +177,24 @@ public final class Shard {
         targets, selectIfPreceding(combinedTotals, snapshotId), snapshotId, changes);
   }
 
+  /**
+   * Adds the new views of {@code latest}, which are empty at every applied snapshot, and frees the
+   * dropped ones, whose changes are skipped from now on. Before a snapshot is applied, all shards
+   * of the apply get one schema, which is at least that snapshot's.
+   */
+  public void updateSchema(Schema latest) {
+    if (latest.version() > schema.version()) {
+      schema = latest;
+      tables =
+          loadTables(
+              latest,
+              layout ->
+                  Objects.requireNonNullElseGet(
+                      findTable(layout.view(), layout.totals()),
+                      () -> Table.createEmpty(layout, 0)));
+    }
+  }
+
   public int shardId() {
     return shardId;
   }
@@ -165,8 +227,11 @@ public final class Shard {
             .toArray();
     // A reader checks its snapshot after it takes an undo log, so the state changes first.
     state = new State(current.snapshotId, oldestId, heldIds);
-    Table[] released = tables.clone();
-    Arrays.setAll(released, i -> released[i].release(oldestId, heldIds));
+    @Nullable Table[] released = tables.clone();
+    for (int i = 0; i < released.length; i++) {
+      Table table = released[i];
+      released[i] = table == null ? null : table.release(oldestId, heldIds);
+    }
     tables = released;
   }
 
@@ -189,36 +254,53 @@ public final class Shard {
    */
   public byte[] writeCheckpoint(long snapshotId) {
     State current = getReadableState(snapshotId);
+    List<TableReader> readers =
+        Arrays.stream(tables)
+            .filter(Objects::nonNull)
+            .map(
+                table ->
+                    new TableReader(
+                        this, table, snapshotId, current.snapshotId, TimeRanges.of(null)))
+            .toList();
     ByteWriter writer = new ByteWriter();
+    writer.writeUnsigned(schema.version());
     writer.writeUnsigned(shardId);
     writer.writeUnsigned(snapshotId);
-    Arrays.stream(tables)
-        .map(
-            table ->
-                new TableReader(this, table, snapshotId, current.snapshotId, TimeRanges.of(null)))
-        .toList()
-        .forEach(reader -> TableCheckpoint.write(reader, writer));
+    ByteWriter tableWriter = new ByteWriter();
+    for (TableReader reader : readers) {
+      tableWriter.clear();
+      TableCheckpoint.write(reader, tableWriter);
+      TableLayout layout = reader.table().layout();
+      writer.writeUnsigned(getTableIndex(layout.view(), layout.totals()));
+      writer.writeUnsigned(tableWriter.size());
+      writer.writeRaw(tableWriter.array(), 0, tableWriter.size());
+    }
     return writer.toByteArray();
   }
 
   /** Counts the groups of {@code view}; during an apply, some of its changes may be included. */
   public long countGroups(View view) {
-    return getTable(view, false).cells().pages().listPages().stream()
-        .mapToLong(Page::cellCount)
-        .sum();
+    Table table = findTable(view, false);
+    return table == null
+        ? 0
+        : table.cells().pages().listPages().stream().mapToLong(Page::cellCount).sum();
   }
 
   /** Estimates the heap that all readable snapshots occupy. */
   public long estimateSizeBytes() {
-    return Arrays.stream(tables).mapToLong(Table::estimateSizeBytes).sum();
+    return Arrays.stream(tables).filter(Objects::nonNull).mapToLong(Table::estimateSizeBytes).sum();
   }
 
   Table getTable(View view, boolean totals) {
-    return tables[getTableIndex(view, totals)];
+    Table table = findTable(view, totals);
+    if (table == null) {
+      throw new SnapshotUnavailableException(shardId, view);
+    }
+    return table;
   }
 
-  List<View> views() {
-    return views;
+  Schema schema() {
+    return schema;
   }
 
   void startApply() {
@@ -239,6 +321,12 @@ public final class Shard {
 
   void checkReadable(long snapshotId) {
     var _ = getReadableState(snapshotId);
+  }
+
+  private @Nullable Table findTable(View view, boolean totals) {
+    @Nullable Table[] current = tables;
+    int index = getTableIndex(view, totals);
+    return index < current.length ? current[index] : null;
   }
 
   private static int getTableIndex(View view, boolean totals) {

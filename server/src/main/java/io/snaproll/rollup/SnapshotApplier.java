@@ -23,7 +23,7 @@ final class SnapshotApplier {
   private SnapshotApplier(Shard anyShard, long snapshotId, ChangeIndex changes) {
     this.snapshotId = snapshotId;
     this.changes = changes;
-    views = anyShard.views();
+    views = anyShard.schema().views();
     groupWriters = createWriters(anyShard, false);
     totalWriters = createWriters(anyShard, true);
   }
@@ -36,7 +36,7 @@ final class SnapshotApplier {
       List<byte[]> changes) {
     Shard[] shards = Arrays.stream(shardsById).filter(Objects::nonNull).toArray(Shard[]::new);
     if (shards.length > 0) {
-      ChangeIndex index = new ChangeIndex(changes, shardsById, shards[0].views().size());
+      ChangeIndex index = new ChangeIndex(changes, shardsById, shards[0].schema().nextViewId());
       new SnapshotApplier(shards[0], snapshotId, index).applyToShards(shards, combinedTotals);
     }
   }
@@ -50,10 +50,10 @@ final class SnapshotApplier {
     }
     for (Shard shard : shards) {
       shard.startApply();
-      for (int viewId = 0; viewId < views.size(); viewId++) {
-        if (changes.hasChanges(shard.shardId(), viewId)) {
+      for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+        if (changes.hasChanges(shard.shardId(), views.get(viewIndex).id())) {
           applyToView(
-              shard, views.get(viewId), combinedWriters == null ? null : combinedWriters[viewId]);
+              shard, viewIndex, combinedWriters == null ? null : combinedWriters[viewIndex]);
         }
       }
       shard.finishApply();
@@ -66,9 +66,10 @@ final class SnapshotApplier {
     }
   }
 
-  private void applyToView(Shard shard, View view, @Nullable TableWriter combined) {
-    TableWriter groups = groupWriters[view.id()];
-    TableWriter totals = totalWriters[view.id()];
+  private void applyToView(Shard shard, int viewIndex, @Nullable TableWriter combined) {
+    View view = views.get(viewIndex);
+    TableWriter groups = groupWriters[viewIndex];
+    TableWriter totals = totalWriters[viewIndex];
     groups.setTable(shard.getTable(view, false));
     totals.setTable(shard.getTable(view, true));
     changes.passChanges(shard.shardId(), view.id(), groups);
@@ -84,11 +85,11 @@ final class SnapshotApplier {
   private void prefetchTables(Shard[] shards) {
     Table[] tables = new Table[2 * views.size() * shards.length];
     int count = 0;
-    for (int viewId = 0; viewId < views.size(); viewId++) {
+    for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
       for (Shard shard : shards) {
-        if (changes.hasChanges(shard.shardId(), viewId)) {
-          tables[count++] = shard.getTable(views.get(viewId), false);
-          tables[count++] = shard.getTable(views.get(viewId), true);
+        if (changes.hasChanges(shard.shardId(), views.get(viewIndex).id())) {
+          tables[count++] = shard.getTable(views.get(viewIndex), false);
+          tables[count++] = shard.getTable(views.get(viewIndex), true);
         }
       }
     }
@@ -106,7 +107,8 @@ final class SnapshotApplier {
 
   private TableWriter[] createWriters(Shard shard, boolean totals) {
     TableWriter[] writers = new TableWriter[views.size()];
-    Arrays.setAll(writers, viewId -> new TableWriter(shard.getTable(views.get(viewId), totals)));
+    Arrays.setAll(
+        writers, viewIndex -> new TableWriter(shard.getTable(views.get(viewIndex), totals)));
     return writers;
   }
 }

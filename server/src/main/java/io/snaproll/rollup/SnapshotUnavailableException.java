@@ -1,6 +1,8 @@
 package io.snaproll.rollup;
 
-/** A shard has not applied the requested snapshot yet, or has released it. */
+import io.snaproll.schema.View;
+
+/** A shard has not applied the requested snapshot yet, or has released it or the view. */
 public final class SnapshotUnavailableException extends RuntimeException {
   SnapshotUnavailableException(int shardId, long snapshotId, long newestSnapshotId) {
     super(
@@ -9,5 +11,9 @@ public final class SnapshotUnavailableException extends RuntimeException {
         null,
         false,
         false);
+  }
+
+  SnapshotUnavailableException(int shardId, View view) {
+    super("view=%s is not on shard_id=%d".formatted(view, shardId), null, false, false);
   }
 }

@@ -61,10 +61,13 @@ public final class RowBatch {
     return firstIndex;
   }
 
-  /** Appends a copy of a row of the same table, and returns its index. */
+  /**
+   * Appends a copy of a row of the same table, and returns its index. The source may lack added
+   * columns.
+   */
   public int appendRow(RowBatch source, int rowIndex) {
     int targetIndex = addRow();
-    for (int i = 0; i < varchars.length; i++) {
+    for (int i = 0; i < source.varchars.length; i++) {
       nulls[i][targetIndex] = source.nulls[i][rowIndex];
       if (varchars[i]) {
         bytes[i][targetIndex] = source.bytes[i][rowIndex];
@@ -80,7 +83,7 @@ public final class RowBatch {
   public int appendRows(RowBatch source, int start, int end) {
     int count = end - start;
     int targetIndex = addRows(count);
-    for (int i = 0; i < varchars.length; i++) {
+    for (int i = 0; i < source.varchars.length; i++) {
       System.arraycopy(source.nulls[i], start, nulls[i], targetIndex, count);
       if (varchars[i]) {
         System.arraycopy(source.bytes[i], start, bytes[i], targetIndex, count);

@@ -1,15 +1,30 @@
 package io.snaproll.schema;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/** The compiled tables and views of a lake. An id is an index into its list. Immutable. */
+/**
+ * One version of the compiled tables and views of a lake. An id is never reused, and a view is the
+ * same instance in every version that has it. Immutable.
+ */
 public final class Schema {
+  private final int version;
   private final List<Table> tables;
   private final List<View> views;
   private final List<List<View>> viewsByTableId;
+  private final int nextViewId;
+  private final Map<String, ZoneDefinition> zones;
 
-  Schema(List<Table> tables, List<View> views) {
+  Schema(
+      int version,
+      List<Table> tables,
+      List<View> views,
+      int nextViewId,
+      Map<String, ZoneDefinition> zones) {
+    this.version = version;
+    this.nextViewId = nextViewId;
+    this.zones = Map.copyOf(zones);
     this.tables = List.copyOf(tables);
     this.views = List.copyOf(views);
     this.viewsByTableId =
@@ -18,10 +33,26 @@ public final class Schema {
             .toList();
   }
 
+  /** Returns the number of changes since the lake was created. */
+  public int version() {
+    return version;
+  }
+
+  /** Returns a bound above the ids of all views, the dropped ones included. */
+  public int nextViewId() {
+    return nextViewId;
+  }
+
+  /** Returns the rules of every time zone that this version or an earlier one names. */
+  public Map<String, ZoneDefinition> zones() {
+    return zones;
+  }
+
   public List<Table> tables() {
     return tables;
   }
 
+  /** Returns the views that are not dropped, by ascending id. */
   public List<View> views() {
     return views;
   }
@@ -37,6 +68,10 @@ public final class Schema {
       }
     }
     return Optional.empty();
+  }
+
+  public Optional<View> findView(int viewId) {
+    return views.stream().filter(view -> view.id() == viewId).findFirst();
   }
 
   public List<View> viewsOf(Table table) {

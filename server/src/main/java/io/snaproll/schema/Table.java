@@ -6,6 +6,7 @@ import java.util.List;
 public final class Table {
   private final int id;
   private final String name;
+  private final int schemaVersion;
   private final List<Column> columns;
   private final List<Integer> keyColumnIndexes;
   private final int versionColumnIndex;
@@ -14,12 +15,14 @@ public final class Table {
   Table(
       int id,
       String name,
+      int schemaVersion,
       List<Column> columns,
       List<Integer> keyColumnIndexes,
       int versionColumnIndex,
       List<Check> checks) {
     this.id = id;
     this.name = name;
+    this.schemaVersion = schemaVersion;
     this.columns = List.copyOf(columns);
     this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
     this.versionColumnIndex = versionColumnIndex;
@@ -35,6 +38,16 @@ public final class Table {
     return name;
   }
 
+  /** Returns the version of the schema that has this instance, and so validates its batches. */
+  public int schemaVersion() {
+    return schemaVersion;
+  }
+
+  Table withSchemaVersion(int version) {
+    return new Table(id, name, version, columns, keyColumnIndexes, versionColumnIndex, checks);
+  }
+
+  /** Returns the columns. A later schema only appends to them. */
   public List<Column> columns() {
     return columns;
   }

@@ -39,6 +39,37 @@ final class TableCompiler {
     return new TableCompiler().compileTable(id, statement, zones);
   }
 
+  /** Returns {@code table} with one more column, which its existing rows have as NULL. */
+  static Table compileAddedColumn(Table table, String columnSql) {
+    TableCompiler compiler = new TableCompiler();
+    compiler.columns.addAll(table.columns());
+    compiler.checks.addAll(table.checks());
+    if (!(SqlSyntax.parseStatement("CREATE TABLE t (" + columnSql + ")")
+            instanceof CreateTable statement
+        && statement.getTableElements() != null
+        && statement.getTableElements().getFirst() instanceof ColumnDefinition column)) {
+      throw createUnsupportedError(columnSql);
+    }
+    requireForm(statement, "CREATE TABLE t (" + column + ")");
+    compiler.addColumn(column);
+    SqlSyntax.requireDistinct(compiler.columns.stream().map(Column::name));
+    Column added = compiler.columns.getLast();
+    if (!added.nullable() || !compiler.keyNames.isEmpty() || !compiler.conditions.isEmpty()) {
+      throw new SchemaException(
+          "added column "
+              + added.name()
+              + " cannot have NOT NULL, PRIMARY KEY or CHECK; it is NULL in the existing rows");
+    }
+    return new Table(
+        table.id(),
+        table.name(),
+        table.schemaVersion(),
+        compiler.columns,
+        table.keyColumnIndexes(),
+        table.versionColumnIndex(),
+        compiler.checks);
+  }
+
   private Table compileTable(
       int id, CreateTable statement, Function<String, ZoneDefinition> zones) {
     String name = parseName(statement.getTable().getFullyQualifiedName());
@@ -66,7 +97,7 @@ final class TableCompiler {
 
     ExpressionCompiler compiler = new ExpressionCompiler(name, columns, zones);
     conditions.forEach(condition -> checks.add(compiler.compileCheck(condition)));
-    return new Table(id, name, columns, keyIndexes, versionIndex, checks);
+    return new Table(id, name, 0, columns, keyIndexes, versionIndex, checks);
   }
 
   private void addElement(TableElement element) {

@@ -58,7 +58,7 @@ public final class View {
     return -1;
   }
 
-  /** Returns the index in {@link Schema#views()}. */
+  /** Returns a number that no other view of the lake has, even after this one is dropped. */
   public int id() {
     return id;
   }
@@ -67,6 +67,7 @@ public final class View {
     return name;
   }
 
+  /** Returns the table as it was when the view was created. */
   public Table table() {
     return query.table();
   }

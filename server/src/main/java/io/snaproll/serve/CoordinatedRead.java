@@ -54,7 +54,7 @@ final class CoordinatedRead {
 
   private final Context context;
   private final Cluster cluster;
-  private final List<String> queryTexts;
+
   private final List<Query> queries;
   private final ReadOptions options;
   private final Executor executor;
@@ -72,14 +72,10 @@ final class CoordinatedRead {
   private boolean finished;
 
   CoordinatedRead(
-      Context context,
-      List<String> queryTexts,
-      List<Query> queries,
-      ReadOptions options,
-      Executor executor,
-      int rotation) {
+      Context context, List<Query> queries, ReadOptions options, Executor executor, int rotation) {
+
     this.context = context;
-    this.queryTexts = queryTexts;
+
     this.queries = queries;
     this.options = options;
     this.executor = executor;
@@ -204,7 +200,7 @@ final class CoordinatedRead {
               .read(queries, ids, snapshotId, executor)
               .thenApply(results -> () -> results);
     } else {
-      var request = context.remoteReads().read(member, queryTexts, ids, snapshotId);
+      var request = context.remoteReads().read(member, queries, ids, snapshotId);
       remoteRequests.add(request);
       part = request.thenApply(encoded -> () -> RemoteReads.decode(queries, encoded));
     }

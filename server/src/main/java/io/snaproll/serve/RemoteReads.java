@@ -7,7 +7,6 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member;
 import io.snaproll.query.PartialResult;
 import io.snaproll.query.Query;
-import io.snaproll.query.QueryParser;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,13 @@ import org.jspecify.annotations.Nullable;
 final class RemoteReads {
   private static final int BULK_REPLY_BYTES = 64 * 1024;
 
-  record ReadShards(long requestId, List<String> queryTexts, long[] shardIds, long snapshotId)
+  /** The view ids tell a view from an earlier or later one of the same name. */
+  record ReadShards(
+      long requestId,
+      List<String> queryTexts,
+      List<Integer> viewIds,
+      long[] shardIds,
+      long snapshotId)
       implements Message {}
 
   record ShardsRead(
@@ -35,7 +40,7 @@ final class RemoteReads {
   }
 
   private final Cluster cluster;
-  private final QueryParser parser;
+  private final ReadableViews views;
   private final LocalReader localReader;
   private final Executor executor;
   private final Map<Long, CompletableFuture<List<byte[]>>> pendingById = new ConcurrentHashMap<>();
@@ -43,9 +48,9 @@ final class RemoteReads {
   /** Starts at a random value, so that a reply to an earlier process matches no request. */
   private final AtomicLong nextRequestId;
 
-  RemoteReads(Cluster cluster, QueryParser parser, LocalReader localReader) {
+  RemoteReads(Cluster cluster, ReadableViews views, LocalReader localReader) {
     this.cluster = cluster;
-    this.parser = parser;
+    this.views = views;
     this.localReader = localReader;
     nextRequestId = new AtomicLong(cluster.environment().nextRandomLong());
     executor = cluster.environment().createExecutor("remote-read", 1);
@@ -55,14 +60,18 @@ final class RemoteReads {
 
   /** Requests encoded partial results. The caller completes the future if no reply comes. */
   CompletableFuture<List<byte[]>> read(
-      Member member, List<String> queryTexts, BitSet shardIds, long snapshotId) {
+      Member member, List<Query> queries, BitSet shardIds, long snapshotId) {
     long requestId = nextRequestId.incrementAndGet();
     CompletableFuture<List<byte[]>> reply = new CompletableFuture<>();
     pendingById.put(requestId, reply);
     var _ = reply.whenComplete((_, _) -> pendingById.remove(requestId));
+    List<String> queryTexts = queries.stream().map(Query::text).toList();
     cluster
         .transport()
-        .send(member, new ReadShards(requestId, queryTexts, shardIds.toLongArray(), snapshotId));
+        .send(
+            member,
+            new ReadShards(
+                requestId, queryTexts, listViewIds(queries), shardIds.toLongArray(), snapshotId));
     return reply;
   }
 
@@ -73,10 +82,8 @@ final class RemoteReads {
   }
 
   private void serve(Member sender, ReadShards request) {
-    List<Query> queries = request.queryTexts().stream().map(parser::parse).toList();
     var _ =
-        localReader
-            .read(queries, BitSet.valueOf(request.shardIds()), request.snapshotId(), executor)
+        readLocally(request)
             .thenApply(results -> results.stream().map(PartialResult::encode).toList())
             .handle(
                 (encoded, failure) -> {
@@ -88,6 +95,25 @@ final class RemoteReads {
                       request.requestId(), List.of(), refusal.code(), refusal.detail());
                 })
             .thenAccept(reply -> cluster.transport().send(sender, reply));
+  }
+
+  private CompletableFuture<List<PartialResult>> readLocally(ReadShards request) {
+    List<Query> queries;
+    try {
+      queries = request.queryTexts().stream().map(views.getParser()::parse).toList();
+    } catch (RequestException e) {
+      queries = List.of();
+    }
+    return listViewIds(queries).equals(request.viewIds())
+        ? localReader.read(
+            queries, BitSet.valueOf(request.shardIds()), request.snapshotId(), executor)
+        : CompletableFuture.failedFuture(
+            RequestException.unavailable(
+                "node " + cluster.self().nodeId() + " has another version of the schema"));
+  }
+
+  private static List<Integer> listViewIds(List<Query> queries) {
+    return queries.stream().map(query -> query.view().id()).toList();
   }
 
   private void complete(ShardsRead reply) {

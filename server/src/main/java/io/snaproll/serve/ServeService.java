@@ -3,9 +3,9 @@ package io.snaproll.serve;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.common.RequestException;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.Query;
-import io.snaproll.query.QueryParser;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.rollup.Shard;
@@ -17,12 +17,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The serve role: this node's rollup shards, and answers to any query. Thread-safe. */
 public final class ServeService {
   private final Cluster cluster;
   private final long checkpointIntervalMillis;
-  private final QueryParser parser;
+  private final ReadableViews views;
   private final ShardReplicator replicator;
   private final Checkpointer checkpointer;
   private final CoordinatedRead.Context readContext;
@@ -33,7 +34,7 @@ public final class ServeService {
   public ServeService(Cluster cluster, long checkpointIntervalMillis) {
     this.cluster = cluster;
     this.checkpointIntervalMillis = checkpointIntervalMillis;
-    parser = new QueryParser(cluster.lake().schema());
+    views = new ReadableViews(cluster);
     CheckpointCatalog catalog = new CheckpointCatalog(cluster);
     replicator =
         new ShardReplicator(new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog));
@@ -46,7 +47,7 @@ public final class ServeService {
         new LocalReader(cluster, replicator, archivedShards, checkpointer, scanPool);
     readContext =
         new CoordinatedRead.Context(
-            cluster, localReader, new RemoteReads(cluster, parser, localReader), scanPool);
+            cluster, localReader, new RemoteReads(cluster, views, localReader), scanPool);
   }
 
   public void start() {
@@ -61,7 +62,7 @@ public final class ServeService {
    */
   public Query parse(Caller caller, String queryText) {
     caller.checkPermission(Permission.QUERY);
-    return parser.parse(queryText, caller.filter());
+    return views.getParser().parse(queryText, caller.filter());
   }
 
   /**
@@ -71,7 +72,7 @@ public final class ServeService {
    */
   public CompletableFuture<Answer> read(
       List<Query> queries, ReadOptions options, Executor executor) {
-    Answer inline = inlineReader.tryRead(queries, options);
+    Answer inline = tryReadInline(queries, options);
     if (inline != null) {
       inline.results().forEach(QueryResult::retainJson);
       return CompletableFuture.completedFuture(inline);
@@ -86,27 +87,39 @@ public final class ServeService {
   public <T> CompletableFuture<T> readAndEncode(
       Query query, Executor executor, Function<Answer, T> encoder) {
     List<Query> queries = List.of(query);
-    Answer inline = inlineReader.tryRead(queries, query.options());
+    Answer inline = tryReadInline(queries, query.options());
     return inline != null
         ? CompletableFuture.completedFuture(encoder.apply(inline))
         : readCoordinated(queries, query.options(), executor).thenApply(encoder);
   }
 
+  private @Nullable Answer tryReadInline(List<Query> queries, ReadOptions options) {
+    Answer answer = inlineReader.tryRead(queries, options);
+    return answer != null && views.canRead(queries, answer.snapshotId()) ? answer : null;
+  }
+
   private CompletableFuture<Answer> readCoordinated(
-      List<Query> queries, ReadOptions options, Executor executor) {
+      List<Query> queries, ReadOptions requestedOptions, Executor executor) {
+    ReadOptions options;
+    try {
+      options = views.restrict(queries, requestedOptions);
+    } catch (RequestException e) {
+      return CompletableFuture.failedFuture(e);
+    }
     Supplier<CompletableFuture<Answer>> reader =
         () ->
             new CoordinatedRead(
-                    readContext,
-                    queries.stream().map(Query::text).toList(),
-                    queries,
-                    options,
-                    executor,
-                    readCount.getAndIncrement())
+                    readContext, queries, options, executor, readCount.getAndIncrement())
                 .start();
-    return queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())
-        ? scanCache.read(queries.getFirst(), options, executor, reader)
-        : reader.get();
+    CompletableFuture<Answer> read =
+        queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())
+            ? scanCache.read(queries.getFirst(), options, executor, reader)
+            : reader.get();
+    return read.thenApply(
+        answer -> {
+          views.checkReadable(queries, answer.snapshotId());
+          return answer;
+        });
   }
 
   /** Returns the newest snapshot at which every shard can be read, or -1. */

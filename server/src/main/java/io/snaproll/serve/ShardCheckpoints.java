@@ -7,6 +7,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.Retention;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.rollup.Shard;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCheckpoints.class);
   private static final String PREFIX = "checkpoints/";
-  private static final StoredFormat FORMAT = new StoredFormat("shard-checkpoint", 1);
+  private static final StoredFormat FORMAT = new StoredFormat("shard-checkpoint", 2);
   private static final int COMPRESSION_LEVEL = 1;
 
   private final Lake lake;
@@ -53,7 +54,12 @@ public final class ShardCheckpoints {
     }
     try {
       byte[] payload = Zstd.decompress(FORMAT.unwrap(key, object));
-      return Shard.restore(lake.schema(), shardId, snapshotId, payload);
+      Schema schema = lake.schema();
+      if (Shard.readSchemaVersion(payload) > schema.version()) {
+        // It lacks any view that was dropped since, and this node would take that for an empty one.
+        throw new IOException(key + " is of a schema version that this node has not read yet");
+      }
+      return Shard.restore(schema, shardId, snapshotId, payload);
     } catch (CorruptDataException | IllegalArgumentException e) {
       LOG.atWarn()
           .addKeyValue("key", key)

@@ -6,6 +6,7 @@ import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
 import io.snaproll.runtime.Trigger;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -53,6 +54,7 @@ final class ShardReplay {
   private final ChangeFeed.Subscription subscription;
   private @Nullable Shard combinedTotals;
   private long snapshotId;
+  private int schemaVersion;
   private long nextReleaseTurn = Long.MIN_VALUE;
   private long nextGapCheckMillis = Long.MIN_VALUE;
   private volatile boolean hasChanges;
@@ -96,7 +98,7 @@ final class ShardReplay {
     if (combinedTotals == null
         && shards.size() == shardsById.length
         && shards.stream().allMatch(shard -> shard.snapshotId() == snapshotId)) {
-      combinedTotals = Shard.combineTotals(cluster.lake().schema(), shards);
+      combinedTotals = Shard.combineTotals(updateSchema(), shards);
     }
     return new ServedShards(shardsById, shardIds, combinedTotals, snapshotId, commitTimeMillis);
   }
@@ -123,6 +125,7 @@ final class ShardReplay {
       return;
     }
     List<List<byte[]>> batch = pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
+    updateSchema();
     if (batch.isEmpty()) {
       finishBatch(0);
     } else if (parallelApplier == null) {
@@ -137,6 +140,18 @@ final class ShardReplay {
           batch,
           () -> executor.execute(() -> finishBatch(batch.size())));
     }
+  }
+
+  private Schema updateSchema() {
+    Schema schema = cluster.lake().schema();
+    if (schema.version() > schemaVersion) {
+      schemaVersion = schema.version();
+      shards.forEach(shard -> shard.updateSchema(schema));
+      if (combinedTotals != null) {
+        combinedTotals.updateSchema(schema);
+      }
+    }
+    return schema;
   }
 
   private List<List<byte[]>> pollBatch(int maxSnapshotCount) {

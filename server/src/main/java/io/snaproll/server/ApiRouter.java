@@ -88,6 +88,7 @@ final class ApiRouter {
     QueryEndpoints queries = new QueryEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
     DrainEndpoints drains = new DrainEndpoints(node.getCluster());
+    SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
     publicPagesByPath =
         Map.of("/health/ready", status::getReadiness, "/health/live", status::getLiveness);
@@ -119,6 +120,9 @@ final class ApiRouter {
                 "/v1/verifications",
                 ADMINISTER,
                 (request, _) -> snapshots.recordVerification(request)),
+            new Route(GET, "/v1/schema", ADMINISTER, (_, _) -> schemas.getSchema().toFuture()),
+            new Route(
+                POST, "/v1/schema", ADMINISTER, (request, _) -> schemas.changeSchema(request)),
             new Route(PUT, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.startDrain(id)),
             new Route(
                 GET, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.getProgress(id).toFuture()),

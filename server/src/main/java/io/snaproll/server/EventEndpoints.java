@@ -43,16 +43,14 @@ final class EventEndpoints {
 
   private final Node node;
   private final Environment environment;
-  private final Schema schema;
-  private final EventParser parser;
+
   private final Executor parseExecutor;
   private final Executor largeParseExecutor;
 
   EventEndpoints(Node node) {
     this.node = node;
     environment = node.getCluster().environment();
-    schema = node.getCluster().lake().schema();
-    parser = new EventParser(schema);
+
     parseExecutor =
         environment.createExecutor("parse", Math.clamp(environment.processorCount(), 2, 8));
     largeParseExecutor =
@@ -71,6 +69,7 @@ final class EventEndpoints {
   }
 
   CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
+    Schema schema = node.getCluster().lake().schema();
     Table table =
         schema
             .findTable(tableName)
@@ -82,18 +81,19 @@ final class EventEndpoints {
                             .formatted(
                                 ValueText.quote(tableName),
                                 schema.tables().stream().map(Table::name).toList())));
-    return ingest(request, table);
+    return ingest(request, schema, table);
   }
 
   CompletableFuture<ApiResponse> postEvents(ApiRequest request) {
-    return ingest(request, null);
+    return ingest(request, node.getCluster().lake().schema(), null);
   }
 
-  private CompletableFuture<ApiResponse> ingest(ApiRequest request, @Nullable Table table) {
+  private CompletableFuture<ApiResponse> ingest(
+      ApiRequest request, Schema schema, @Nullable Table table) {
     IngestService ingest = node.getIngest();
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
-            () -> parse(request, table, ingest, deadlineMillis), selectExecutor(request))
+            () -> parse(request, schema, table, ingest, deadlineMillis), selectExecutor(request))
         .thenCompose(
             body -> {
               long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
@@ -143,7 +143,11 @@ final class EventEndpoints {
   }
 
   private ParsedBody parse(
-      ApiRequest request, @Nullable Table table, IngestService ingest, long deadlineMillis) {
+      ApiRequest request,
+      Schema schema,
+      @Nullable Table table,
+      IngestService ingest,
+      long deadlineMillis) {
     if (environment.monotonicMillis() > deadlineMillis) {
       throw new RequestException(ErrorCode.OVERLOADED, "too many requests wait to be parsed");
     }
@@ -153,7 +157,7 @@ final class EventEndpoints {
             ? EventFormat.CSV
             : EventFormat.JSON_LINES;
     try (EventBody body = new EventBody(decompress(request))) {
-      List<RowBatch> batches = parser.parse(body, format, table);
+      List<RowBatch> batches = new EventParser(schema).parse(body, format, table);
       // The request outlives its commit, which may wait for seconds.
       request.bodyChunks().clear();
       return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));

@@ -12,6 +12,7 @@ import io.snaproll.merge.ChangeLog;
 import io.snaproll.merge.MergeService;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndexFactory;
+import io.snaproll.serve.BackfillDriver;
 import io.snaproll.serve.ServeService;
 import io.snaproll.serve.ShardCheckpoints;
 import java.io.IOException;
@@ -61,6 +62,7 @@ public final class Node {
     findServe().ifPresent(ServeService::start);
     startupGate.start();
     maintenance.start();
+    new BackfillDriver(cluster).start();
   }
 
   public Cluster getCluster() {

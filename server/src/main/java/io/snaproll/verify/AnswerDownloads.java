@@ -2,6 +2,7 @@ package io.snaproll.verify;
 
 import com.google.common.base.Throwables;
 import io.snaproll.schema.Column;
+import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,6 +58,14 @@ final class AnswerDownloads implements AutoCloseable {
     List<Column> totalDimensions = new ArrayList<>(view.dimensions());
     totalDimensions.remove(view.shardDimensionIndex());
     return List.of(view.dimensions(), totalDimensions);
+  }
+
+  List<View> listViews(Table table) {
+    return answers.stream()
+        .map(Answer::view)
+        .filter(view -> view.table().id() == table.id())
+        .distinct()
+        .toList();
   }
 
   List<Answer> listAnswers(View view) {

@@ -66,6 +66,22 @@ public final class NodeClient {
   public record Drain(
       boolean complete, int pendingBucketCount, int pendingShardCount, boolean leads) {}
 
+  /** The reply to {@code /v1/schema}. */
+  public record SchemaState(
+      int version, List<ViewState> views, List<Change> changes, List<String> warnings) {
+    /** {@code schemaVersion} is the version that created the view. */
+    public record ViewState(
+        String name,
+        int schemaVersion,
+        String state,
+        int backfillPercent,
+        @Nullable Long firstSnapshotId,
+        @Nullable String failure) {}
+
+    /** The DDL that leads to {@code version}. */
+    public record Change(int version, long snapshotId, String ddl) {}
+  }
+
   private final URI url;
   private final ClientCredentials credentials;
   private final HttpClient http;
@@ -100,6 +116,16 @@ public final class NodeClient {
       throws IOException, InterruptedException {
     var fields = Map.of("snapshot_id", snapshotId, "difference_count", differenceCount);
     call("POST", "/v1/verifications", fields);
+  }
+
+  public SchemaState fetchSchema() throws IOException, InterruptedException {
+    return callJson("GET", "/v1/schema", Map.of(), SchemaState.class);
+  }
+
+  public SchemaState changeSchema(int baseVersion, String ddl)
+      throws IOException, InterruptedException {
+    return callJson(
+        "POST", "/v1/schema", Map.of("base_version", baseVersion, "ddl", ddl), SchemaState.class);
   }
 
   public Drain startDrain(String nodeId) throws IOException, InterruptedException {

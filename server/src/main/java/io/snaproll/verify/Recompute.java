@@ -3,7 +3,7 @@ package io.snaproll.verify;
 import static io.snaproll.verify.Sql.joinList;
 import static io.snaproll.verify.Sql.quoteName;
 
-import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import io.snaproll.verify.TableSql.Stage;
 import java.io.IOException;
@@ -40,10 +40,10 @@ public final class Recompute {
    * Refuses a schema with a view that DuckDB cannot run, since it could never be verified, and
    * returns a warning for each time zone whose rules are in doubt.
    */
-  public static List<String> checkViews(SchemaDefinition schema) throws IOException {
+  public static List<String> checkViews(Schema schema) throws IOException {
     try (DuckDb database = new DuckDb()) {
       StoredZones.install(database, schema.zones());
-      for (View view : schema.compile().views()) {
+      for (View view : schema.views()) {
         try {
           new Recompute(database, new TableSql(view.table(), List.of()), 1).evaluateView(view);
         } catch (IOException e) {
@@ -58,7 +58,7 @@ public final class Recompute {
   void evaluateView(View view) throws IOException {
     boolean isSplit = batches.size() > 1;
     TableSql initial = isSplit ? new TableSql(view.table(), List.of()) : batches.getFirst();
-    database.execute(initial.formatCreateBatchView());
+    database.execute(initial.formatCreateBatchView(view));
     database.execute("CREATE OR REPLACE TABLE _groups AS " + view.selectSql());
     database.execute("DROP VIEW " + quoteName(view.table().name()));
     if (isSplit) {
@@ -66,7 +66,9 @@ public final class Recompute {
           batches.stream()
               .map(
                   batch ->
-                      batch.formatCreateBatchView() + " INSERT INTO _groups " + view.selectSql())
+                      batch.formatCreateBatchView(view)
+                          + " INSERT INTO _groups "
+                          + view.selectSql())
               .toList());
       database.execute(
           "CREATE OR REPLACE TABLE _groups AS SELECT %s, %s FROM _groups GROUP BY ALL"

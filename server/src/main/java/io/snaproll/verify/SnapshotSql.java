@@ -9,7 +9,9 @@ import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
 import io.snaproll.store.ConcurrentRequests;
 import io.snaproll.verify.TableSql.Source;
 import java.io.IOException;
@@ -53,6 +55,16 @@ public final class SnapshotSql {
     return new SnapshotSql(lake, manifest, snapshotId);
   }
 
+  /** Returns the schema at the snapshot. */
+  public Schema getSchema() {
+    return lake.catalog().getVersions().findSchema(snapshotId);
+  }
+
+  /** Returns the views that a cluster answers for at the snapshot. */
+  List<View> listReadableViews() {
+    return lake.catalog().getVersions().listReadableViews(snapshotId);
+  }
+
   /** Returns one statement that defines a view with the table's name, columns and live rows. */
   public String formatCreateView(Table table) {
     return selectTable(table, lake.store()::locate).formatCreateView();
@@ -70,6 +82,7 @@ public final class SnapshotSql {
                   locator.apply(slice.file().key()),
                   true,
                   slice.file().rowCount(),
+                  slice.file().columnCount(),
                   segment.firstSnapshotId(),
                   lastId,
                   List.of()));
@@ -87,6 +100,7 @@ public final class SnapshotSql {
                   locator.apply(file.key()),
                   false,
                   file.rowCount(),
+                  file.columnCount(),
                   commit,
                   commit,
                   committed.rejectedRequestIndexes()));

@@ -5,6 +5,7 @@ import static io.snaproll.verify.Sql.quoteName;
 
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -31,6 +32,7 @@ record TableSql(Table table, List<Source> sources) {
       String path,
       boolean isPacked,
       long rowCount,
+      int columnCount,
       long firstCommit,
       long lastCommit,
       List<Integer> rejectedRequestIndexes) {}
@@ -40,19 +42,27 @@ record TableSql(Table table, List<Source> sources) {
 
   /** Returns a statement that needs nothing but the files. */
   String formatCreateView() {
-    return formatView("CREATE VIEW", listStages());
+    return formatView("CREATE VIEW", table, listStages(), "");
   }
 
-  /** Returns a statement that reads the last stage from a table, as computed for all sources. */
-  String formatCreateBatchView() {
+  /**
+   * Returns a statement that defines the table for {@code view}, and reads the last stage from a
+   * table, as computed for all sources. A column that was added after the view is left out, because
+   * it would hide an alias of the same name.
+   */
+  String formatCreateBatchView(View view) {
     String filter =
         sources.isEmpty()
             ? "false"
             : "_commit BETWEEN %d AND %d"
                 .formatted(sources.getFirst().firstCommit, sources.getLast().lastCommit);
+    // A view that a schema change created may overflow on a superseded row, so its WHERE clause
+    // must not be pushed into the scan.
     return formatView(
         "CREATE TEMPORARY VIEW",
-        List.of(new Stage("_superseded", "FROM main._superseded WHERE " + filter)));
+        view.table(),
+        List.of(new Stage("_superseded", "FROM main._superseded WHERE " + filter)),
+        table.schemaVersion() > 0 ? " OFFSET 0" : "");
   }
 
   /** Returns the queries that lead to {@code _superseded}, the positions of the losing events. */
@@ -109,24 +119,34 @@ record TableSql(Table table, List<Source> sources) {
           .formatted(joinList(listColumnIndexes(), index -> "NULL AS " + formatAlias(index)));
     }
     List<String> scans = new ArrayList<>();
-    List<Source> packed = sources.stream().filter(Source::isPacked).toList();
-    if (!packed.isEmpty()) {
-      scans.add(
-          formatScan(packed, "_snapshot_id AS _commit, _ordinal AS _row")
-              + "\n  WHERE _snapshot_id BETWEEN %d AND %d"
-                  .formatted(packed.getFirst().firstCommit, packed.getLast().lastCommit));
-    }
-    List<Source> small = sources.subList(packed.size(), sources.size());
-    if (!small.isEmpty()) {
-      String position =
-          "%d + CAST(file_index AS BIGINT) AS _commit, file_row_number AS _row"
-              .formatted(small.getFirst().firstCommit);
-      scans.add(formatScan(small, position) + formatRejectionFilter(small));
+    int startIndex = 0;
+    for (int index = 1; index <= sources.size(); index++) {
+      Source first = sources.get(startIndex);
+      if (index == sources.size()
+          || sources.get(index).isPacked != first.isPacked
+          || sources.get(index).columnCount != first.columnCount) {
+        List<Source> files = sources.subList(startIndex, index);
+        scans.add(first.isPacked ? formatPackedScan(files) : formatSmallScan(files));
+        startIndex = index;
+      }
     }
     return String.join("\n  UNION ALL\n", scans);
   }
 
-  private String formatView(String command, List<Stage> stages) {
+  private String formatPackedScan(List<Source> files) {
+    return formatScan(files, "_snapshot_id AS _commit, _ordinal AS _row")
+        + "\n  WHERE _snapshot_id BETWEEN %d AND %d"
+            .formatted(files.getFirst().firstCommit, files.getLast().lastCommit);
+  }
+
+  private String formatSmallScan(List<Source> files) {
+    String position =
+        "%d + CAST(file_index AS BIGINT) AS _commit, file_row_number AS _row"
+            .formatted(files.getFirst().firstCommit);
+    return formatScan(files, position) + formatRejectionFilter(files);
+  }
+
+  private String formatView(String command, Table shape, List<Stage> stages, String suffix) {
     return """
     %s %s AS
     WITH _events AS NOT MATERIALIZED (
@@ -135,7 +155,7 @@ record TableSql(Table table, List<Source> sources) {
     SELECT
     %s
     FROM _events ANTI JOIN _superseded USING (_commit, _row)
-    WHERE NOT _deleted;\
+    WHERE NOT _deleted%s;\
     """
         .formatted(
             command,
@@ -144,9 +164,10 @@ record TableSql(Table table, List<Source> sources) {
             stages.stream()
                 .map(stage -> ", %s AS (\n  %s\n)".formatted(stage.name, stage.query))
                 .collect(Collectors.joining()),
-            listColumnIndexes().stream()
-                .map(this::formatColumn)
-                .collect(Collectors.joining(",\n")));
+            IntStream.range(0, shape.columns().size())
+                .mapToObj(this::formatColumn)
+                .collect(Collectors.joining(",\n")),
+            suffix);
   }
 
   private String formatColumn(int index) {
@@ -155,7 +176,9 @@ record TableSql(Table table, List<Source> sources) {
         .formatted(formatAlias(index), column.type(), quoteName(column.name()));
   }
 
+  /** The files have the same columns, which may be fewer or more than the table's. */
   private String formatScan(List<Source> files, String position) {
+    int columnCount = files.getFirst().columnCount;
     List<String> paths =
         files.stream()
             .map(Source::path)
@@ -166,12 +189,20 @@ record TableSql(Table table, List<Source> sources) {
       SELECT _deleted, %1$s, %2$s
       FROM read_parquet([
     %3$s
-      ], hive_partitioning = false) AS _files(%1$s)\
+      ], hive_partitioning = false) AS _files(%4$s)\
     """
         .formatted(
-            joinList(listColumnIndexes(), TableSql::formatAlias),
+            joinList(listColumnIndexes(), index -> formatValue(index, columnCount)),
             position,
-            String.join(",\n", paths));
+            String.join(",\n", paths),
+            joinList(IntStream.range(0, columnCount).boxed().toList(), TableSql::formatAlias));
+  }
+
+  private String formatValue(int columnIndex, int fileColumnCount) {
+    return columnIndex < fileColumnCount
+        ? formatAlias(columnIndex)
+        : "CAST(NULL AS %s) AS %s"
+            .formatted(table.columns().get(columnIndex).type(), formatAlias(columnIndex));
   }
 
   private static String formatRejectionFilter(List<Source> files) {

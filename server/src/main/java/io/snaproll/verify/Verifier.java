@@ -66,14 +66,17 @@ public final class Verifier {
     Thread cleanup = new Thread(() -> deleteDirectory(directory), "verify-cleanup");
     Runtime.getRuntime().addShutdownHook(cleanup);
     // The pin comes first: it keeps the files that are listed afterwards from deletion.
-    try (SnapshotPin pin = new SnapshotPin(client, requestedId, log);
-        var downloads =
-            new AnswerDownloads(client, lake.schema().views(), pin.getSnapshotId(), directory);
-        DuckDb database = new DuckDb()) {
-      database.limitMemory(memoryLimitMib, directory.resolve("spill"));
-      StoredZones.install(database, lake.config().schema().zones());
-      var files = new LocalFiles(lake.store(), directory);
-      return compareViews(database, pin.getSnapshotId(), files, downloads);
+    try (SnapshotPin pin = new SnapshotPin(client, requestedId, log)) {
+      long snapshotId = pin.getSnapshotId();
+      SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
+      try (var downloads =
+              new AnswerDownloads(client, snapshot.listReadableViews(), snapshotId, directory);
+          DuckDb database = new DuckDb()) {
+        database.limitMemory(memoryLimitMib, directory.resolve("spill"));
+        StoredZones.install(database, snapshot.getSchema().zones());
+        var files = new LocalFiles(lake.store(), directory);
+        return compareViews(database, snapshot, snapshotId, files, downloads);
+      }
     } finally {
       deleteDirectory(directory);
       Runtime.getRuntime().removeShutdownHook(cleanup);
@@ -81,15 +84,18 @@ public final class Verifier {
   }
 
   private Report compareViews(
-      DuckDb database, long snapshotId, LocalFiles files, AnswerDownloads downloads)
+      DuckDb database,
+      SnapshotSql snapshot,
+      long snapshotId,
+      LocalFiles files,
+      AnswerDownloads downloads)
       throws IOException, InterruptedException {
-    SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
     AnswerComparator comparator = new AnswerComparator(database);
     long eventCount = 0;
     long groupCount = 0;
     long differenceCount = 0;
     List<String> differences = new ArrayList<>();
-    for (Table table : lake.schema().tables()) {
+    for (Table table : snapshot.getSchema().tables()) {
       TableSql tableSql = snapshot.selectTable(table, files::requestFile);
       files.downloadFiles();
       long tableEventCount = database.countRows(tableSql.formatEventQuery());
@@ -98,7 +104,7 @@ public final class Verifier {
       Recompute recompute =
           new Recompute(
               database, tableSql, memoryLimitMib * BATCH_ROWS_PER_MIB / database.getThreadCount());
-      for (View view : lake.schema().viewsOf(table)) {
+      for (View view : downloads.listViews(table)) {
         log.printf("%s: recomputing%n", view);
         recompute.evaluateView(view);
         for (AnswerDownloads.Answer answer : downloads.listAnswers(view)) {

@@ -235,7 +235,7 @@ class IngestServiceTest {
 
   /** Commits a reference to a file that does not exist, and returns its snapshot id. */
   private long commitUnreadFile(long rowCount) {
-    EventFile file = new EventFile(0, "data/samples/small/" + random.nextLong(), rowCount, 1, 0);
+    EventFile file = new EventFile(0, "data/samples/small/" + random.nextLong(), rowCount, 1, 0, 1);
     LocalCluster.commit(node, new Command.CommitEvents(List.of(file), 1, List.of()));
     return node.state().getLatest().id();
   }

@@ -20,7 +20,8 @@ class LakeStateTest {
   private static final LakeConfig CONFIG = LakeConfigs.create(LakeConfig.ALL_REPLICAS);
   private static final long RETENTION_MILLIS = CONFIG.snapshotRetentionMillis();
 
-  private LakeState state = new LakeState(CONFIG, Manifest.createInitial(CONFIG));
+  private final SchemaCatalog catalog = new SchemaCatalog(CONFIG.schema().compile());
+  private LakeState state = new LakeState(CONFIG, catalog, Manifest.createInitial(CONFIG));
   private long logTimeMillis;
   private long nextProposalId;
 
@@ -259,7 +260,7 @@ class LakeStateTest {
   }
 
   private boolean moveCursors(CursorUpdate... updates) {
-    return apply(new CommitEvents(List.of(createFile()), 1, List.of(), List.of(updates)))
+    return apply(new CommitEvents(List.of(createFile()), 1, List.of(), List.of(updates), 0))
         instanceof Outcome.EventsCommitted;
   }
 
@@ -275,7 +276,7 @@ class LakeStateTest {
 
   private void reloadFromManifest() {
     byte[] json = Json.MAPPER.writeValueAsBytes(state.toManifest());
-    state = new LakeState(CONFIG, Json.MAPPER.readValue(json, Manifest.class));
+    state = new LakeState(CONFIG, catalog, Json.MAPPER.readValue(json, Manifest.class));
   }
 
   private static Pack createPack(int level, long firstId, long lastId) {
@@ -284,6 +285,6 @@ class LakeStateTest {
   }
 
   private static EventFile createFile() {
-    return new EventFile(0, "data/file", 10, 100, 0);
+    return new EventFile(0, "data/file", 10, 100, 0, 1);
   }
 }

@@ -216,7 +216,7 @@ class MaintenanceTest {
     List<LakeState> states = new ArrayList<>();
     commitUntil(
         () -> {
-          states.add(new LakeState(lake.config(), node.state().toManifest()));
+          states.add(new LakeState(lake.config(), lake.catalog(), node.state().toManifest()));
           return hasPackOfLevel(Pack.MAX_FILE_LEVEL + 1);
         });
     waitForRuns(4 * GRACE_MILLIS / INTERVAL_MILLIS);

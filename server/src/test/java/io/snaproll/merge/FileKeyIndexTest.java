@@ -16,6 +16,7 @@ import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndex.Tier;
 import io.snaproll.merge.index.Overlay;
+import io.snaproll.merge.index.RankRange;
 import io.snaproll.store.InterceptedStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -70,6 +71,21 @@ final class FileKeyIndexTest {
     assertContent(factory.open(0), 1);
     factory.destroy(0);
     assertContent(factory.open(0), 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 1_000})
+  void scansEachKeyInOnePartWithItsNewestValueFirst(int partCount) throws IOException {
+    KeyIndex index = createCheckpoints(3);
+    Map<String, String> scanned = new HashMap<>();
+    for (int i = 0; i < partCount; i++) {
+      Map<String, String> part = new HashMap<>();
+      index.scan(
+          RankRange.ofParts(i, i + 1, partCount),
+          (key, value) -> part.putIfAbsent(new String(key, UTF_8), new String(value, UTF_8)));
+      part.forEach((key, value) -> assertThat(scanned.put(key, value)).isNull());
+    }
+    assertThat(scanned).isEqualTo(createRows(0, 3));
   }
 
   /** Among 400,000 keys, about 18 pairs have the same rank. Their directories take 1 MB. */

@@ -1,7 +1,9 @@
 package io.snaproll.serve;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfigs;
@@ -9,6 +11,7 @@ import io.snaproll.lake.Retention;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.rollup.Shard;
 import io.snaproll.store.DirectoryStore;
+import io.snaproll.verify.LakeBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +63,30 @@ class ShardCheckpointsTest {
     assertThat(checkpoints.load(0, 1)).isNull();
     assertThat(checkpoints.load(1, 1)).isNull();
     assertThat(lake.store().list("checkpoints/")).isEmpty();
+  }
+
+  @Test
+  void loadsACheckpointOfALaterSchemaOnlyAfterReadingThatSchema(@TempDir Path directory)
+      throws IOException {
+    LakeBuilder builder =
+        new LakeBuilder(
+            directory,
+"""
+CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v');
+CREATE MATERIALIZED VIEW counts AS SELECT id, COUNT(*) AS n FROM t GROUP BY 1;
+""");
+    Shard shard = new Shard(builder.lake.schema(), 0);
+    Shard.apply(new Shard[] {shard}, 1, List.of());
+    builder.commit(List.of());
+    builder.commitChange("DROP MATERIALIZED VIEW counts");
+    shard.updateSchema(builder.lake.schema());
+    new ShardCheckpoints(builder.lake).write(shard, 1);
+
+    Lake lagging = Lake.open(builder.lake.store());
+    assertThatThrownBy(() -> new ShardCheckpoints(lagging).load(0, 1))
+        .isInstanceOf(IOException.class);
+    new CommitLog(lagging).loadLatestState();
+    assertThat(new ShardCheckpoints(lagging).load(0, 1).snapshotId()).isEqualTo(1);
   }
 
   private static Retention createRetention(long oldestSnapshotId, long... pinnedIds) {

@@ -3,6 +3,8 @@ package io.snaproll.simulation;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,14 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The simulated schema, and the recompute of its views from a list of events. */
 final class EventModel {
-  static final int TABLE_COUNT = 2;
+
   static final int SELLER_COUNT = 6;
   static final int DAY_COUNT = 4;
   static final List<String> VIEW_NAMES = List.of("orders_daily", "refunds_daily");
 
+  private static final int BONUS_COLUMN_INDEX = 5;
   private static final String TABLE_DDL =
       """
       CREATE TABLE NAME (
@@ -31,16 +36,57 @@ final class EventModel {
       """;
 
   static final SchemaDefinition DEFINITION =
-      SchemaDefinition.capture(
-          TABLE_DDL.replace("NAME", "orders") + TABLE_DDL.replace("NAME", "refunds"));
+      SchemaDefinition.capture(formatTableDdl("orders") + formatTableDdl("refunds"));
   static final Schema SCHEMA = DEFINITION.compile();
 
-  /** One row of a request. A delete has 0 in every column but {@code id} and {@code version}. */
+  /**
+   * One row of a request. A delete has 0 in every column but {@code id} and {@code version}. {@code
+   * bonus} is the column that a schema change adds; 0 stands for NULL.
+   */
   record Event(
-      int tableId, long id, long version, boolean deleted, long sellerId, long day, long cents) {}
+      int tableId,
+      long id,
+      long version,
+      boolean deleted,
+      long sellerId,
+      long day,
+      long cents,
+      long bonus) {}
 
-  /** A query of one table's view; {@code sellerId} is null for all sellers. */
-  record Question(int tableId, Long sellerId, boolean groupsBySeller, boolean groupsByDay) {
+  /**
+   * A view that sums {@code cents + bonusFactor * bonus} over the rows whose cents are not
+   * negative.
+   */
+  record ViewModel(String name, int tableId, long bonusFactor) {
+
+    /** Returns the model of a view that {@link #formatDdl} or the first schema defined. */
+    static ViewModel of(View view) {
+      Matcher factor = Pattern.compile("(\\d+) \\* COALESCE").matcher(view.selectSql());
+      return new ViewModel(
+          view.name(), view.table().id(), factor.find() ? Long.parseLong(factor.group(1)) : 0);
+    }
+
+    String formatDdl(String tableName) {
+      return
+"""
+CREATE MATERIALIZED VIEW %s WITH (shard_column = 'seller_id') AS
+SELECT seller_id, day, COUNT(*) AS row_count, SUM(cents%s) AS total_cents
+FROM %s WHERE cents >= 0 GROUP BY 1, 2;
+"""
+          .formatted(
+              name,
+              bonusFactor == 0 ? "" : " + %d * COALESCE(bonus, 0)".formatted(bonusFactor),
+              tableName);
+    }
+
+    /** Throws ArithmeticException where the view overflows. */
+    long computeAddend(Event row) {
+      return Math.addExact(row.cents(), Math.multiplyExact(bonusFactor, row.bonus()));
+    }
+  }
+
+  /** A query of the view that has a name; {@code sellerId} is null for all sellers. */
+  record Question(String viewName, Long sellerId, boolean groupsBySeller, boolean groupsByDay) {
     String formatQuery() {
       StringJoiner groupBy = new StringJoiner(",");
       if (groupsBySeller) {
@@ -49,7 +95,7 @@ final class EventModel {
       if (groupsByDay) {
         groupBy.add("day");
       }
-      return VIEW_NAMES.get(tableId)
+      return viewName
           + "?day.gte=1970-01-01&day.lte=1970-01-31&group_by="
           + groupBy
           + (sellerId == null ? "" : "&seller_id=" + sellerId);
@@ -61,10 +107,10 @@ final class EventModel {
   private EventModel() {}
 
   /** Returns the JSON rows that answer {@code question} after {@code events}, in event order. */
-  static String recompute(List<Event> events, Question question) {
+  static String recompute(List<Event> events, ViewModel view, Question question) {
     Map<Long, Event> winnersById = new HashMap<>();
     for (Event event : events) {
-      if (event.tableId() == question.tableId()) {
+      if (event.tableId() == view.tableId()) {
         winnersById.merge(event.id(), event, EventModel::chooseWinner);
       }
     }
@@ -80,7 +126,7 @@ final class EventModel {
                 question.groupsByDay() ? row.day() : 0);
         long[] sums = sumsByGroup.computeIfAbsent(group, _ -> new long[2]);
         sums[0]++;
-        sums[1] += row.cents();
+        sums[1] += view.computeAddend(row);
       }
     }
     StringJoiner rows = new StringJoiner(",", "[", "]");
@@ -95,16 +141,19 @@ final class EventModel {
   }
 
   /** Returns one batch for each table that has events. */
-  static List<RowBatch> toBatches(List<Event> events) {
+  static List<RowBatch> toBatches(Schema schema, List<Event> events) {
     Map<Integer, RowBatch> batchesByTableId = new TreeMap<>();
     for (Event event : events) {
       RowBatch batch =
           batchesByTableId.computeIfAbsent(
-              event.tableId(), tableId -> new RowBatch(SCHEMA.tables().get(tableId)));
+              event.tableId(), tableId -> new RowBatch(schema.tables().get(tableId)));
       int rowIndex = batch.addRow();
       long[] values = {event.id(), event.version(), event.sellerId(), event.day(), event.cents()};
       for (int i = 0; i < (event.deleted() ? 2 : values.length); i++) {
         batch.setLong(i, rowIndex, values[i]);
+      }
+      if (event.bonus() != 0) {
+        batch.setLong(BONUS_COLUMN_INDEX, rowIndex, event.bonus());
       }
       batch.setDeleted(rowIndex, event.deleted());
     }
@@ -124,11 +173,20 @@ final class EventModel {
                 batch.isDeleted(i),
                 batch.getLong(2, i),
                 batch.getLong(3, i),
-                batch.getLong(4, i)));
+                batch.getLong(4, i),
+                hasBonus(batch.table()) ? batch.getLong(BONUS_COLUMN_INDEX, i) : 0));
       }
     }
     events.sort(Comparator.comparingInt(Event::tableId));
     return events;
+  }
+
+  static boolean hasBonus(Table table) {
+    return table.columns().size() > BONUS_COLUMN_INDEX;
+  }
+
+  static String formatTableDdl(String tableName) {
+    return TABLE_DDL.replace("NAME", tableName);
   }
 
   private static Event chooseWinner(Event earlier, Event later) {

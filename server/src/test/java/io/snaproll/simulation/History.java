@@ -13,6 +13,7 @@ import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.Proposal;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.simulation.EventModel.Event;
@@ -63,6 +64,10 @@ final class History implements Storage.Listener {
 
   LakeState getState() {
     return state;
+  }
+
+  SchemaCatalog.Versions getSchemas() {
+    return lake.catalog().getVersions();
   }
 
   long getLatestSnapshotId() {
@@ -182,8 +187,13 @@ final class History implements Storage.Listener {
       }
       case Command.CreateTag tag when tag.name().startsWith("daily-") ->
           scheduler.count(Coverage.DAILY_TAG);
-      case Command.CommitEvents _ when outcome instanceof Outcome.Refused ->
-          scheduler.count(Coverage.PROPOSAL_BELOW_ORPHAN_BOUNDARY);
+      case Command.CommitEvents _ when outcome instanceof Outcome.Refused refused ->
+          scheduler.count(
+              refused.detail().contains("view")
+                  ? Coverage.EVENTS_OF_OLDER_SCHEMA_REFUSED
+                  : Coverage.PROPOSAL_BELOW_ORPHAN_BOUNDARY);
+      case Command.ReportBackfill report when report.failure() != null ->
+          scheduler.count(Coverage.BACKFILL_OVERFLOW);
       default -> {}
     }
   }

@@ -10,6 +10,7 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
+import io.snaproll.schema.View;
 import io.snaproll.serve.Answer;
 import io.snaproll.serve.ServeService;
 import io.snaproll.simulation.EventModel.Question;
@@ -123,13 +124,13 @@ final class ReadClients {
   }
 
   private Question drawQuestion() {
-    int tableId = scheduler.drawChance(0.75) ? 0 : 1;
+    String viewName = simulation.schemas.drawViewName();
     Long sellerId =
         scheduler.drawChance(0.5)
             ? (Long) scheduler.random().nextLong(EventModel.SELLER_COUNT)
             : null;
     int grouping = scheduler.random().nextInt(3);
-    return new Question(tableId, sellerId, grouping != 0, grouping != 1);
+    return new Question(viewName, sellerId, grouping != 0, grouping != 1);
   }
 
   private CompletableFuture<Answer> read(ServeService serve, Request request, HedgeCounter loop) {
@@ -156,7 +157,25 @@ final class ReadClients {
     for (int i = 0; i < request.questions().size(); i++) {
       Question question = request.questions().get(i);
       String actual = formatRows(answer.results().get(i));
-      String expected = EventModel.recompute(history.listEvents(snapshotId), question);
+      View view =
+          history.getSchemas().findSchema(snapshotId).findView(question.viewName()).orElse(null);
+      long readyId =
+          view == null ? Long.MAX_VALUE : history.getSchemas().history().getReadySnapshotId(view);
+      if (readyId > snapshotId) {
+        scheduler.check(
+            false,
+            "%s answered %s at snapshot %d, where the view is not ready",
+            nodeId,
+            question,
+            snapshotId);
+        return;
+      }
+      if (readyId > 0) {
+        scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_VIEW);
+      }
+      String expected =
+          EventModel.recompute(
+              history.listEvents(snapshotId), EventModel.ViewModel.of(view), question);
       scheduler.check(
           actual.equals(expected),
           "%s answered %s at snapshot %d with %s, expected %s",
@@ -192,7 +211,11 @@ final class ReadClients {
     boolean isAllowed =
         switch (refusal.code()) {
           case UNAVAILABLE, OVERLOADED -> true;
-          case NOT_FOUND -> request.tag() != null && request.tag().deleted;
+          case NOT_FOUND ->
+              refusal.detail().startsWith("view=")
+                  ? EventModel.VIEW_NAMES.stream()
+                      .noneMatch(name -> refusal.detail().startsWith("view=" + name))
+                  : request.tag() != null && request.tag().deleted;
           case SNAPSHOT_EXPIRED -> {
             if (request.snapshotId() != null) {
               simulation.holds.checkExpired(request.snapshotId(), sendMicros);

@@ -5,12 +5,12 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.schema.View;
 import io.snaproll.simulation.EventModel.Question;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 
 /** Checks that the cluster recovers with no operator once the faults have stopped. */
 final class RecoveryCheck {
@@ -20,10 +20,6 @@ final class RecoveryCheck {
   private static final long VISIBILITY_TIMEOUT_MICROS = 10 * SECOND;
   private static final long RETRY_INTERVAL_MICROS = 250 * MILLISECOND;
   private static final double EXPIRY_CHECK_RATE = 0.1;
-  private static final List<Question> FULL_VIEWS =
-      IntStream.range(0, EventModel.TABLE_COUNT)
-          .mapToObj(tableId -> new Question(tableId, null, true, true))
-          .toList();
 
   private final Simulation simulation;
   private final Scheduler scheduler;
@@ -41,6 +37,11 @@ final class RecoveryCheck {
         this::restartDrainedMachines,
         RECOVERY_TIMEOUT_MICROS,
         "every node is ready");
+    waitUntil(
+        () -> simulation.history.getSchemas().listActiveBackfills().isEmpty(),
+        () -> {},
+        RECOVERY_TIMEOUT_MICROS,
+        "every backfill ends");
     commitRequest();
     checkReadable(List.of(createRequest(acknowledgedSnapshotId, null)), RECOVERY_TIMEOUT_MICROS);
 
@@ -135,7 +136,9 @@ final class RecoveryCheck {
                 probe.machine(),
                 probe.request(),
                 (_, refusal) -> {
-                  if (refusal == null || refusal.code() == ErrorCode.SNAPSHOT_EXPIRED) {
+                  if (refusal == null
+                      || refusal.code() == ErrorCode.SNAPSHOT_EXPIRED
+                      || isOutdated(probe.request())) {
                     unanswered.remove(probe);
                   }
                 });
@@ -144,8 +147,30 @@ final class RecoveryCheck {
     waitUntil(unanswered::isEmpty, sendProbes, timeoutMicros, unanswered);
   }
 
-  private static ReadClients.Request createRequest(long minSnapshotId, Long snapshotId) {
-    return new ReadClients.Request(FULL_VIEWS, minSnapshotId, snapshotId, null, null);
+  private ReadClients.Request createRequest(long minSnapshotId, Long snapshotId) {
+    List<Question> fullViews =
+        simulation
+            .history
+            .getSchemas()
+            .listReadableViews(snapshotId == null ? minSnapshotId : snapshotId)
+            .stream()
+            .map(view -> new Question(view.name(), null, true, true))
+            .toList();
+    return new ReadClients.Request(fullViews, minSnapshotId, snapshotId, null, null);
+  }
+
+  /** A schema change that was delayed may drop a view after its probe was made. */
+  private boolean isOutdated(ReadClients.Request request) {
+    List<String> names =
+        simulation
+            .history
+            .getSchemas()
+            .listReadableViews(
+                request.snapshotId() == null ? request.minSnapshotId() : request.snapshotId())
+            .stream()
+            .map(View::name)
+            .toList();
+    return !names.containsAll(request.questions().stream().map(Question::viewName).toList());
   }
 
   private void waitUntil(

@@ -12,6 +12,7 @@ import java.util.Map;
  */
 final class Simulation {
   private static final long HOLD_INTERVAL_MICROS = 2 * Scheduler.SECOND;
+  private static final long SCHEMA_CHANGE_INTERVAL_MICROS = 2 * Scheduler.SECOND;
 
   /** The outcome of a run without a violation. */
   record Result(long traceHash, long simulatedMicros, Map<Coverage, Long> coverageCounts) {}
@@ -25,6 +26,7 @@ final class Simulation {
   final WriteClients writes;
   final ReadClients reads;
   final HoldClients holds;
+  final SchemaClients schemas;
   final FaultInjector faults;
   final List<Machine> machines = new ArrayList<>();
 
@@ -36,6 +38,7 @@ final class Simulation {
     writes = new WriteClients(this);
     reads = new ReadClients(this);
     holds = new HoldClients(this);
+    schemas = new SchemaClients(this);
     faults = new FaultInjector(this);
     history = new History(scheduler, scenario, storage, writes::checkCommit);
     derivedData = new DerivedDataCheck(scheduler, history);
@@ -82,6 +85,11 @@ final class Simulation {
     repeatDuringFaults(scenario.writeIntervalMicros(), this::sendWrites);
     repeatDuringFaults(scenario.readIntervalMicros(), reads::sendRequests);
     repeatDuringFaults(HOLD_INTERVAL_MICROS, holds::sendRequest);
+    // A changing schema turns some reads and retries into refusals, so half of the runs keep
+    // theirs.
+    if (scheduler.drawChance(0.5)) {
+      repeatDuringFaults(SCHEMA_CHANGE_INTERVAL_MICROS, schemas::sendChange);
+    }
     repeatDuringFaults(scenario.faultIntervalMicros(), faults::injectFault);
     scheduler.runFor(scenario.faultEndMicros());
     scheduler.trace("the faults end");

@@ -6,6 +6,8 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import io.snaproll.simulation.EventModel.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,13 +28,18 @@ final class WriteClients {
   private static final class Request {
     final long id;
     final String idempotencyKey;
+
+    /** Every attempt counts as validated by it, however late it is sent. */
+    final Schema schema;
+
     final List<Event> events = new ArrayList<>();
     Long committedSnapshotId;
     boolean acknowledged;
     int attemptCount;
     int refusedAttemptCount;
 
-    Request(long id, String idempotencyKey) {
+    Request(long id, String idempotencyKey, Schema schema) {
+      this.schema = schema;
       this.id = id;
       this.idempotencyKey = idempotencyKey;
     }
@@ -54,9 +61,10 @@ final class WriteClients {
     if (!requests.isEmpty() && scheduler.drawChance(0.05)) {
       idempotencyKey = scheduler.drawElement(requests).idempotencyKey;
     }
-    Request request = new Request(FIRST_REQUEST_KEY + requests.size(), idempotencyKey);
-    int tableMask = scheduler.drawElement(List.of(1, 1, 1, 1, 1, 2, 3));
-    for (int tableId = 0; tableId < EventModel.TABLE_COUNT; tableId++) {
+    Schema schema = simulation.history.getSchemas().getLatest();
+    Request request = new Request(FIRST_REQUEST_KEY + requests.size(), idempotencyKey, schema);
+    int tableMask = scheduler.drawElement(List.of(1, 1, 1, 1, 1, 2, 3, 5));
+    for (int tableId = 0; tableId < schema.tables().size(); tableId++) {
       if ((tableMask & (1 << tableId)) != 0) {
         addEvents(request, tableId);
       }
@@ -101,7 +109,7 @@ final class WriteClients {
   }
 
   private void addEvents(Request request, int tableId) {
-    request.events.add(drawUpsert(tableId, request.id, 1));
+    request.events.add(drawUpsert(request.schema, tableId, request.id, 1));
     SplittableRandom random = scheduler.random();
     for (int i = random.nextInt(5); i > 0; i--) {
       long id = random.nextInt(simulation.scenario.hotKeyCount());
@@ -109,12 +117,12 @@ final class WriteClients {
       long version = requests.size() / 4L + random.nextInt(4);
       request.events.add(
           scheduler.drawChance(0.15)
-              ? new Event(tableId, id, version, true, 0, 0, 0)
-              : drawUpsert(tableId, id, version));
+              ? new Event(tableId, id, version, true, 0, 0, 0, 0)
+              : drawUpsert(request.schema, tableId, id, version));
     }
   }
 
-  private Event drawUpsert(int tableId, long id, long version) {
+  private Event drawUpsert(Schema schema, int tableId, long id, long version) {
     SplittableRandom random = scheduler.random();
     return new Event(
         tableId,
@@ -123,7 +131,22 @@ final class WriteClients {
         false,
         random.nextInt(EventModel.SELLER_COUNT),
         random.nextInt(EventModel.DAY_COUNT),
-        random.nextLong(-100_000, 1_000_000));
+        random.nextLong(-100_000, 1_000_000),
+        drawBonus(schema, schema.tables().get(tableId)));
+  }
+
+  /** Like ingestion, it lets no view of {@code schema} overflow. */
+  private long drawBonus(Schema schema, Table table) {
+    if (!EventModel.hasBonus(table)) {
+      return 0;
+    }
+    boolean fitsLargeBonus =
+        schema.viewsOf(table).stream()
+            .allMatch(
+                view -> EventModel.ViewModel.of(view).bonusFactor() < SchemaClients.LARGE_BONUS);
+    return fitsLargeBonus && scheduler.drawChance(0.03)
+        ? SchemaClients.LARGE_BONUS
+        : scheduler.random().nextInt(100);
   }
 
   private void sendAttempt(Request request, LongConsumer callback) {
@@ -134,7 +157,9 @@ final class WriteClients {
             (node, _) ->
                 node.getIngest()
                     .submit(
-                        EventModel.toBatches(request.events), request.idempotencyKey, request.id),
+                        EventModel.toBatches(request.schema, request.events),
+                        request.idempotencyKey,
+                        request.id),
             (snapshotId, refusal) -> {
               if (refusal == null) {
                 checkAcknowledgement(request, snapshotId);

@@ -69,11 +69,18 @@ public final class LakeBuilder {
     return new Command.CommitEvents(
         List.of(SmallFiles.write(lake, batches, state.getLatest().id(), nextId++)),
         requests.size(),
-        keys);
+        keys,
+        List.of(),
+        lake.schema().version());
   }
 
   public long commitEvents(String jsonLines) throws IOException {
     return commit(List.of(writeFile(List.of(jsonLines), Set.of())));
+  }
+
+  public long commitChange(String ddl) throws IOException {
+    SchemaDefinition definition = SchemaDefinition.capture(lake.schema(), ddl);
+    return commit(List.of(new Command.ChangeSchema(lake.schema().version(), definition, 1)));
   }
 
   /** Appends one log entry and returns its snapshot id. */

@@ -22,7 +22,7 @@ class StoredZonesTest {
 
   @Test
   void equalsDuckDbsOwnRulesForAnUnchangedZoneInAnyYear() throws IOException {
-    assertThat(Recompute.checkViews(NEW_YORK)).isEmpty();
+    assertThat(Recompute.checkViews(NEW_YORK.compile())).isEmpty();
     try (DuckDb database = new DuckDb()) {
       StoredZones.install(database, NEW_YORK.zones());
       assertThat(
@@ -49,7 +49,7 @@ class StoredZonesTest {
                   """))
           .containsExactly("2027-01-06 00:30:00", null);
     }
-    assertThat(Recompute.checkViews(new SchemaDefinition(NEW_YORK.ddl(), zones)))
+    assertThat(Recompute.checkViews(new SchemaDefinition(NEW_YORK.ddl(), zones).compile()))
         .singleElement()
         .asString()
         .contains("America/New_York");

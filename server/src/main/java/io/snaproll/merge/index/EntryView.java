@@ -24,6 +24,10 @@ class EntryView {
     valueOffset = skipField();
   }
 
+  final byte[] copyKey() {
+    return Arrays.copyOfRange(array, keyOffset, keyEnd);
+  }
+
   final byte[] copyValue() {
     return Arrays.copyOfRange(array, valueOffset, end);
   }

@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +90,15 @@ final class FileKeyIndex implements KeyIndex {
       throws IOException {
     try (RunSet.Lease lease = runSet.leaseAll()) {
       return new Lookup(lease.runs, keys, firstKeyIndex, values).run();
+    }
+  }
+
+  @Override
+  public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    try (RunSet.Lease lease = runSet.leaseAll()) {
+      for (Run run : lease.runs.reversed()) {
+        new RunScan(run, () -> cancelled).scanRange(range, consumer);
+      }
     }
   }
 

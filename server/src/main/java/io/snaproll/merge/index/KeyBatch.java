@@ -75,7 +75,7 @@ public final class KeyBatch {
     return bytes.array().length + (long) hashes.length * (Long.BYTES + Integer.BYTES);
   }
 
-  long getHash(int index) {
+  public long getHash(int index) {
     return hashes[index];
   }
 

@@ -1,6 +1,7 @@
 package io.snaproll.merge.index;
 
 import java.io.IOException;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,12 @@ public interface KeyIndex {
     getAll(keys, 0, values);
     return values[0];
   }
+
+  /**
+   * Passes the key and the value of each entry in {@code range} to {@code consumer}. A key may come
+   * again, with an older value. This is a read.
+   */
+  void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException;
 
   /** Atomically adds {@code overlay}: the rows that changed from the last write to a later id. */
   void write(long snapshotId, Overlay overlay) throws IOException;

@@ -2,6 +2,7 @@ package io.snaproll.merge.index;
 
 import io.snaproll.common.ByteWriter;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,16 @@ public final class Overlay {
     for (int i = 0; i < values.length; i++) {
       if (values[i] == null) {
         values[i] = get(keys, firstKeyIndex + i);
+      }
+    }
+  }
+
+  /** Like {@link KeyIndex#scan}. */
+  public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) {
+    for (long slot : slots) {
+      if (slot != 0 && range.containsRank(getRank(slot))) {
+        entry.moveTo(entries.array(), (int) slot);
+        consumer.accept(entry.copyKey(), entry.copyValue());
       }
     }
   }

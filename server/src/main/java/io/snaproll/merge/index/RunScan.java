@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /** Reads a run from start to end in constant memory. One thread owns a scan. */
@@ -41,6 +42,16 @@ final class RunScan extends EntryCursor {
     }
     moveAndHash(buffer, end);
     return true;
+  }
+
+  /** Passes on the entries in {@code range}. The scan must be new. */
+  void scanRange(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    nextBlockIndex = RunLayout.computeBlockIndex(range.start(), run.footer().blockCount());
+    while (advance() && getRank(hash) < range.end()) {
+      if (range.containsHash(hash)) {
+        consumer.accept(copyKey(), copyValue());
+      }
+    }
   }
 
   /** Checks every remaining slot and block. */

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Key indexes on the heap, with real checkpoints in the lake. Deterministic and thread-safe. */
@@ -127,13 +128,24 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
       return 0;
     }
 
+    @Override
+    public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+      readState()
+          .rows()
+          .forEach(
+              (key, value) -> {
+                if (range.containsHash(KeyBatch.computeHash(key, 0, key.length))) {
+                  consumer.accept(key, value);
+                }
+              });
+    }
+
     /** Like a file's new name, a write is durable only once a later call has synced it. */
     @Override
     public void write(long snapshotId, Overlay overlay) throws IOException {
       NavigableMap<byte[], byte[]> rows = new TreeMap<>(readState().rows());
       for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
-        rows.put(
-            Arrays.copyOfRange(cursor.array, cursor.keyOffset, cursor.keyEnd), cursor.copyValue());
+        rows.put(cursor.copyKey(), cursor.copyValue());
       }
       volume.current = new State(snapshotId, rows);
     }

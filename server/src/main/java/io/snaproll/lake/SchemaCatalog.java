@@ -1,0 +1,77 @@
+package io.snaproll.lake;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.View;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The versions of a lake's schema that this process has read from the log. A state publishes a
+ * change here before the snapshot that has it, so whoever has seen a snapshot finds its schema.
+ * Each version is compiled once, so a view stays one instance when the state is reloaded.
+ * Thread-safe.
+ */
+public final class SchemaCatalog {
+  /** A history, and its compiled versions from 0 on. */
+  public record Versions(SchemaHistory history, List<Schema> schemas) {
+    public Schema getLatest() {
+      return schemas.getLast();
+    }
+
+    public Schema findSchema(long snapshotId) {
+      return schemas.get(history.findVersion(snapshotId));
+    }
+
+    /**
+     * Returns the views that can be read at {@code snapshotId}; a dropped view is not among them.
+     */
+    public List<View> listReadableViews(long snapshotId) {
+      return getLatest().views().stream()
+          .filter(view -> history.getReadySnapshotId(view) <= snapshotId)
+          .toList();
+    }
+
+    /** Returns the backfills of the views that are neither ready nor dropped, oldest first. */
+    public List<Backfill> listActiveBackfills() {
+      List<Backfill> active = new ArrayList<>();
+      for (Backfill backfill : history.backfills().values()) {
+        if (!backfill.isReady() && getLatest().findView(backfill.viewId()).isPresent()) {
+          active.add(backfill);
+        }
+      }
+      return active;
+    }
+  }
+
+  private final List<Schema> compiledSchemas = new ArrayList<>();
+  private volatile Versions versions;
+
+  public SchemaCatalog(Schema initial) {
+    checkArgument(initial.version() == 0, "version=%s is not the first schema", initial.version());
+    compiledSchemas.add(initial);
+    versions = new Versions(SchemaHistory.EMPTY, List.of(initial));
+  }
+
+  public Versions getVersions() {
+    return versions;
+  }
+
+  /** Returns the last version of {@code history}. */
+  synchronized Schema compile(SchemaHistory history) {
+    while (compiledSchemas.size() <= history.changes().size()) {
+      Schema base = compiledSchemas.getLast();
+      compiledSchemas.add(history.changes().get(base.version()).definition().compileChange(base));
+    }
+    return compiledSchemas.get(history.changes().size());
+  }
+
+  /** Ignores a history that is not newer than the published one. */
+  synchronized void publish(SchemaHistory history) {
+    if (history.snapshotId() > versions.history().snapshotId()) {
+      int version = compile(history).version();
+      versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1)));
+    }
+  }
+}

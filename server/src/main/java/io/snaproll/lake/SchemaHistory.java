@@ -1,0 +1,63 @@
+package io.snaproll.lake;
+
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.View;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The schema changes and backfills in the log. Nothing leaves it, because a replay from snapshot 0
+ * needs all of it. Immutable.
+ *
+ * @param snapshotId the last entry that modified it
+ * @param changes the change at index i leads from version i to version i + 1
+ * @param backfills by view id, for each view that a change created
+ */
+public record SchemaHistory(
+    long snapshotId, List<Change> changes, Map<Integer, Backfill> backfills) {
+  static final SchemaHistory EMPTY = new SchemaHistory(0, List.of(), Map.of());
+
+  /** A change that is in effect from {@code snapshotId} on. */
+  public record Change(long snapshotId, SchemaDefinition definition) {}
+
+  /** Returns the version of the schema at {@code id}. */
+  public int findVersion(long id) {
+    int version = changes.size();
+    while (version > 0 && changes.get(version - 1).snapshotId() > id) {
+      version--;
+    }
+    return version;
+  }
+
+  /**
+   * Returns the first snapshot at which {@code view} can be read, or {@link Backfill#NOT_READY}.
+   */
+  public long getReadySnapshotId(View view) {
+    Backfill backfill = backfills.get(view.id());
+    return backfill == null ? 0 : backfill.readySnapshotId();
+  }
+
+  /** Returns whether some backfill has a step at {@code id}. */
+  public boolean hasStep(long id) {
+    for (Backfill backfill : backfills.values()) {
+      if (backfill.countSteps(id) > backfill.countSteps(id - 1)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  SchemaHistory addChange(SchemaDefinition definition, long entryId) {
+    Change change = new Change(entryId, definition);
+    return new SchemaHistory(
+        entryId, Stream.concat(changes.stream(), Stream.of(change)).toList(), backfills);
+  }
+
+  SchemaHistory putBackfill(Backfill backfill, long entryId) {
+    Map<Integer, Backfill> updated = new TreeMap<>(backfills);
+    updated.put(backfill.viewId(), backfill);
+    return new SchemaHistory(entryId, changes, updated);
+  }
+}

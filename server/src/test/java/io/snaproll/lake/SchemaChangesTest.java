@@ -1,0 +1,109 @@
+package io.snaproll.lake;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.Json;
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.View;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SchemaChangesTest {
+  private static final String VIEW_DDL =
+      "CREATE MATERIALIZED VIEW counts AS SELECT id, COUNT(*) AS n FROM t GROUP BY 1";
+  private static final LakeConfig CONFIG =
+      new LakeConfig(
+          "lake",
+          0,
+          SchemaDefinition.capture(
+              "CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v')"),
+          1,
+          1,
+          2,
+          1_000,
+          1_000,
+          "UTC",
+          0);
+
+  private final SchemaCatalog catalog = new SchemaCatalog(CONFIG.schema().compile());
+  private final LakeState state = new LakeState(CONFIG, catalog, Manifest.createInitial(CONFIG));
+  private final Command createView =
+      new Command.ChangeSchema(0, new SchemaDefinition(VIEW_DDL, Map.of()), 2);
+  private long nextProposalId;
+
+  @Test
+  void appliesARepeatedChangeOnceAndRefusesAnotherOfTheSameBase() {
+    apply(createView);
+    apply(
+        new Command.ChangeSchema(
+            1, new SchemaDefinition("DROP MATERIALIZED VIEW counts", Map.of()), 1));
+    assertThat(apply(createView)).isEqualTo(new Outcome.Applied());
+    assertThat(
+            apply(new Command.ChangeSchema(0, new SchemaDefinition(VIEW_DDL + ";", Map.of()), 1)))
+        .isEqualTo(
+            new Outcome.Refused(
+                ErrorCode.CONFLICT, "base_version=0 is not the schema's version, which is 2"));
+    assertThat(catalog.getVersions().getLatest().version()).isEqualTo(2);
+    assertThat(catalog.getVersions().getLatest().views()).isEmpty();
+  }
+
+  @Test
+  void refusesEventsOfAnOlderSchemaAfterTheLastStep() {
+    apply(createView);
+    apply(new Command.AdvanceBackfill(0, 0), new Command.AdvanceBackfill(0, 1));
+    apply(new Command.AdvanceBackfill(0, 0));
+    assertThat(apply(createEvents(0))).isInstanceOf(Outcome.EventsCommitted.class);
+    apply(new Command.AdvanceBackfill(0, 1));
+    assertThat(apply(createEvents(0))).isInstanceOf(Outcome.Refused.class);
+    assertThat(apply(createEvents(1))).isInstanceOf(Outcome.EventsCommitted.class);
+  }
+
+  @Test
+  void makesAViewReadyOnceEveryBucketHasConfirmed() {
+    apply(createView);
+    apply(new Command.AdvanceBackfill(0, 0));
+    apply(new Command.AdvanceBackfill(0, 1));
+    apply(new Command.ReportBackfill(0, 1, null), new Command.ReportBackfill(0, 1, null));
+    assertThat(catalog.getVersions().listReadableViews(4)).isEmpty();
+    apply(new Command.ReportBackfill(0, 0, null));
+    assertThat(catalog.getVersions().listReadableViews(4)).isEmpty();
+    List<View> views = catalog.getVersions().listReadableViews(5);
+    assertThat(views).hasSize(1);
+
+    Manifest manifest =
+        Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(state.toManifest()), Manifest.class);
+    assertThat(new LakeState(CONFIG, catalog, manifest).toManifest().schemaHistory())
+        .isEqualTo(catalog.getVersions().history());
+    assertThat(catalog.getVersions().listReadableViews(5))
+        .as("the same instances")
+        .isEqualTo(views);
+  }
+
+  @Test
+  void dropsAViewThatOverflows() {
+    apply(createView);
+    apply(new Command.ReportBackfill(0, 1, "overflow"), new Command.ReportBackfill(0, 0, "other"));
+    assertThat(catalog.getVersions().getLatest().views()).isEmpty();
+    assertThat(catalog.getVersions().history().backfills().values())
+        .extracting(Backfill::failure)
+        .containsExactly("overflow");
+  }
+
+  private static Command createEvents(int schemaVersion) {
+    return new Command.CommitEvents(List.of(), 1, List.of(), List.of(), schemaVersion);
+  }
+
+  /** Applies one entry, and returns the outcome of its last command. */
+  private Outcome apply(Command... commands) {
+    List<Proposal> proposals =
+        Stream.of(commands).map(command -> new Proposal(nextProposalId++, 0, command)).toList();
+    return requireNonNull(
+        state
+            .apply(new LogEntry(state.getLatest().id() + 1, 0, 0, proposals))
+            .get(proposals.getLast().id()));
+  }
+}

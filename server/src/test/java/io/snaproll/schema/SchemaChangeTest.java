@@ -1,0 +1,77 @@
+package io.snaproll.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SchemaChangeTest {
+  private static final String VIEW_DDL =
+      "CREATE MATERIALIZED VIEW daily AS SELECT CAST(ts AT TIME ZONE 'Europe/Paris' AS DATE) AS d,"
+          + " COUNT(*) AS n FROM t GROUP BY 1;";
+  private static final Schema BASE =
+      SchemaDefinition.capture(
+              "CREATE TABLE t (id BIGINT PRIMARY KEY, ts TIMESTAMPTZ NOT NULL) WITH (version_column"
+                  + " = 'ts');"
+                  + VIEW_DDL)
+          .compile();
+
+  @Test
+  void appendsAColumnWithItsLengthLimitAndKeepsTheViews() {
+    Schema changed = applyChange("alter table T add column \"order\" VARCHAR(2) NULL");
+    Table table = changed.tables().getFirst();
+    assertThat(table.columns().getLast()).isEqualTo(new Column("order", ColumnType.VARCHAR, true));
+    assertThat(table.schemaVersion()).isEqualTo(1);
+    assertThat(changed.views()).containsExactlyElementsOf(BASE.views());
+    RowBatch rows = new RowBatch(table);
+    rows.setLong(0, rows.addRow(), 1);
+    rows.setLong(1, 0, 1);
+    new RowValidator(changed, table).validate(rows, 0);
+    rows.setBytes(2, 0, "abc".getBytes(UTF_8));
+    assertThatThrownBy(() -> new RowValidator(changed, table).validate(rows, 0))
+        .hasMessageContaining("VARCHAR(2)");
+  }
+
+  @Test
+  void givesAReplacedViewANewIdAndTheStoredZone() {
+    String ddl = "DROP MATERIALIZED VIEW DAILY;" + VIEW_DDL;
+    assertThat(SchemaDefinition.capture(BASE, ddl).zones()).isEmpty();
+    assertThat(applyChange(ddl).views()).extracting(View::id).containsExactly(1);
+    String otherZone = ddl.replace("Europe/Paris", "Asia/Tokyo");
+    assertThat(SchemaDefinition.capture(BASE, otherZone).zones()).containsOnlyKeys("Asia/Tokyo");
+    assertThat(applyChange(otherZone).zones()).containsOnlyKeys("Asia/Tokyo", "Europe/Paris");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE t ADD COLUMN c BIGINT NOT NULL           | cannot have NOT NULL
+          ALTER TABLE t ADD COLUMN c BIGINT CHECK (c > 0)      | cannot have NOT NULL
+          ALTER TABLE t ADD COLUMN c BIGINT PRIMARY KEY        | cannot have NOT NULL
+          ALTER TABLE t ADD COLUMN c BIGINT DEFAULT 1          | DEFAULT 1 is not supported
+          ALTER TABLE t ADD COLUMN c BIGINT, d BIGINT          | unsupported SQL
+          ALTER TABLE t ADD COLUMN c DOUBLE                    | DOUBLE
+          ALTER TABLE t ADD COLUMN TS BIGINT                   | name TS is used twice
+          ALTER TABLE u ADD COLUMN c BIGINT                    | table u does not exist
+          ALTER TABLE t DROP COLUMN ts                         | DROP COLUMN ts' is not supported
+          DROP TABLE t                                         | DROP TABLE t' is not supported
+          DROP MATERIALIZED VIEW other                         | view other does not exist
+          DROP MATERIALIZED VIEW daily CASCADE                 | is not supported
+          CREATE TABLE daily (a INT PRIMARY KEY, b INT NOT NULL) WITH (version_column = 'b') | used twice
+          ;                                                    | has no statement
+          """)
+  void refusesByName(String ddl, String message) {
+    assertThatThrownBy(() -> applyChange(ddl))
+        .isInstanceOf(SchemaException.class)
+        .hasMessageContaining(message);
+  }
+
+  private static Schema applyChange(String ddl) {
+    return SchemaDefinition.capture(BASE, ddl).compileChange(BASE);
+  }
+}

@@ -1,0 +1,85 @@
+package io.snaproll.simulation;
+
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Outcome;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.Table;
+import io.snaproll.simulation.EventModel.ViewModel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An administrator who creates a table, adds columns, and creates, drops and replaces views whose
+ * backfills take several steps. Some views overflow on committed rows, and so must fail.
+ */
+final class SchemaClients {
+  private static final List<String> CHANGED_VIEW_NAMES = List.of("extra_a", "extra_b");
+  private static final String ADDED_TABLE_NAME = "payouts";
+
+  /** Overflows for a bonus of {@link #LARGE_BONUS}, and leaves room for the sum of all others. */
+  private static final long LARGE_FACTOR = 1L << 40;
+
+  static final long LARGE_BONUS = 1L << 30;
+
+  private final Simulation simulation;
+  private final Scheduler scheduler;
+
+  SchemaClients(Simulation simulation) {
+    this.simulation = simulation;
+    scheduler = simulation.scheduler;
+  }
+
+  /** Returns a view's name, which may belong to no view at the moment. */
+  String drawViewName() {
+    if (simulation.history.getSchemas().getLatest().version() > 0 && scheduler.drawChance(0.4)) {
+      return scheduler.drawChance(0.1)
+          ? ADDED_TABLE_NAME + "_daily"
+          : scheduler.drawElement(CHANGED_VIEW_NAMES);
+    }
+    return EventModel.VIEW_NAMES.get(scheduler.drawChance(0.75) ? 0 : 1);
+  }
+
+  void sendChange() {
+    Schema base = simulation.history.getSchemas().getLatest();
+    Command change =
+        new Command.ChangeSchema(
+            base.version(),
+            SchemaDefinition.capture(base, drawDdl(base)),
+            scheduler.random().nextInt(1, 9));
+    send(change);
+    if (scheduler.drawChance(0.2)) {
+      scheduler.schedule(scheduler.drawDuration(100, 3 * Scheduler.SECOND), () -> send(change));
+    }
+  }
+
+  private void send(Command change) {
+    scheduler
+        .drawElement(simulation.machines)
+        .<Outcome>call(
+            (node, _) -> {
+              CompletableFuture<Outcome> decided = new CompletableFuture<>();
+              node.getCluster().proposer().propose(change, decided::complete);
+              return decided;
+            },
+            (outcome, _) -> scheduler.trace("the schema change has the outcome %s", outcome));
+  }
+
+  private String drawDdl(Schema base) {
+    Table table = scheduler.drawElement(base.tables());
+    if (!EventModel.hasBonus(table) && scheduler.drawChance(0.5)) {
+      return "ALTER TABLE " + table + " ADD COLUMN bonus BIGINT";
+    }
+    if (base.findTable(ADDED_TABLE_NAME).isEmpty() && scheduler.drawChance(0.15)) {
+      return EventModel.formatTableDdl(ADDED_TABLE_NAME);
+    }
+    String name = scheduler.drawElement(CHANGED_VIEW_NAMES);
+    String drop = base.findView(name).isPresent() ? "DROP MATERIALIZED VIEW " + name + ";" : "";
+    if (!drop.isEmpty() && scheduler.drawChance(0.3)) {
+      return drop;
+    }
+    long factor =
+        EventModel.hasBonus(table) ? scheduler.drawElement(List.of(1L, 2L, 3L, LARGE_FACTOR)) : 0;
+    return drop + new ViewModel(name, table.id(), factor).formatDdl(table.name());
+  }
+}
