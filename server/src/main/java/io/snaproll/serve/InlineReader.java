@@ -31,7 +31,9 @@ final class InlineReader {
   /** The answer to a single query may be transient; see {@link QueryResult}. */
   @Nullable Answer tryRead(List<Query> queries, ReadOptions options) {
     ServedShards served = replicator.getServed();
-    if (served.snapshotId() < options.minSnapshot()
+    // The cache key omits the format, and a cached result has only its JSON.
+    if (options.csv()
+        || served.snapshotId() < options.minSnapshot()
         || queries.size() > ScanPool.MAX_INLINE_QUERY_COUNT) {
       return null;
     }

@@ -82,6 +82,18 @@ class ServeServiceTest {
   }
 
   @Test
+  void exportsAQueryWhoseJsonIsCached() throws Exception {
+    node.waitUntilVisible(node.commitRows(1, 1));
+    String queryText = "totals?group_by=label";
+    waitUntil(() -> readResult(queryText) == readResult(queryText), Duration.ofSeconds(10));
+
+    ByteBuf csv = Unpooled.buffer();
+    readResult(queryText + "&format=csv").createCsvWriter().writeChunk(csv);
+
+    assertThat(csv.toString(UTF_8)).startsWith("label,").hasLineCount(2);
+  }
+
+  @Test
   void eachResultOfAnInlinePageIsItsOwn() throws Exception {
     node.waitUntilVisible(node.commitRows(1, 1));
     List<Query> queries =
