@@ -85,7 +85,9 @@ class ServeServiceTest {
   void exportsAQueryWhoseJsonIsCached() throws Exception {
     node.waitUntilVisible(node.commitRows(1, 1));
     String queryText = "totals?group_by=label";
-    waitUntil(() -> readResult(queryText) == readResult(queryText), Duration.ofSeconds(10));
+    waitUntil(
+        () -> readResult(queryText) == readResult(queryText + "&format=json"),
+        Duration.ofSeconds(10));
 
     ByteBuf csv = Unpooled.buffer();
     readResult(queryText + "&format=csv").createCsvWriter().writeChunk(csv);
