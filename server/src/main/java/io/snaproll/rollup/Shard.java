@@ -111,7 +111,7 @@ public final class Shard {
         layout -> {
           Integer offset = offsetsByTableIndex.get(getTableIndex(layout.view(), layout.totals()));
           if (offset == null) {
-            return Table.createEmpty(layout, 0);
+            return Table.createEmpty(layout, snapshotId);
           }
           reader.seek(offset);
           return TableCheckpoint.read(reader, layout, snapshotId);
@@ -191,7 +191,7 @@ public final class Shard {
               layout ->
                   Objects.requireNonNullElseGet(
                       findTable(layout.view(), layout.totals()),
-                      () -> Table.createEmpty(layout, 0)));
+                      () -> Table.createEmpty(layout, snapshotId())));
     }
   }
 

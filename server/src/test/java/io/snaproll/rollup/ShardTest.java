@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.common.ByteWriter;
 import io.snaproll.query.RollupFixture;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -127,6 +130,29 @@ final class ShardTest {
     fixture.release(newestId + 1);
     assertThatThrownBy(() -> reader.scan(reader.listSeries(), false, consumer))
         .isInstanceOf(SnapshotUnavailableException.class);
+  }
+
+  @Test
+  void viewCreatedBeyond32BitSnapshotIdsKeepsItsOldSnapshots() {
+    long firstId = 1L << 32;
+    String[] statements = RollupFixture.SALES_DDL.split(";", 2);
+    Schema initial = SchemaDefinition.capture(statements[0]).compile();
+    Schema changed = SchemaDefinition.capture(initial, statements[1]).compileChange(initial);
+    ByteWriter checkpoint = new ByteWriter();
+    checkpoint.writeUnsigned(initial.version());
+    checkpoint.writeUnsigned(0);
+    checkpoint.writeUnsigned(firstId);
+    for (Schema restoredSchema : List.of(initial, changed)) {
+      RollupFixture late = new RollupFixture(changed, 1);
+      late.shards[0] = Shard.restore(restoredSchema, 0, firstId, checkpoint.toByteArray());
+      late.shards[0].updateSchema(changed);
+      for (long id = firstId + 1; id <= firstId + 2; id++) {
+        late.addRow(1, 0, "USD", 5);
+        Shard.apply(late.shards, id, List.of(late.takeChanges()));
+      }
+
+      assertThat(late.readRows(TOTAL, firstId + 1)).isEqualTo("[[\"USD\",1,5]]");
+    }
   }
 
   @Test
