@@ -117,3 +117,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The rollups take over half of the heap. A node exits when its heap is full.
+
+  - name: snaproll-kafka
+    rules:
+      - alert: SnaprollKafkaPartitionStopped
+        expr: snaproll_kafka_stopped_partitions > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A Kafka partition is stopped, so totals lack its events. The node's log has the cause and the position.
+      - alert: SnaprollKafkaDeadLetters
+        expr: increase(snaproll_kafka_dead_letters_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Invalid records went to the dead-letter topic. Their snaproll.error header has the cause.
+      - alert: SnaprollKafkaFailing
+        expr: increase(snaproll_kafka_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Kafka ingest keeps failing. The node's log has the error.

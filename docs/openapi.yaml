@@ -74,6 +74,29 @@ paths:
                   position: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/kafka/skips:
+    post:
+      operationId: skipKafkaRecords
+      summary: Lets a stopped Kafka partition pass the record, the deleted offsets or the recreation of its topic that stopped it.
+      x-example-refused: The partition must have been consumed up to this offset.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, topic, partition, offset]
+              additionalProperties: false
+              properties:
+                table: { type: string }
+                topic: { type: string }
+                partition: { $ref: "#/components/schemas/Count" }
+                offset: { $ref: "#/components/schemas/Count" }
+            example: { table: orders, topic: checkout, partition: 3, offset: 1234 }
+      responses:
+        "204": { description: The request is in the lake. }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/rollups/{view}:
     get:
       operationId: queryRollup

@@ -271,3 +271,42 @@ tests:
           - exp_labels: {job: snaproll, instance: a, severity: warning}
             exp_annotations:
               summary: The rollups take over half of the heap. A node exits when its heap is full.
+
+  - interval: 1m
+    input_series:
+      - series: 'snaproll_kafka_stopped_partitions{job="snaproll", instance="a"}'
+        values: 0x10 1x10
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SnaprollKafkaPartitionStopped}
+      - eval_time: 12m
+        alertname: SnaprollKafkaPartitionStopped
+        exp_alerts:
+          - exp_labels: {job: snaproll, instance: a, severity: critical}
+            exp_annotations:
+              summary: A Kafka partition is stopped, so totals lack its events. The node's log has the cause and the position.
+
+  - interval: 1m
+    input_series:
+      - series: 'snaproll_kafka_dead_letters_total{job="snaproll", instance="a"}'
+        values: 0x10 3x10
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SnaprollKafkaDeadLetters}
+      - eval_time: 12m
+        alertname: SnaprollKafkaDeadLetters
+        exp_alerts:
+          - exp_labels: {job: snaproll, instance: a, severity: warning}
+            exp_annotations:
+              summary: Invalid records went to the dead-letter topic. Their snaproll.error header has the cause.
+
+  - interval: 1m
+    input_series:
+      - series: 'snaproll_kafka_failures_total{job="snaproll", instance="a"}'
+        values: 0x10 1+1x20
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SnaprollKafkaFailing}
+      - eval_time: 25m
+        alertname: SnaprollKafkaFailing
+        exp_alerts:
+          - exp_labels: {job: snaproll, instance: a, severity: warning}
+            exp_annotations:
+              summary: Kafka ingest keeps failing. The node's log has the error.

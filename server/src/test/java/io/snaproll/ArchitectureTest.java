@@ -41,7 +41,7 @@ final class ArchitectureTest {
           Set.of("change", "lake"),
           Set.of("cluster", "datafile", "rollup", "verify"),
           Set.of("iceberg", "ingest", "maintenance", "merge", "query"),
-          Set.of("load", "serve"),
+          Set.of("kafka", "load", "serve"),
           Set.of("sql"),
           Set.of("postgres"),
           Set.of("server"),

@@ -1,5 +1,6 @@
 package io.snaproll.cli;
 
+import io.snaproll.kafka.KafkaSettings;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.server.NodeOptions;
 import io.snaproll.server.NodeProcess;
@@ -48,6 +49,7 @@ final class NodeCommand extends BaseCommand {
   private List<Role> roles;
 
   @Mixin private final ListenerOptions listenerOptions = new ListenerOptions();
+  @Mixin private final KafkaOptions kafkaOptions = new KafkaOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -62,6 +64,10 @@ final class NodeCommand extends BaseCommand {
     if (dataDirectory.toString().isBlank()) {
       throw new IllegalArgumentException("--data-dir must not be empty");
     }
+    KafkaSettings kafka = kafkaOptions.loadSettings();
+    if (kafka != null && !roles.contains(Role.INGEST)) {
+      throw new IllegalArgumentException("--kafka-config needs the ingest role in --roles");
+    }
 
     NodeProcess.run(
         new NodeOptions(
@@ -70,7 +76,8 @@ final class NodeCommand extends BaseCommand {
             dataDirectory,
             listenerOptions.loadSettings(),
             checkRange("--port", port, 1, LocalCluster.computeMaxFirstPort(1)),
-            roles.stream().distinct().sorted().toList()));
+            roles.stream().distinct().sorted().toList(),
+            kafka));
     return 0;
   }
 }

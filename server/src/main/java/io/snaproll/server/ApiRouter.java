@@ -108,6 +108,11 @@ final class ApiRouter {
             new Route(POST, "/v1/tables/*/events", WRITE_EVENTS, events::postTableEvents),
             new Route(POST, "/v1/events", WRITE_EVENTS, (request, _) -> events.postEvents(request)),
             new Route(GET, "/v1/loads/*", WRITE_EVENTS, events::getLoad),
+            new Route(
+                POST,
+                "/v1/kafka/skips",
+                ADMINISTER,
+                (request, _) -> KafkaEndpoints.requestSkip(node, request)),
             new Route(POST, "/v1/pins", PIN, (request, _) -> snapshots.createPin(request)),
             new Route(PUT, "/v1/pins/*", PIN, snapshots::renewPin),
             new Route(DELETE, "/v1/pins/*", PIN, snapshots::deletePin),

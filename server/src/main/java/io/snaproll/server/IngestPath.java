@@ -58,6 +58,12 @@ final class IngestPath {
     return node.getIngest().submit(batches, List.of(update));
   }
 
+  /** Commits with the authority of the operator who configured the topics. */
+  static CompletableFuture<Long> submitFromKafka(
+      Node node, List<RowBatch> batches, List<CursorUpdate> updates) {
+    return node.getIngest().submit(batches, updates);
+  }
+
   static @Nullable String findLoadPosition(Node node, Caller caller, String loadId) {
     return node.getCluster().state().findCursorPosition(formatCursorName(caller, loadId));
   }

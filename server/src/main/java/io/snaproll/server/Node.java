@@ -4,6 +4,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
+import io.snaproll.kafka.KafkaStatistics;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.Retention;
@@ -34,6 +35,7 @@ public final class Node {
   private final Maintenance maintenance;
   private final QuerySample querySample;
   private final StartupGate startupGate;
+  private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
   private volatile boolean ready;
   private volatile boolean warmingUp;
   private volatile boolean stopping;
@@ -67,6 +69,10 @@ public final class Node {
 
   public Cluster getCluster() {
     return cluster;
+  }
+
+  KafkaStatistics getKafkaStatistics() {
+    return kafkaStatistics;
   }
 
   Maintenance getMaintenance() {

@@ -13,6 +13,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.Peers.MergeProgress;
+import io.snaproll.kafka.KafkaStatistics;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
 import io.snaproll.merge.MergeService;
@@ -59,6 +60,7 @@ final class NodeMetrics {
     addLakeMetrics();
     addLagMetrics();
     addVerificationMetrics();
+    addKafkaMetrics(node.getKafkaStatistics());
     node.findMerge().ifPresent(merge -> addMergeMetrics(merge, dataDirectory.toFile()));
     node.findServe().ifPresent(this::addServeMetrics);
     JvmMemoryMetrics.builder().register(registry);
@@ -183,6 +185,29 @@ final class NodeMetrics {
           Verification verification = cluster.state().getLastVerification();
           return verification == null ? 0 : verification.totalMismatchCount();
         });
+  }
+
+  private void addKafkaMetrics(KafkaStatistics kafka) {
+    addGauge(
+        "kafka_assigned_partitions",
+        "Kafka partitions of this node",
+        kafka.assignedPartitionCount::doubleValue);
+    addGauge(
+        "kafka_stopped_partitions",
+        "Kafka partitions of this node that an error has stopped",
+        kafka.stoppedPartitionCount::doubleValue);
+    addGauge(
+        "kafka_lag_offsets",
+        "Unread offsets of this node's running Kafka partitions",
+        kafka.lagOffsetCount::doubleValue);
+    addCounter(
+        "kafka_dead_letters",
+        "Records copied to the dead-letter topic",
+        kafka.deadLetterCount::get);
+    addCounter(
+        "kafka_failures",
+        "Failed Kafka requests and commits, which are repeated",
+        kafka.failureCount::get);
   }
 
   private void addMergeMetrics(MergeService merge, File dataDirectory) {

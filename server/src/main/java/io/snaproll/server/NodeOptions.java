@@ -1,8 +1,10 @@
 package io.snaproll.server;
 
+import io.snaproll.kafka.KafkaSettings;
 import io.snaproll.lake.Member;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The options of the {@code node} command. */
 public record NodeOptions(
@@ -11,4 +13,5 @@ public record NodeOptions(
     Path dataDirectory,
     ListenerSettings listener,
     int port,
-    List<Member.Role> roles) {}
+    List<Member.Role> roles,
+    @Nullable KafkaSettings kafka) {}

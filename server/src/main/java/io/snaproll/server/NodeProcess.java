@@ -9,6 +9,8 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.TcpTransport;
 import io.snaproll.iceberg.IcebergPublisher;
+import io.snaproll.kafka.KafkaIngest;
+import io.snaproll.kafka.KafkaSettings;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeService;
@@ -22,6 +24,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,6 +113,7 @@ public final class NodeProcess {
             security.tokens(),
             security.clientTls(),
             PostgresListener.TIMEOUT);
+        KafkaIngest kafka = startKafkaIngest(node, options.kafka());
         node.start();
         node.getMaintenance()
             .startTask("iceberg", new IcebergPublisher(node.getCluster())::publishIfDue);
@@ -120,11 +124,29 @@ public final class NodeProcess {
             .log("Listening");
         awaitSignal(stopped);
         LOG.info("Shutting down");
+        if (kafka != null) {
+          kafka.close();
+        }
         node.beginShutdown();
         server.drain(DRAIN_TIMEOUT);
       }
     }
     node.findMerge().ifPresent(MergeService::close);
+  }
+
+  private static @Nullable KafkaIngest startKafkaIngest(
+      Node node, @Nullable KafkaSettings settings) {
+    if (settings == null) {
+      return null;
+    }
+    KafkaIngest kafka =
+        new KafkaIngest(
+            node.getCluster(),
+            settings,
+            (batches, updates) -> IngestPath.submitFromKafka(node, batches, updates),
+            node.getKafkaStatistics());
+    kafka.start(node::isReady);
+    return kafka;
   }
 
   private static void awaitSignal(CountDownLatch stopped) throws InterruptedException {

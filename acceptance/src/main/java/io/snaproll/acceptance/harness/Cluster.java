@@ -31,6 +31,7 @@ public final class Cluster implements Deployment {
       List<String> javaOptions = new ArrayList<>(builder.javaOptions);
       javaOptions.addAll(settings.javaOptions());
       List<Object> arguments = new ArrayList<>(List.of("--lake", lakeUri));
+      arguments.addAll(builder.nodeArguments);
       if (builder.secretFile != null) {
         arguments.addAll(List.of("--secret-file", builder.secretFile));
       }
@@ -144,6 +145,7 @@ public final class Cluster implements Deployment {
     private final List<NodeSettings> nodes = new ArrayList<>();
     private final List<String> javaOptions = new ArrayList<>(Launcher.SMALL_JVM_OPTIONS);
     private final List<Object> initArguments = new ArrayList<>(List.of("init"));
+    private final List<Object> nodeArguments = new ArrayList<>();
     private Path schemaFile = Launcher.MARKETPLACE_SCHEMA;
     private String replicas = "all";
     private Duration retention = Duration.ofSeconds(60);
@@ -191,6 +193,11 @@ public final class Cluster implements Deployment {
     public Builder enableFrequentMaintenance() {
       addInitArguments("--replaced-file-grace", "10s");
       return addJavaOptions(List.of("-Dsnaproll.maintenance.interval=2s"));
+    }
+
+    public Builder addNodeArguments(Object... arguments) {
+      nodeArguments.addAll(List.of(arguments));
+      return this;
     }
 
     public Builder addInitArguments(Object... arguments) {

@@ -53,7 +53,12 @@ class OpenApiTest {
             String url = formatUrl(path.getKey(), path.getValue(), operation);
             String methodName = method.getKey().toUpperCase(Locale.ROOT);
             sendExamples(anonymous, methodName, url, operation, operation.has("security") ? 2 : 4);
-            sendExamples(cluster.getClient(0), methodName, url, operation, 2);
+            sendExamples(
+                cluster.getClient(0),
+                methodName,
+                url,
+                operation,
+                operation.has("x-example-refused") ? 4 : 2);
           }
         }
       }

@@ -1,0 +1,145 @@
+package io.snaproll.acceptance.kafka;
+
+import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.PortRange;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A real broker process from this module's class path, on loopback, which requires SASL. */
+final class KafkaBroker implements AutoCloseable {
+  static final String PASSWORD = "broker-test-password";
+
+  private static final String LOGIN =
+      "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"test\" password=\"%s\" user_test=\"%1$s\";"
+          .formatted(PASSWORD);
+
+  private final PortRange ports = PortRange.reserveRange();
+  private final Path directory = Launcher.createRunDirectory("kafka-broker");
+  private final Properties clientProperties = new Properties();
+  private final Process process;
+  private final Admin admin;
+
+  KafkaBroker() throws IOException {
+    Path configFile = directory.resolve("server.properties");
+    Files.writeString(
+        configFile,
+        """
+        process.roles=broker,controller
+        node.id=1
+        controller.quorum.voters=1@127.0.0.1:%2$d
+        listeners=SASL_PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+        controller.listener.names=CONTROLLER
+        listener.security.protocol.map=SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
+        inter.broker.listener.name=SASL_PLAINTEXT
+        sasl.enabled.mechanisms=PLAIN
+        sasl.mechanism.inter.broker.protocol=PLAIN
+        listener.name.sasl_plaintext.plain.sasl.jaas.config=%4$s
+        log.dirs=%3$s
+        auto.create.topics.enable=false
+        group.initial.rebalance.delay.ms=0
+        group.min.session.timeout.ms=1000
+        log.cleaner.backoff.ms=200
+        log.cleaner.dedupe.buffer.size=4000000
+        offsets.topic.num.partitions=1
+        offsets.topic.replication.factor=1
+        transaction.state.log.min.isr=1
+        transaction.state.log.num.partitions=1
+        transaction.state.log.replication.factor=1
+        """
+            .formatted(
+                ports.getHttpPort(0), ports.getHttpPort(1), directory.resolve("data"), LOGIN));
+    Launcher.Result result =
+        Launcher.runToCompletion(
+            buildCommand(
+                "kafka.tools.StorageTool",
+                "format",
+                "--cluster-id=" + Uuid.randomUuid(),
+                "--config=" + configFile));
+    if (result.exitCode() != 0) {
+      throw new IOException("cannot format the broker's storage: " + result);
+    }
+    process =
+        buildCommand("kafka.Kafka", configFile.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("broker.log").toFile())
+            .start();
+    clientProperties.putAll(
+        Map.of(
+            "bootstrap.servers", "127.0.0.1:" + ports.getHttpPort(0),
+            "security.protocol", "SASL_PLAINTEXT",
+            "sasl.mechanism", "PLAIN",
+            "sasl.jaas.config", LOGIN,
+            "enable.metrics.push", "false",
+            "default.api.timeout.ms", "180000"));
+    admin = Admin.create(clientProperties);
+  }
+
+  Admin getAdmin() {
+    return admin;
+  }
+
+  void createTopic(String name, int partitionCount, Map<String, String> config) {
+    await(
+        admin
+            .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(config)))
+            .all());
+  }
+
+  Properties createProperties(Map<String, String> overrides) {
+    Properties properties = new Properties();
+    properties.putAll(clientProperties);
+    properties.putAll(overrides);
+    return properties;
+  }
+
+  KafkaProducer<String, String> createProducer(Map<String, String> overrides) {
+    return new KafkaProducer<>(
+        createProperties(overrides), new StringSerializer(), new StringSerializer());
+  }
+
+  /** Writes the file for {@code --kafka-config}. */
+  Path writeClientConfig(Map<String, String> overrides) throws IOException {
+    Path file = Files.createTempFile(directory, "client", ".properties");
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      createProperties(overrides).store(writer, null);
+    }
+    return file;
+  }
+
+  static <T> T await(Future<T> future) {
+    try {
+      return future.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static ProcessBuilder buildCommand(String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(Launcher.SMALL_JVM_OPTIONS);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command);
+  }
+
+  @Override
+  public void close() {
+    admin.close();
+    Launcher.killProcessTree(process);
+    ports.close();
+  }
+}

@@ -1,0 +1,354 @@
+package io.snaproll.acceptance.kafka;
+
+import static io.snaproll.acceptance.Fixtures.allocateSellerId;
+import static io.snaproll.acceptance.Fixtures.assertProblem;
+import static io.snaproll.acceptance.Fixtures.formatJson;
+import static io.snaproll.acceptance.Fixtures.formatOrder;
+import static io.snaproll.acceptance.Fixtures.querySellerTotal;
+import static io.snaproll.acceptance.Fixtures.readMetric;
+import static io.snaproll.acceptance.harness.Waiting.waitUntil;
+import static io.snaproll.acceptance.kafka.KafkaBroker.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Response;
+import io.snaproll.acceptance.harness.Waiting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Nodes that consume a real broker. */
+class KafkaIngestTest {
+  private static final Map<String, String> SHORT_SESSION =
+      Map.of("session.timeout.ms", "3000", "heartbeat.interval.ms", "300");
+
+  @AutoClose private static KafkaBroker broker;
+  @AutoClose private static Cluster cluster;
+  private static ApiClient client;
+
+  private final long sellerId = allocateSellerId();
+
+  @BeforeAll
+  static void startBrokerAndCluster() throws IOException {
+    broker = new KafkaBroker();
+    Cluster.Builder builder = Cluster.builder("kafka").addNodes(1);
+    for (String topic : List.of("invalid", "transactions", "deleted", "recreated")) {
+      broker.createTopic(topic, 2, Map.of());
+      builder.addNodeArguments("--kafka-json", topic + "=orders");
+    }
+    broker.createTopic(
+        "changes",
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+    builder.addNodeArguments(
+        "--kafka-debezium",
+        "changes=orders",
+        "--kafka-config",
+        broker.writeClientConfig(SHORT_SESSION));
+    cluster = builder.startCluster();
+    client = cluster.getClient(0);
+  }
+
+  @Test
+  void commitsEachRecordOnceWhileNodesAreKilledAndPaused() throws Exception {
+    broker.createTopic("orders", 6, Map.of());
+    try (Cluster faulty =
+        Cluster.builder("kafka-faults")
+            .addNodes(3)
+            .addJavaOptions(List.of("-Dsnaproll.store.latency=15..70"))
+            .addNodeArguments(
+                "--kafka-json",
+                "orders=orders",
+                "--kafka-config",
+                broker.writeClientConfig(SHORT_SESSION))
+            .startCluster()) {
+      AtomicBoolean stopped = new AtomicBoolean();
+      CompletableFuture<Integer> producedCount =
+          CompletableFuture.supplyAsync(
+              () -> produceUntil(stopped), task -> Thread.ofPlatform().start(task));
+      try {
+        waitForProgress(faulty.getNodes(), 2);
+        faulty.getNode(0).killProcess();
+        waitForProgress(faulty.getNodes().subList(1, 3), 3);
+        faulty.getNode(0).startProcess();
+        waitForProgress(faulty.getNodes(), 2);
+        faulty.getNode(1).pauseProcess();
+        waitForProgress(List.of(faulty.getNode(0), faulty.getNode(2)), 3);
+        faulty.getNode(1).resumeProcess();
+        waitForProgress(faulty.getNodes(), 2);
+      } finally {
+        stopped.set(true);
+      }
+      int orderCount = producedCount.join();
+      waitForTotal(faulty.getClient(0), orderCount, orderCount);
+      assertThat(faulty.runVerify().exitCode()).isZero();
+      assertThat(readMetric(faulty.getClient(0), "snaproll_events_total")).isEqualTo(orderCount);
+    }
+  }
+
+  @Test
+  void invalidRecordStopsOnlyItsPartitionUntilItIsSkipped() {
+    produce(
+        "invalid",
+        0,
+        createOrder("a", 1).replace(",", ",\r\n"),
+        createOrder("b", 1).replace(":1,\"refund", ":1.5,\"refund"),
+        "",
+        createOrder("c", 10));
+    waitForStop("invalid", 1, "column amount_cents, value '1.5'");
+    produce("invalid", 1, createOrder("d", 100));
+    waitForTotal(client, 2, 101);
+
+    assertProblem(postSkip("invalid", 2), 409, "offset 1");
+    postSkip("invalid", 1).requireStatus(204);
+    waitForStop("invalid", 2, "expected one JSON object");
+    skipAndWaitForTotal("invalid", 2, 3, 111);
+    assertThat(readLog()).doesNotContain(KafkaBroker.PASSWORD);
+  }
+
+  @Test
+  void readsOnlyCommittedTransactionsAndPassesTheirMarkers() {
+    try (KafkaProducer<String, String> producer =
+        broker.createProducer(Map.of("transactional.id", "t"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      await(producer.send(new ProducerRecord<>("transactions", 0, "a", createOrder("a", 1))));
+      producer.abortTransaction();
+      producer.beginTransaction();
+      await(producer.send(new ProducerRecord<>("transactions", 0, "b", createOrder("b", 10))));
+      producer.commitTransaction();
+    }
+    waitForTotal(client, 1, 10);
+    waitUntil(
+        "the cursor passes the last marker",
+        () -> postSkip("transactions", 0).body().contains("at offset 4"));
+  }
+
+  @Test
+  void deletedOffsetsAndARecreatedTopicStopTheirPartitions() {
+    produce("deleted", 0, createOrder("a", 1));
+    produce("recreated", 0, createOrder("b", 1));
+    waitForTotal(client, 2, 2);
+    assertThat(cluster.getNode(0).terminateProcess()).isZero();
+    produce("deleted", 0, createOrder("c", 1000), createOrder("d", 10));
+    await(
+        broker
+            .getAdmin()
+            .deleteRecords(
+                Map.of(new TopicPartition("deleted", 0), RecordsToDelete.beforeOffset(2)))
+            .all());
+    cluster.startAllNodes();
+    waitForStop("deleted", 1, "the broker has deleted offsets 1 to 1");
+    skipAndWaitForTotal("deleted", 1, 3, 12);
+
+    cluster.getNode(0).pauseProcess();
+    await(broker.getAdmin().deleteTopics(Set.of("recreated")).all());
+    broker.createTopic("recreated", 1, Map.of());
+    produce("recreated", 0, createOrder("e", 100), createOrder("f", 100));
+    cluster.getNode(0).resumeProcess();
+    waitForStop("recreated", 1, "the topic was recreated");
+    skipAndWaitForTotal("recreated", 1, 5, 212);
+  }
+
+  @Test
+  void appliesDebeziumChangesOfACompactedTopicAndStopsAtATruncate() {
+    produceChange("a", "r", 500, 1);
+    produceChange("b", "r", 500, 10);
+    produceChange("a", "u", 490, 2);
+    produceChange("c", "c", 600, 100);
+    produceChange("c", "u", 610, 200);
+    produceChange("c", "c", 600, 100);
+    waitForTotal(client, 3, 212);
+
+    cluster.killAllNodes();
+    produceChange("b", "d", 700, 0);
+    produceKeyed("changes", formatKey("b"), null);
+    waitUntil(
+        "compaction removes the delete",
+        () -> {
+          produceChange("a", "u", 800, 3);
+          return readRecords("changes").stream().noneMatch(record -> record.offset() == 6);
+        });
+    cluster.startAllNodes();
+    waitForTotal(client, 2, 203);
+
+    long offset = produceKeyed("changes", "{}", formatJson("{'op':'t','source':{'lsn':900}}"));
+    produceChange("d", "c", 910, 1000);
+    waitForStop("changes", offset, "truncated");
+    skipAndWaitForTotal("changes", offset, 3, 1203);
+  }
+
+  @Test
+  void copiesInvalidRecordsToTheDeadLetterTopicAndReportsAMissingTopic() throws IOException {
+    broker.createTopic("mixed", 1, Map.of());
+    broker.createTopic("rejected", 1, Map.of());
+    produce("mixed", 0, createOrder("a", 1), "{", createOrder("b", 10));
+    try (Cluster lenient =
+        Cluster.builder("kafka-dead-letters")
+            .addNodeArguments("--kafka-json", "missing=orders")
+            .addNodes(1)
+            .addNodeArguments(
+                "--kafka-json", "mixed=orders", "--kafka-dead-letter-topic", "rejected")
+            .addNodeArguments(
+                "--kafka-config", broker.writeClientConfig(Map.of("group.protocol", "consumer")))
+            .startCluster()) {
+      waitForTotal(lenient.getClient(0), 2, 11);
+      assertThat(readMetric(lenient.getClient(0), "snaproll_kafka_failures_total")).isPositive();
+      assertThat(readMetric(lenient.getClient(0), "snaproll_kafka_dead_letters_total"))
+          .isPositive();
+    }
+    assertThat(readRecords("rejected"))
+        .isNotEmpty()
+        .allSatisfy(
+            record -> {
+              assertThat(record.value()).isEqualTo("{");
+              assertThat(record.headers().lastHeader("snaproll.offset").value())
+                  .asString(UTF_8)
+                  .isEqualTo("1");
+              assertThat(record.headers().lastHeader("snaproll.error").value())
+                  .asString(UTF_8)
+                  .contains("not closed");
+            });
+  }
+
+  private int produceUntil(AtomicBoolean stopped) {
+    int orderCount = 0;
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      while (!stopped.get()) {
+        for (int i = 0; i < 100; i++) {
+          String orderId = Integer.toString(orderCount++);
+          var _ = producer.send(new ProducerRecord<>("orders", orderId, createOrder(orderId, 1)));
+        }
+        Waiting.sleepMillis(10);
+      }
+    }
+    return orderCount;
+  }
+
+  /** Waits until each of {@code nodes} has its partitions, and then for more events. */
+  private static void waitForProgress(List<Node> nodes, int partitionCount) {
+    for (Node node : nodes) {
+      waitUntil(
+          node.getId() + " has partitionCount=" + partitionCount,
+          () ->
+              readMetric(node.getClient(), "snaproll_kafka_assigned_partitions") == partitionCount);
+    }
+    ApiClient observer = nodes.getLast().getClient();
+    long eventCount = readMetric(observer, "snaproll_events_total");
+    waitUntil(
+        "more events commit",
+        () -> readMetric(observer, "snaproll_events_total") > eventCount + 10_000);
+  }
+
+  private void waitForTotal(ApiClient reader, int orderCount, long cents) {
+    String expected = "[[\"USD\",%d,%d,0,%d]]".formatted(orderCount, cents, cents);
+    waitUntil(
+        "the total is " + expected,
+        () -> querySellerTotal(reader, sellerId, "").getRows().equals(expected));
+  }
+
+  private static void waitForStop(String topic, long offset, String error) {
+    String position = formatPosition(topic, offset).replace("\"", "\\\"");
+    waitUntil(
+        "the log has " + position + " and " + error,
+        () -> readLog().lines().anyMatch(line -> line.contains(position) && line.contains(error)));
+    waitUntil(
+        "a partition is stopped",
+        () -> readMetric(client, "snaproll_kafka_stopped_partitions") == 1);
+  }
+
+  private void skipAndWaitForTotal(String topic, long offset, int orderCount, long cents) {
+    waitUntil("the skip is accepted", () -> postSkip(topic, offset).status() == 204);
+    waitForTotal(client, orderCount, cents);
+    waitUntil(
+        "no partition is stopped",
+        () -> readMetric(client, "snaproll_kafka_stopped_partitions") == 0);
+  }
+
+  private static Response postSkip(String topic, long offset) {
+    return client.sendWithRetries("POST", "/v1/kafka/skips", formatPosition(topic, offset));
+  }
+
+  private static String formatPosition(String topic, long offset) {
+    return formatJson("{'table':'orders','topic':'%s','partition':0,'offset':%d}", topic, offset);
+  }
+
+  private static String readLog() {
+    try {
+      return Files.readString(cluster.getDirectory().resolve("node-0.log"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String createOrder(String orderId, long amountCents) {
+    return formatOrder(sellerId + orderId, 1, sellerId, amountCents);
+  }
+
+  private String formatKey(String orderId) {
+    return formatJson("{'order_id':'%d%s'}", sellerId, orderId);
+  }
+
+  private void produceChange(String orderId, String operation, long lsn, long amountCents) {
+    String row = createOrder(orderId, amountCents).replace("\"version\":1,", "");
+    produceKeyed(
+        "changes",
+        formatKey(orderId),
+        formatJson(
+            "{'%s':%s,'source':{'lsn':%d},'op':'%s'}",
+            operation.equals("d") ? "before" : "after", row, lsn, operation));
+  }
+
+  private static void produce(String topic, int partition, String... values) {
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      for (String value : values) {
+        await(producer.send(new ProducerRecord<>(topic, partition, null, value)));
+      }
+    }
+  }
+
+  private static long produceKeyed(String topic, String key, @Nullable String value) {
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      return await(producer.send(new ProducerRecord<>(topic, key, value))).offset();
+    }
+  }
+
+  private static List<ConsumerRecord<String, String>> readRecords(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    List<ConsumerRecord<String, String>> records = new ArrayList<>();
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            broker.createProperties(Map.of("fetch.max.wait.ms", "10")),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(Set.of(partition));
+      consumer.seekToBeginning(Set.of(partition));
+      long endOffset = consumer.endOffsets(Set.of(partition)).get(partition);
+      while (consumer.position(partition) < endOffset) {
+        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+      }
+    }
+    return records;
+  }
+}
