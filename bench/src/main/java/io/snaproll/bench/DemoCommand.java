@@ -1,5 +1,8 @@
 package io.snaproll.bench;
 
+import java.awt.AWTError;
+import java.awt.Desktop;
+import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
@@ -9,8 +12,8 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,15 +25,14 @@ import tools.jackson.databind.JsonNode;
 /** {@code snaproll demo}: a local cluster under a light event stream that verifies itself. */
 @Command(
     name = "demo",
-    description = "Starts a local cluster, streams marketplace events into it and verifies it.",
+    description =
+        "Streams marketplace events into a local cluster, opens its dashboard and verifies it.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false)
 final class DemoCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
-  private static final int SELLER_COUNT = 200;
-  private static final int DAY_COUNT = 90;
-  private static final int HISTORY_ORDER_COUNT = 50_000;
+  private static final int HISTORY_EVENT_COUNT = 100_000;
   private static final int EVENT_RATE = 200;
   private static final int REQUEST_RATE = 4;
   private static final Duration TILE_INTERVAL = Duration.ofSeconds(2);
@@ -64,14 +66,10 @@ final class DemoCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     List<URI> nodeUrls = ProcessGroup.listFreeNodeUrls(firstPort, NODE_COUNT);
     RunMonitor monitor = new RunMonitor();
-    SplittableRandom random = new SplittableRandom();
-    // A fixed ranking of sellers keeps the printed commands the same in every run.
-    var marketplace = new Marketplace(0, SELLER_COUNT, DAY_COUNT, LocalDate.now(ZoneOffset.UTC));
+    Marketplace marketplace = DemoEvents.createMarketplace(LocalDate.now(ZoneOffset.UTC));
     try (ProcessGroup processes = new ProcessGroup(monitor);
-        ClusterClient client =
-            new ClusterClient(ClusterEndpoints.createForLocalCluster(nodeUrls), marketplace);
-        Workload workload =
-            new Workload(client, marketplace, HISTORY_ORDER_COUNT, random, monitor)) {
+        ClusterClient cluster =
+            new ClusterClient(ClusterEndpoints.createForLocalCluster(nodeUrls), marketplace)) {
       Path clusterDirectory = directory == null ? processes.getDirectory() : directory;
       out.printf("Starting %d nodes in %s...%n", NODE_COUNT, clusterDirectory);
       processes.startServer(
@@ -82,22 +80,47 @@ final class DemoCommand implements Callable<Integer> {
               "--dir=" + clusterDirectory,
               "--port=" + firstPort,
               "--schema=" + processes.writeSchemaFile()));
-      client.awaitReadiness(monitor);
+      cluster.awaitReadiness(monitor);
+      ApiClient client = cluster.servingClient;
       out.printf(
-          "Loading %,d orders of %d sellers over %d days...%n",
-          HISTORY_ORDER_COUNT, SELLER_COUNT, DAY_COUNT);
-      workload.loadHistory(NODE_COUNT);
-      workload.events.start(EVENT_RATE, REQUEST_RATE);
+          "Loading %,d events of %d sellers over %d days...%n",
+          HISTORY_EVENT_COUNT, DemoEvents.SELLER_COUNT, DemoEvents.DAY_COUNT);
+      DemoEvents events = new DemoEvents(client);
+      long historyId = events.commitHistory(HISTORY_EVENT_COUNT);
+      client.callJson(
+          0, "PUT", "/v1/tags/demo-history-" + historyId, "{\"snapshot_id\":" + historyId + "}");
+      cluster.awaitVisibility(0, historyId);
       printExamples(marketplace, nodeUrls, out);
-      watchCluster(
-          workload,
-          client.servingClient,
-          processes,
-          clusterDirectory.resolve("lake").toString(),
-          out);
+      openBrowser(nodeUrls.getFirst(), out);
+      Thread stream = Thread.startVirtualThread(monitor.supervise(() -> streamEvents(events)));
+      try {
+        watchCluster(client, monitor, processes, clusterDirectory.resolve("lake").toString(), out);
+      } finally {
+        stream.interrupt();
+      }
     }
     out.println("Stopped.");
     return 0;
+  }
+
+  private static void streamEvents(DemoEvents events) throws InterruptedException {
+    while (true) {
+      events.commitLiveEvents(EVENT_RATE / REQUEST_RATE);
+      Thread.sleep(1_000 / REQUEST_RATE);
+    }
+  }
+
+  /** Does nothing without a terminal and a desktop. */
+  private static void openBrowser(URI url, PrintWriter out) {
+    try {
+      if (Stream.ofNullable(System.console()).anyMatch(Console::isTerminal)
+          && Desktop.isDesktopSupported()
+          && Desktop.getDesktop().isSupported(Desktop.Action.BROWSE)) {
+        Desktop.getDesktop().browse(url);
+      }
+    } catch (IOException | AWTError | UnsatisfiedLinkError e) {
+      out.printf("Could not open %s in a browser: %s%n", url, e.getMessage());
+    }
   }
 
   private static void printExamples(Marketplace marketplace, List<URI> nodeUrls, PrintWriter out) {
@@ -107,7 +130,9 @@ final class DemoCommand implements Callable<Integer> {
     out.printf(
         """
 
-        Streaming %d events/s: orders, price fixes, refunds, cancellations and deletes.
+        Dashboard: %s
+
+        Streaming about %d events/s: orders, price fixes, refunds, cancellations and deletes.
         Any node answers any query. In another terminal, try:
 
           # One seller's last 7 days
@@ -121,6 +146,7 @@ final class DemoCommand implements Callable<Integer> {
         and compares it with the cluster's answers. Press Ctrl-C to stop.
 
         """,
+        nodeUrls.get(0).resolve("/"),
         EVENT_RATE,
         nodeUrls.get(0),
         rollup,
@@ -134,15 +160,15 @@ final class DemoCommand implements Callable<Integer> {
 
   /** Prints tiles and verifies until the duration ends. The last action is always a verify. */
   private void watchCluster(
-      Workload workload, ApiClient client, ProcessGroup processes, String lake, PrintWriter out)
+      ApiClient client, RunMonitor monitor, ProcessGroup processes, String lake, PrintWriter out)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Duration nextVerify = FIRST_VERIFY_DELAY;
     long snapshotId = -1;
     boolean isOver = false;
     for (int tileIndex = 0; !isOver; tileIndex++) {
-      snapshotId = printTile(workload, client, tileIndex, snapshotId, out);
-      workload.monitor.sleep(TILE_INTERVAL);
+      snapshotId = printTile(client, tileIndex, snapshotId, out);
+      monitor.sleep(TILE_INTERVAL);
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
       isOver = duration != null && elapsed.compareTo(duration) >= 0;
       if (isOver || elapsed.compareTo(nextVerify) >= 0) {
@@ -154,11 +180,11 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static long printTile(
-      Workload workload, ApiClient client, int tileIndex, long minSnapshotId, PrintWriter out)
+      ApiClient client, int tileIndex, long minSnapshotId, PrintWriter out)
       throws InterruptedException {
     String target =
         "/v1/rollups/%s?currency=USD&day=%s&group_by=currency"
-            .formatted(Tile.VIEW_NAME, LocalDate.ofEpochDay(workload.marketplace.getLastDay()));
+            .formatted(Tile.VIEW_NAME, LocalDate.now(ZoneOffset.UTC));
     long startNanos = System.nanoTime();
     ApiClient.Reply reply = client.query(tileIndex, target, minSnapshotId);
     double latencyMillis = (System.nanoTime() - startNanos) / 1e6;

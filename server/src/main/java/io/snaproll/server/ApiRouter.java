@@ -20,13 +20,15 @@ import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.lake.Member.Role;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.SqlService;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -77,7 +79,7 @@ final class ApiRouter {
   private final RequestMetrics requestMetrics;
 
   /** The only responses that need no token. */
-  private final Map<String, Supplier<ApiResponse>> publicPagesByPath;
+  private final Map<String, Function<HttpRequest, ApiResponse>> publicPagesByPath = new HashMap<>();
 
   ApiRouter(Node node, NodeMetrics metrics, HttpAuthenticator authenticator) {
     this.authenticator = authenticator;
@@ -90,8 +92,12 @@ final class ApiRouter {
     DrainEndpoints drains = new DrainEndpoints(node.getCluster());
     SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
-    publicPagesByPath =
-        Map.of("/health/ready", status::getReadiness, "/health/live", status::getLiveness);
+    publicPagesByPath.put("/health/ready", _ -> status.getReadiness());
+    publicPagesByPath.put("/health/live", _ -> status.getLiveness());
+    if (node.getCluster().self().hasRole(Role.SERVE)) {
+      publicPagesByPath.putAll(
+          DashboardPages.loadPages(node.getCluster().lake().config().lakeId()));
+    }
     rollupRoute =
         new Route(
             GET,
@@ -178,10 +184,10 @@ final class ApiRouter {
       return accept(authenticator.authenticate(head.headers()), rollupRoute, "");
     }
     String path = new QueryStringDecoder(head.uri()).rawPath();
-    Supplier<ApiResponse> publicPage = publicPagesByPath.get(path);
+    Function<HttpRequest, ApiResponse> publicPage = publicPagesByPath.get(path);
     if (publicPage != null) {
       return new Answered(
-          method.equals(GET) ? publicPage.get() : refuseMethod(head, path, GET.name()));
+          method.equals(GET) ? publicPage.apply(head) : refuseMethod(head, path, GET.name()));
     }
     Caller caller = authenticator.authenticate(head.headers());
     List<Route> matching = routes.stream().filter(r -> r.path().matcher(path).matches()).toList();

@@ -72,7 +72,9 @@ class ClusterCommandTest {
     waitUntilAllProcessesExit();
     String output = Files.readString(logFile);
     assertThat(process.exitValue()).as("%s", output).isZero();
-    assertThat(output).contains(firstClient.getUrl()).containsIgnoringCase("verif");
+    assertThat(output)
+        .contains("Dashboard: " + firstClient.getUrl() + "/")
+        .containsIgnoringCase("verif");
   }
 
   private void startCommand(String command, Object... options) {

@@ -78,6 +78,7 @@ class ReleaseTest {
             "the nodes are ready; see " + logFile,
             () -> !process.isAlive() || (writer.isReady() && reader.isReady()));
         assertThat(process.isAlive()).as("cluster is running; see %s", logFile).isTrue();
+        assertThat(reader.getPath("/").body()).contains("chart.umd.min.js");
         long snapshotId = commitOrders(writer, formatOrder("a", 1, 42, 1999));
         assertTotal(querySellerTotal(reader, 42, "min_snapshot=" + snapshotId), 1, 1999);
         assertThat(

@@ -1,0 +1,65 @@
+package io.snaproll.acceptance.dashboard;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Response;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.BiFunction;
+
+/**
+ * An HTTP proxy between the browser and one node that can delay, replace or drop the answers of
+ * {@code POST /v1/queries}. It authenticates with the token of {@code upstream}.
+ */
+final class PageProxy implements AutoCloseable {
+  /** Maps a request body and the node's answer to the response; null closes the connection. */
+  interface Interceptor extends BiFunction<String, Response, Response> {}
+
+  static final Interceptor PASS_THROUGH = (_, answer) -> answer;
+
+  private final HttpServer server;
+  private final ApiClient upstream;
+  private volatile Interceptor interceptor = PASS_THROUGH;
+
+  PageProxy(ApiClient upstream) throws IOException {
+    this.upstream = upstream;
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext("/", this::forwardRequest);
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  void setInterceptor(Interceptor interceptor) {
+    this.interceptor = interceptor;
+  }
+
+  private void forwardRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().toString();
+      String requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      Response response = upstream.sendWithRetries(exchange.getRequestMethod(), path, requestBody);
+      if (path.equals("/v1/queries")) {
+        response = interceptor.apply(requestBody, response);
+      }
+      if (response != null) {
+        byte[] body = response.body().getBytes(UTF_8);
+        exchange.getResponseHeaders().set("Content-Type", response.getHeader("Content-Type"));
+        exchange.sendResponseHeaders(response.status(), body.length);
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,185 @@
+/** The HTTP API. Every number in an answer becomes a BigInt, parsed from the JSON text. */
+
+import { getMinSnapshotId, getToken, raiseMinSnapshotId } from "./session.js";
+
+export const REVENUE_VIEW = "seller_daily_revenue";
+export const REFUND_VIEW = "seller_daily_refunds";
+
+const TIMEOUT_MILLIS = 8_000;
+
+/**
+ * A row by column name. It has only the columns of its query.
+ * @typedef {object} Row
+ * @property {bigint} seller_id
+ * @property {string} day
+ * @property {string} currency
+ * @property {string | null} reason
+ * @property {bigint} order_count
+ * @property {bigint} refund_count
+ * @property {bigint} gross_cents
+ * @property {bigint} refund_cents
+ * @property {bigint} net_cents
+ */
+
+/**
+ * @typedef {object} Snapshot
+ * @property {bigint} id
+ * @property {string} committedAt
+ * @property {number} stalenessMillis
+ * @property {string | null} tag
+ */
+
+/**
+ * @typedef {object} Status
+ * @property {string} node_id
+ * @property {string | null} leader_id
+ * @property {bigint} committed_snapshot_id
+ * @property {bigint | null} visible_snapshot_id
+ * @property {bigint} oldest_retained_snapshot_id
+ * @property {{ outcome: string, snapshot_id: bigint, difference_count: bigint, reported_at: string } | null} last_verification
+ * @property {{ node_id: string, url: string, roles: string[], live: boolean, drained: boolean }[]} nodes
+ * @property {{ node_id: string, snapshot_id: bigint }[]} shards
+ */
+
+/** @typedef {{ name: string, snapshot_id: bigint, committed_at: string }} Tag */
+/** @typedef {Record<string, string | null>} QueryParameters */
+
+/** A request that got an error response. */
+export class RefusalError extends Error {
+  /**
+   * @param {number} status
+   * @param {string} detail
+   */
+  constructor(status, detail) {
+    // Only a page that names an unknown view gets 404 with the index of a query.
+    super(
+      status === 404 && detail.startsWith("queries[")
+        ? `This lake lacks the marketplace views ${REVENUE_VIEW} and ${REFUND_VIEW}, so there are no figures to show.`
+        : `The request was refused with status ${status}: ${detail}`,
+    );
+    this.status = status;
+  }
+}
+
+/** A request that got no complete response. */
+export class UnreachableError extends Error {}
+
+/**
+ * @param {string} view
+ * @param {QueryParameters} parameters those that are null are omitted
+ */
+export function formatQuery(view, parameters) {
+  const pairs = Object.entries(parameters).flatMap(([name, value]) =>
+    value === null ? [] : `${name}=${encodeURIComponent(value)}`,
+  );
+  return `${view}?${pairs.join("&")}`;
+}
+
+/**
+ * Answers all `queries` at one snapshot: that of `tag`, or else one that is not older than any
+ * that this tab has seen.
+ * @param {string[]} queries
+ * @param {string | null} tag
+ * @param {AbortSignal} signal
+ * @returns {Promise<{ snapshot: Snapshot, results: Row[][] }>}
+ */
+export async function fetchPage(queries, tag, signal) {
+  const body = JSON.stringify({ queries, tag, min_snapshot: Number(getMinSnapshotId()) });
+  /** @type {{ snapshot_id: bigint, committed_at: string, staleness_ms: bigint, results: { columns: string[], rows: unknown[][] }[] }} */
+  const page = await fetchJson("v1/queries", signal, body);
+  if (tag === null && page.snapshot_id < getMinSnapshotId()) {
+    throw new Error("An answer at an older snapshot was discarded.");
+  }
+  raiseMinSnapshotId(page.snapshot_id);
+  return {
+    snapshot: {
+      id: page.snapshot_id,
+      committedAt: page.committed_at,
+      stalenessMillis: Number(page.staleness_ms),
+      tag,
+    },
+    results: page.results.map(({ columns, rows }) =>
+      rows.map(
+        (row) => /** @type {Row} */ (Object.fromEntries(columns.map((name, i) => [name, row[i]]))),
+      ),
+    ),
+  };
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<Status>}
+ */
+export function fetchStatus(signal) {
+  return fetchJson("v1/status", signal);
+}
+
+/**
+ * @param {AbortSignal} signal
+ * @returns {Promise<Tag[]>}
+ */
+export async function fetchTags(signal) {
+  return (await fetchJson("v1/tags", signal)).tags;
+}
+
+/**
+ * @param {string} view
+ * @param {QueryParameters} parameters
+ * @param {bigint} snapshotId
+ */
+export function fetchCsv(view, parameters, snapshotId) {
+  const query = formatQuery(view, { ...parameters, snapshot: String(snapshotId), format: "csv" });
+  return fetchBody(`v1/rollups/${query}`, null);
+}
+
+/**
+ * @param {string} path
+ * @param {AbortSignal} signal
+ * @param {string} [body]
+ */
+async function fetchJson(path, signal, body) {
+  const timedSignal = AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MILLIS)]);
+  return JSON.parse(await (await fetchBody(path, timedSignal, body)).text(), reviveInteger);
+}
+
+/**
+ * @param {string} path relative, so that a proxy may add a prefix
+ * @param {AbortSignal | null} signal
+ * @param {string} [body] makes it a POST request
+ */
+async function fetchBody(path, signal, body) {
+  const token = getToken();
+  const headers = new Headers(body === undefined ? {} : { "Content-Type": "application/json" });
+  if (token !== null) {
+    headers.set("Authorization", `Bearer ${token}`);
+  }
+  const method = body === undefined ? "GET" : "POST";
+  let response, content;
+  try {
+    response = await fetch(path, { method, headers, body, signal, cache: "no-store" });
+    content = await response.blob();
+  } catch (cause) {
+    throw new UnreachableError("The node is unreachable.", { cause });
+  }
+  if (!response.ok) {
+    const isProblem = content.type === "application/problem+json";
+    const detail = isProblem ? JSON.parse(await content.text()).detail : response.statusText;
+    throw new RefusalError(response.status, detail);
+  }
+  return content;
+}
+
+/**
+ * @param {string} _key
+ * @param {unknown} value
+ * @param {{ source: string }} [context] absent in browsers from before 2025
+ */
+function reviveInteger(_key, value, context) {
+  if (typeof value !== "number") {
+    return value;
+  }
+  if (!context && !Number.isSafeInteger(value)) {
+    throw new Error("This browser would round an integer above 2^53. Use a newer one.");
+  }
+  return BigInt(context?.source ?? value);
+}

@@ -1,0 +1,143 @@
+/** Totals at the newest snapshot or at a tag, the tags, and the last result of `verify`. */
+
+import {
+  fetchPage,
+  fetchStatus,
+  fetchTags,
+  formatQuery,
+  REFUND_VIEW,
+  RefusalError,
+  REVENUE_VIEW,
+} from "./api.js";
+import { getElement, renderTable, setText } from "./dom.js";
+import { bindDownload } from "./download.js";
+import { createMoneyFormatter, formatCount, formatDayRange, formatTime } from "./format.js";
+import { renderOptions } from "./pickers.js";
+import { formatRoute, getDayRange } from "./route.js";
+
+/** @import { QueryParameters, Row, Status, Tag } from "./api.js" */
+
+const LISTED_TAG_COUNT = 10;
+
+/** @type {import("./app.js").View} */
+export const financeView = {
+  sectionId: "finance-section",
+  // Listing the tags reads the lake.
+  refreshMillis: 3_000,
+
+  formatTitle: () => "Finance",
+
+  async loadScreen(route, signal) {
+    const range = route.range === "all" ? null : getDayRange(route);
+    /** @type {QueryParameters} */
+    const filter = range ? { "day.gte": range.from, "day.lte": range.to } : {};
+    const queries = [REVENUE_VIEW, REFUND_VIEW].map((view) =>
+      formatQuery(view, { ...filter, group_by: "currency" }),
+    );
+    const [page, tags, status] = await Promise.all([
+      fetchPage(queries, route.tag, signal).catch(recoverFromInvalidQuery),
+      fetchTags(signal),
+      fetchStatus(signal),
+    ]);
+    const hasFigures = !(page instanceof RefusalError);
+    return {
+      snapshot: hasFigures ? page.snapshot : null,
+      render() {
+        getElement("finance-figures").hidden = !hasFigures;
+        setText("finance-placeholder", hasFigures ? "" : page.message);
+        if (hasFigures) {
+          const days = range ? formatDayRange(range) : "All time";
+          setText(
+            "finance-note",
+            `${days}. Refunds paid are by the day of payment in New York, the rest by the day of the order in UTC.`,
+          );
+          renderTotals(page.results[0], page.results[1]);
+          bindDownload("download-revenue", REVENUE_VIEW, filter, page.snapshot);
+          bindDownload("download-refunds", REFUND_VIEW, filter, page.snapshot);
+        }
+        renderTags(tags, route);
+        renderVerification(status.last_verification);
+      },
+    };
+  },
+};
+
+/**
+ * A missing view or tag leaves the tags and the verification to show.
+ * @param {unknown} error
+ */
+function recoverFromInvalidQuery(error) {
+  if (error instanceof RefusalError && [400, 404].includes(error.status)) {
+    return error;
+  }
+  throw error;
+}
+
+/**
+ * @param {Row[]} revenueRows
+ * @param {Row[]} refundRows
+ */
+function renderTotals(revenueRows, refundRows) {
+  const revenueByCurrency = new Map(revenueRows.map((row) => [row.currency, row]));
+  const paidByCurrency = new Map(refundRows.map((row) => [row.currency, row.refund_cents]));
+  const currencies = [...new Set([...revenueByCurrency.keys(), ...paidByCurrency.keys()])].sort();
+  const cells = currencies.map((currency) => {
+    const formatMoney = createMoneyFormatter(currency);
+    const row = revenueByCurrency.get(currency);
+    const amounts = [
+      row?.gross_cents,
+      row?.refund_cents,
+      row?.net_cents,
+      paidByCurrency.get(currency),
+    ];
+    return [
+      currency,
+      formatCount(row?.order_count ?? 0n),
+      ...amounts.map((amount) => formatMoney(amount ?? 0n)),
+    ];
+  });
+  renderTable("finance-table", cells, "No orders or refunds in this range");
+}
+
+/**
+ * @param {Tag[]} tags
+ * @param {import("./route.js").Route} route
+ */
+function renderTags(tags, route) {
+  const newestFirst = tags.toSorted((a, b) => Number(b.snapshot_id - a.snapshot_id));
+  const options = newestFirst.map(({ name }) => [name, name]);
+  renderOptions("tag", [["", "Newest snapshot"], ...options], route.tag ?? "");
+  setText(
+    "tag-note",
+    tags.length > LISTED_TAG_COUNT
+      ? `The newest ${LISTED_TAG_COUNT} of ${formatCount(tags.length)}; “As of” lists all`
+      : "The figures at a tag never change",
+  );
+  const cells = newestFirst
+    .slice(0, LISTED_TAG_COUNT)
+    .map((tag) => [
+      { text: tag.name, href: formatRoute({ ...route, tag: tag.name }) },
+      formatCount(tag.snapshot_id),
+      formatTime(tag.committed_at),
+    ]);
+  renderTable("tag-table", cells, "No tags yet");
+}
+
+/** @param {Status["last_verification"]} verification */
+function renderVerification(verification) {
+  if (verification === null) {
+    setText("verification", "Not verified yet", "muted");
+    setText("verification-detail", "Run “snaproll verify” to see its result here.");
+    return;
+  }
+  const { outcome, difference_count, snapshot_id, reported_at } = verification;
+  if (outcome === "equal") {
+    setText("verification", "Every group is equal", "good");
+  } else {
+    setText("verification", `Groups that differ: ${formatCount(difference_count)}`, "bad");
+  }
+  setText(
+    "verification-detail",
+    `Snapshot ${formatCount(snapshot_id)}, reported ${formatTime(reported_at)}`,
+  );
+}

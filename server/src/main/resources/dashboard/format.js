@@ -1,0 +1,82 @@
+/** Text for amounts, counts and times. Amounts are never converted to floating point. */
+
+/**
+ * The ISO 4217 minor units, from the node. A browser's own digits are those of everyday prices,
+ * which differ: it gives IQD 0 instead of 3.
+ */
+const DIGITS_BY_CURRENCY = new Map(
+  (document.body.dataset.minorUnitDigits ?? "")
+    .split(" ")
+    .map((entry) => [entry.slice(0, 3), Number(entry.slice(3))]),
+);
+
+const COUNT_FORMAT = new Intl.NumberFormat();
+const PERCENT_FORMAT = new Intl.NumberFormat(undefined, {
+  style: "percent",
+  minimumFractionDigits: 1,
+});
+const SHORT_DAY_FORMAT = new Intl.DateTimeFormat(undefined, {
+  month: "short",
+  day: "numeric",
+  timeZone: "UTC",
+});
+const DAY_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeZone: "UTC" });
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "long" });
+
+/**
+ * Returns a function that formats a count of minor units of `currency`. A code without a known
+ * minor unit keeps the stored integer, since any decimal point would be a guess.
+ * @param {string} currency
+ * @param {Intl.NumberFormatOptions} [options]
+ * @returns {(minorUnits: bigint) => string}
+ */
+export function createMoneyFormatter(currency, options) {
+  const code = currency.toUpperCase();
+  const digitCount = DIGITS_BY_CURRENCY.get(code);
+  if (digitCount === undefined) {
+    const format = new Intl.NumberFormat(undefined, options);
+    return (minorUnits) => `${format.format(minorUnits)} minor units`;
+  }
+  const format = new Intl.NumberFormat(undefined, {
+    style: "currency",
+    currency: code,
+    minimumFractionDigits: digitCount,
+    maximumFractionDigits: digitCount,
+    ...options,
+  });
+  // Intl formats a decimal string exactly.
+  return (minorUnits) => format.format(/** @type {`${number}`} */ (`${minorUnits}E-${digitCount}`));
+}
+
+/** @param {bigint | number} count */
+export function formatCount(count) {
+  return COUNT_FORMAT.format(count);
+}
+
+/**
+ * @param {bigint} part
+ * @param {bigint} total
+ */
+export function formatShare(part, total) {
+  return total > 0n ? PERCENT_FORMAT.format(Number((part * 1_000_000n) / total) / 1e6) : "–";
+}
+
+/** @param {string} day such as 2027-01-05 */
+export function formatShortDay(day) {
+  return SHORT_DAY_FORMAT.format(new Date(day));
+}
+
+/** @param {string} day */
+export function formatDay(day) {
+  return DAY_FORMAT.format(new Date(day));
+}
+
+/** @param {import("./route.js").DayRange} range */
+export function formatDayRange({ from, to }) {
+  return DAY_FORMAT.formatRange(new Date(from), new Date(to));
+}
+
+/** @param {string} timestamp */
+export function formatTime(timestamp) {
+  return TIME_FORMAT.format(new Date(timestamp));
+}

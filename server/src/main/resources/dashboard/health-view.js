@@ -1,0 +1,74 @@
+/** The cluster as the answering node sees it. */
+
+import { fetchStatus } from "./api.js";
+import { renderTable, setText } from "./dom.js";
+import { formatCount } from "./format.js";
+
+/** @import { Status } from "./api.js" */
+
+/** @type {import("./app.js").View} */
+export const healthView = {
+  sectionId: "health-section",
+  refreshMillis: 1_000,
+
+  formatTitle: () => "Cluster health",
+
+  async loadScreen(_route, signal) {
+    const status = await fetchStatus(signal);
+    return { snapshot: null, render: () => renderStatus(status) };
+  },
+};
+
+/** @param {Status} status */
+function renderStatus(status) {
+  const liveCount = status.nodes.filter((node) => node.live).length;
+  const visibleId = status.visible_snapshot_id;
+  if (status.leader_id === null) {
+    setText("health", "No leader: writes wait for a failover", "bad");
+  } else if (visibleId === null) {
+    setText("health", "A shard has no live replica", "bad");
+  } else if (liveCount < status.nodes.length) {
+    setText("health", `Unreachable nodes: ${status.nodes.length - liveCount}`, "warning");
+  } else {
+    setText("health", "All members are live", "good");
+  }
+  setText(
+    "health-detail",
+    `As seen by ${status.node_id}. A node that the leader has removed is not listed.`,
+  );
+  setText("live-nodes", `${liveCount} of ${status.nodes.length}`);
+  setText("committed-snapshot", formatCount(status.committed_snapshot_id));
+  setText("visible-snapshot", visibleId === null ? "None" : formatCount(visibleId));
+  setText("oldest-snapshot", formatCount(status.oldest_retained_snapshot_id));
+
+  const shardsByNodeId = Map.groupBy(status.shards, (shard) => shard.node_id);
+  const cells = status.nodes.map((node) => {
+    const shards = shardsByNodeId.get(node.node_id) ?? [];
+    // A node's shards share one snapshot, which may be newer than the answering node knows.
+    const lag = shards.length > 0 ? status.committed_snapshot_id - shards[0].snapshot_id : null;
+    return [
+      node.node_id,
+      describeState(node, status.leader_id),
+      node.roles.join(", "),
+      node.url,
+      formatCount(shards.length),
+      lag === null ? "–" : formatCount(lag > 0n ? lag : 0n),
+    ];
+  });
+  renderTable("node-table", cells, "No members");
+}
+
+/**
+ * @param {Status["nodes"][number]} node
+ * @param {string | null} leaderId
+ * @returns {import("./dom.js").Cell}
+ */
+function describeState(node, leaderId) {
+  if (!node.live) {
+    return { text: "Unreachable", tone: "bad" };
+  }
+  if (node.drained) {
+    return { text: "Drained", tone: "warning" };
+  }
+  return { text: node.node_id === leaderId ? "Leader" : "Live", tone: "good" };
+}

@@ -1,0 +1,90 @@
+/** The links between views and the pickers above the tiles. */
+
+import { getElement, getElementOfType } from "./dom.js";
+import { formatRoute, getRecentDays, listAllowedViews, listRanges, readRoute } from "./route.js";
+import { getClaims } from "./session.js";
+
+/** @import { Route, ViewName } from "./route.js" */
+
+/** @type {ViewName[]} */
+const VIEW_NAMES = ["seller", "marketplace", "finance", "health"];
+const INPUT_NAMES = /** @type {const} */ (["seller", "from", "to"]);
+
+/** @param {(url: string) => void} navigate */
+export function listenToPickers(navigate) {
+  getElement("pickers").addEventListener("change", (event) => {
+    const { id, value } = /** @type {HTMLInputElement | HTMLSelectElement} */ (event.target);
+    const route = readRoute();
+    if (id === "range" && value === "custom") {
+      const { from, to } = getRecentDays(Number(route.range) || 30);
+      navigate(formatRoute({ ...route, range: value, from, to }));
+    } else if (id === "seller") {
+      navigate(formatRoute({ ...route, seller: value.trim() || null, currency: null }));
+    } else {
+      navigate(formatRoute({ ...route, [id]: id === "currency" ? value : value || null }));
+    }
+  });
+}
+
+/** @param {Route} route */
+export function renderPickers(route) {
+  for (const view of VIEW_NAMES) {
+    const link = getElementOfType(`${view}-link`, HTMLAnchorElement);
+    link.hidden = !listAllowedViews().includes(view);
+    link.href = formatRoute({ ...route, view, seller: null, tag: null });
+    link.ariaCurrent = view === route.view ? "page" : null;
+  }
+  const isCustom = route.range === "custom" && route.view !== "health";
+  const visibilityByName = {
+    seller: route.view === "seller" && getClaims().role !== "seller",
+    tag: route.view === "finance",
+    range: route.view !== "health",
+    from: isCustom,
+    to: isCustom,
+    currency: route.currency !== null && ["seller", "marketplace"].includes(route.view),
+  };
+  for (const [name, isVisible] of Object.entries(visibilityByName)) {
+    getElement(`${name}-field`).hidden = !isVisible;
+  }
+  for (const name of INPUT_NAMES) {
+    const input = getElementOfType(name, HTMLInputElement);
+    if (input.value !== (route[name] ?? "")) {
+      input.value = route[name] ?? "";
+    }
+  }
+  renderOptions("range", listRanges(route.view), route.range);
+  selectValue("currency", route.currency ?? "");
+  selectValue("tag", route.tag ?? "");
+}
+
+/**
+ * Leaves an unchanged list alone, since replacing it would disturb an open menu.
+ * @param {string} id
+ * @param {string[][]} options the value and label of each
+ * @param {string} selectedValue
+ */
+export function renderOptions(id, options, selectedValue) {
+  const select = getElementOfType(id, HTMLSelectElement);
+  const key = JSON.stringify(options);
+  if (select.dataset.key !== key) {
+    select.dataset.key = key;
+    select.replaceChildren(...options.map(([value, label]) => new Option(label, value)));
+  }
+  selectValue(id, selectedValue);
+}
+
+/**
+ * Adds `value` if the list lacks it, so that the picker always agrees with the URL.
+ * @param {string} id
+ * @param {string} value
+ */
+function selectValue(id, value) {
+  const select = getElementOfType(id, HTMLSelectElement);
+  if (![...select.options].some((option) => option.value === value)) {
+    select.add(new Option(value, value));
+    delete select.dataset.key;
+  }
+  if (select.value !== value) {
+    select.value = value;
+  }
+}

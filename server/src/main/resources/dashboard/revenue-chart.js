@@ -1,0 +1,90 @@
+/** The bar chart. Only the bars' heights are floating point; a tooltip formats the exact sum. */
+
+import { getElementOfType } from "./dom.js";
+import { createMoneyFormatter, formatCount, formatDay, formatShortDay } from "./format.js";
+
+const { Chart } = /** @type {typeof import("chart.js")} */ (Reflect.get(globalThis, "Chart"));
+const SERIES = /** @type {const} */ ([
+  { label: "Net", column: "net_cents", colorProperty: "--net" },
+  { label: "Refunded", column: "refund_cents", colorProperty: "--refunded" },
+]);
+
+/** @type {import("chart.js").Chart<"bar", number[], string> | undefined} */
+let chart;
+
+/**
+ * @param {string[]} days every day of the range
+ * @param {import("./api.js").Row[]} rows those of the days with orders
+ * @param {string} currency
+ */
+export function renderChart(days, rows, currency) {
+  const rowsByDay = new Map(rows.map((row) => [row.day, row]));
+  const formatMoney = createMoneyFormatter(currency);
+  const formatTick = createMoneyFormatter(currency, {
+    notation: "compact",
+    trailingZeroDisplay: "stripIfInteger",
+  });
+  const style = getComputedStyle(document.documentElement);
+  const color = style.getPropertyValue("--muted");
+  Chart.defaults.font.family = style.fontFamily;
+
+  chart ??= new Chart(getElementOfType("chart", HTMLCanvasElement), {
+    type: "bar",
+    data: {
+      datasets: SERIES.map(({ label }) => ({
+        label,
+        data: [],
+        borderRadius: 3,
+        maxBarThickness: 56,
+      })),
+    },
+    options: { maintainAspectRatio: false, animation: false },
+  });
+  chart.data.labels = days;
+  for (const [index, { column, colorProperty }] of SERIES.entries()) {
+    const dataset = chart.data.datasets[index];
+    dataset.data = days.map((day) => Number(rowsByDay.get(day)?.[column] ?? 0n));
+    dataset.backgroundColor = style.getPropertyValue(colorProperty);
+  }
+  chart.options.interaction = { mode: "index", intersect: false };
+  chart.options.scales = {
+    x: {
+      stacked: true,
+      grid: { display: false },
+      ticks: {
+        color,
+        maxRotation: 0,
+        autoSkipPadding: 32,
+        sampleSize: 12,
+        callback: (index) => formatShortDay(days[Number(index)]),
+      },
+    },
+    y: {
+      stacked: true,
+      border: { display: false },
+      grid: { color: style.getPropertyValue("--border") },
+      ticks: {
+        color,
+        precision: 0,
+        maxTicksLimit: 6,
+        callback: (value) => formatTick(BigInt(value)),
+      },
+    },
+  };
+  chart.options.plugins = {
+    legend: { display: false },
+    tooltip: {
+      padding: 10,
+      boxPadding: 4,
+      callbacks: {
+        title: ([item]) => formatDay(item.label),
+        label: (item) => {
+          const { label, column } = SERIES[item.datasetIndex];
+          return `${label}: ${formatMoney(rowsByDay.get(item.label)?.[column] ?? 0n)}`;
+        },
+        footer: ([item]) => `Orders: ${formatCount(rowsByDay.get(item.label)?.order_count ?? 0n)}`,
+      },
+    },
+  };
+  chart.update();
+}

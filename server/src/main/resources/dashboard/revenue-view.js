@@ -1,0 +1,210 @@
+/** The seller view, and the marketplace view: the same tiles over all sellers, with a ranking. */
+
+import { fetchPage, formatQuery, REFUND_VIEW, REVENUE_VIEW } from "./api.js";
+import { getElement, renderTable, setText, setTotal } from "./dom.js";
+import { bindDownload } from "./download.js";
+import {
+  createMoneyFormatter,
+  formatCount,
+  formatDay,
+  formatDayRange,
+  formatShare,
+} from "./format.js";
+import { renderOptions } from "./pickers.js";
+import { renderChart } from "./revenue-chart.js";
+import { addDays, formatRoute, getDayRange } from "./route.js";
+import { getClaims } from "./session.js";
+
+/** @import { Row } from "./api.js" */
+/** @import { DayRange, Route } from "./route.js" */
+
+const TOP_SELLER_COUNT = 10;
+
+/** @type {import("./app.js").View} */
+export const revenueView = {
+  sectionId: "revenue-section",
+  refreshMillis: 1_000,
+
+  formatTitle({ view, seller }) {
+    if (view === "marketplace") {
+      return "Marketplace";
+    }
+    return `Seller ${seller ?? /^seller_id=(.*)/.exec(getClaims().filter ?? "")?.[1] ?? ""}`.trim();
+  },
+
+  async loadScreen(route, signal) {
+    if (route.seller !== null && !/^-?\d+$/.test(route.seller)) {
+      throw new Error(`seller=${route.seller} is not an integer.`);
+    }
+    const range = getDayRange(route);
+    const scope = { seller_id: route.seller, "day.gte": range.from, "day.lte": range.to };
+    const filter = { ...scope, currency: route.currency };
+    const ranking = { group_by: "seller_id", order_by: "-net_cents", limit: `${TOP_SELLER_COUNT}` };
+    const previousDays = {
+      "day.gte": addDays(range.from, -range.dayCount),
+      "day.lte": addDays(range.from, -1),
+    };
+    const lacksSeller =
+      route.view === "seller" && route.seller === null && getClaims().role !== "seller";
+
+    const queries = [
+      formatQuery(REVENUE_VIEW, { ...scope, group_by: "currency", order_by: "-order_count" }),
+      formatQuery(REFUND_VIEW, { ...scope, group_by: "currency" }),
+    ];
+    if (route.currency !== null) {
+      queries.push(
+        formatQuery(REVENUE_VIEW, { ...filter, group_by: "day" }),
+        formatQuery(REVENUE_VIEW, { ...filter, ...previousDays, group_by: "currency" }),
+        formatQuery(REFUND_VIEW, { ...filter, group_by: "reason", order_by: "-refund_cents" }),
+      );
+      if (route.view === "marketplace" || lacksSeller) {
+        queries.push(formatQuery(REVENUE_VIEW, { ...filter, ...ranking }));
+      }
+    }
+    const { snapshot, results } = await fetchPage(queries, null, signal);
+    const [totals, refundTotals, days, previousTotals, reasons, topSellers = []] = results;
+    const currencies = [...new Set([...totals, ...refundTotals].map((row) => row.currency))];
+
+    if (route.currency === null && currencies.length > 0) {
+      return { redirect: { ...route, currency: currencies[0] } };
+    }
+    if (lacksSeller && topSellers.length > 0) {
+      return { redirect: { ...route, seller: String(topSellers[0].seller_id) } };
+    }
+    return {
+      snapshot,
+      render() {
+        const { currency } = route;
+        const options = currencies.toSorted().map((code) => [code, code]);
+        renderOptions("currency", options, currency ?? "");
+        const isEmpty = currency === null || lacksSeller || !currencies.includes(currency);
+        const inCurrency = currency === null ? "" : ` in ${currency}`;
+        getElement("revenue-tiles").hidden = isEmpty;
+        setText(
+          "revenue-placeholder",
+          isEmpty ? `No orders${inCurrency} for ${formatDayRange(range)}.` : "",
+        );
+        if (!isEmpty) {
+          const total = totals.find((row) => row.currency === currency);
+          renderTotals(total, previousTotals[0], range, currency);
+          renderDays(days, range, currency);
+          renderTopSellers(topSellers, total?.net_cents ?? 0n, route, currency);
+          renderReasons(reasons, currency);
+          renderCurrencies(totals, route);
+          bindDownload(
+            "download-chart",
+            REVENUE_VIEW,
+            { ...filter, group_by: "day,currency" },
+            snapshot,
+          );
+        }
+      },
+    };
+  },
+};
+
+/**
+ * @param {Row | undefined} total
+ * @param {Row | undefined} previousTotal that of the equally long range before `range`
+ * @param {DayRange} range
+ * @param {string} currency
+ */
+function renderTotals(total, previousTotal, range, currency) {
+  const formatMoney = createMoneyFormatter(currency);
+  const previousDays = range.dayCount === 1 ? "prior day" : `prior ${range.dayCount} days`;
+  for (const [id, column, formatValue] of /** @type {const} */ ([
+    ["net", "net_cents", formatMoney],
+    ["gross", "gross_cents", formatMoney],
+    ["orders", "order_count", formatCount],
+  ])) {
+    const value = total?.[column] ?? 0n;
+    const previous = previousTotal?.[column] ?? 0n;
+    setTotal(id, formatValue(value));
+    if (previous <= 0n) {
+      setText(`${id}-change`, `${formatValue(previous)} in the ${previousDays}`);
+    } else if (value >= previous) {
+      setText(
+        `${id}-change`,
+        `↑ ${formatShare(value - previous, previous)} vs ${previousDays}`,
+        "good",
+      );
+    } else {
+      setText(
+        `${id}-change`,
+        `↓ ${formatShare(previous - value, previous)} vs ${previousDays}`,
+        "bad",
+      );
+    }
+  }
+  const refundCents = total?.refund_cents ?? 0n;
+  setTotal("refunded", formatMoney(refundCents));
+  setText("refunded-share", `${formatShare(refundCents, total?.gross_cents ?? 0n)} of gross sales`);
+}
+
+/**
+ * @param {Row[]} rows
+ * @param {DayRange} range
+ * @param {string} currency
+ */
+function renderDays(rows, range, currency) {
+  setText("chart-note", `${formatDayRange(range)} · by order day, UTC`);
+  const days = Array.from({ length: range.dayCount }, (_, index) => addDays(range.from, index));
+  renderChart(days, rows, currency);
+  const formatMoney = createMoneyFormatter(currency);
+  const cells = rows.map((row) => [
+    formatDay(row.day),
+    formatCount(row.order_count),
+    ...[row.gross_cents, row.refund_cents, row.net_cents].map(formatMoney),
+  ]);
+  renderTable("day-table", cells, "No orders in this range");
+}
+
+/**
+ * @param {Row[]} rows
+ * @param {bigint} totalNetCents
+ * @param {Route} route
+ * @param {string} currency
+ */
+function renderTopSellers(rows, totalNetCents, route, currency) {
+  const formatMoney = createMoneyFormatter(currency);
+  getElement("top-seller-card").hidden = route.view !== "marketplace";
+  const cells = rows.map((row) => [
+    {
+      text: `Seller ${row.seller_id}`,
+      href: formatRoute({ ...route, view: "seller", seller: String(row.seller_id) }),
+    },
+    formatCount(row.order_count),
+    formatMoney(row.net_cents),
+    formatShare(row.net_cents, totalNetCents),
+  ]);
+  renderTable("top-seller-table", cells, "No orders in this range");
+}
+
+/**
+ * @param {Row[]} rows
+ * @param {string} currency
+ */
+function renderReasons(rows, currency) {
+  const formatMoney = createMoneyFormatter(currency);
+  const totalCents = rows.reduce((sum, row) => sum + row.refund_cents, 0n);
+  const cells = rows.map((row) => [
+    row.reason ?? { text: "No reason given", tone: /** @type {const} */ ("muted") },
+    formatCount(row.refund_count),
+    formatMoney(row.refund_cents),
+    formatShare(row.refund_cents, totalCents),
+  ]);
+  renderTable("reason-table", cells, "No refunds in this range");
+}
+
+/**
+ * @param {Row[]} rows
+ * @param {Route} route
+ */
+function renderCurrencies(rows, route) {
+  const cells = rows.map(({ currency, order_count, net_cents }) => [
+    { text: currency, href: formatRoute({ ...route, currency }) },
+    formatCount(order_count),
+    createMoneyFormatter(currency)(net_cents),
+  ]);
+  renderTable("currency-table", cells, "No orders in this range");
+}

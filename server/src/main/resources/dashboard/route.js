@@ -1,0 +1,121 @@
+/** The view and the pickers' values. The URL's query string is their only copy. */
+
+import { getClaims } from "./session.js";
+
+const DAY_MILLIS = 86_400_000;
+const MAX_DAY_COUNT = 1_096;
+const DEFAULT_RANGE = "30";
+
+/** @typedef {"seller" | "marketplace" | "finance" | "health"} ViewName */
+/** @typedef {{ from: string, to: string, dayCount: number }} DayRange */
+
+/**
+ * @typedef {object} Route
+ * @property {ViewName} view
+ * @property {string | null} seller
+ * @property {string | null} currency
+ * @property {string | null} tag
+ * @property {string} range one of `listRanges`
+ * @property {string | null} from the first day of a custom range
+ * @property {string | null} to its last day
+ */
+
+/**
+ * Returns the views that the caller's role may open, the default first.
+ * @returns {ViewName[]}
+ */
+export function listAllowedViews() {
+  switch (getClaims().role) {
+    case "seller":
+      return ["seller"];
+    case "writer":
+      return ["health"];
+    default:
+      return ["marketplace", "seller", "finance", "health"];
+  }
+}
+
+/**
+ * Returns the value and label of each range of `view`.
+ * @param {ViewName} view
+ */
+export function listRanges(view) {
+  const ranges = ["7", "30", "90", "365"].map((count) => [count, `Last ${count} days`]);
+  return [...ranges, ...(view === "finance" ? [["all", "All time"]] : []), ["custom", "Custom"]];
+}
+
+/** @returns {Route} */
+export function readRoute() {
+  const parameters = new URLSearchParams(location.search);
+  const views = listAllowedViews();
+  const view = views.find((name) => name === parameters.get("view")) ?? views[0];
+  const range = listRanges(view).find(([value]) => value === parameters.get("range"))?.[0];
+  return {
+    view,
+    // The node applies a seller's filter.
+    seller: view === "seller" && getClaims().role !== "seller" ? parameters.get("seller") : null,
+    currency: parameters.get("currency"),
+    tag: view === "finance" ? parameters.get("tag") : null,
+    range: range ?? DEFAULT_RANGE,
+    from: range === "custom" ? parameters.get("from") : null,
+    to: range === "custom" ? parameters.get("to") : null,
+  };
+}
+
+/** @param {Route} route */
+export function formatRoute(route) {
+  const parameters = new URLSearchParams();
+  for (const [name, value] of Object.entries(route)) {
+    if (value !== null) {
+      parameters.set(name, value);
+    }
+  }
+  return `?${parameters}`;
+}
+
+/**
+ * Returns the last `dayCount` days, including today in UTC.
+ * @param {number} dayCount
+ * @returns {DayRange}
+ */
+export function getRecentDays(dayCount) {
+  const today = new Date().toISOString().slice(0, 10);
+  return { from: addDays(today, 1 - dayCount), to: today, dayCount };
+}
+
+/**
+ * Returns the days of a route whose range is not "all".
+ * @param {Route} route
+ * @returns {DayRange}
+ */
+export function getDayRange(route) {
+  if (route.range !== "custom") {
+    return getRecentDays(Number(route.range));
+  }
+  const from = checkDay("from", route.from ?? "");
+  const to = checkDay("to", route.to ?? "");
+  const dayCount = (Date.parse(to) - Date.parse(from)) / DAY_MILLIS + 1;
+  if (dayCount < 1 || dayCount > MAX_DAY_COUNT) {
+    throw new Error(`The range from ${from} to ${to} must have 1 to ${MAX_DAY_COUNT} days.`);
+  }
+  return { from, to, dayCount };
+}
+
+/**
+ * @param {string} day
+ * @param {number} dayCount
+ */
+export function addDays(day, dayCount) {
+  return new Date(Date.parse(day) + dayCount * DAY_MILLIS).toISOString().slice(0, 10);
+}
+
+/**
+ * @param {string} name
+ * @param {string} day
+ */
+function checkDay(name, day) {
+  if (Number.isNaN(Date.parse(day)) || addDays(day, 0) !== day) {
+    throw new Error(`${name}=${day} is not a date such as 2027-01-05.`);
+  }
+  return day;
+}

@@ -1,0 +1,78 @@
+/**
+ * What a tab keeps across reloads: the bearer token and the highest snapshot id that it has seen.
+ * The token's claims only choose what to offer; the node enforces them.
+ */
+
+const TOKEN_KEY = "token";
+const SIGN_OUT_REASON_KEY = "sign-out-reason";
+// Another lake at the same address, such as the next demo, has its own snapshot ids.
+const MIN_SNAPSHOT_KEY = `min-snapshot-${document.body.dataset.lakeKey}`;
+
+/** @typedef {{ role: string, filter?: string, exp?: number }} Claims */
+
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
+}
+
+/**
+ * Returns the token's claims. Without a token, a node that answers treats the caller as an admin.
+ * @returns {Claims}
+ */
+export function getClaims() {
+  return parseClaims(getToken() ?? "") ?? { role: "admin" };
+}
+
+/**
+ * Keeps `token` and returns true, unless it is not a JWT with a role.
+ * @param {string} token
+ */
+export function storeToken(token) {
+  const isWellFormed = parseClaims(token) !== null;
+  if (isWellFormed) {
+    sessionStorage.setItem(TOKEN_KEY, token);
+  }
+  return isWellFormed;
+}
+
+/**
+ * Forgets the token and reloads the page, which leaves no figure in the document.
+ * @param {string} reason shown on the sign-in form
+ */
+export function signOut(reason) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
+  location.reload();
+}
+
+export function takeSignOutReason() {
+  const reason = sessionStorage.getItem(SIGN_OUT_REASON_KEY) ?? "";
+  sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
+  return reason;
+}
+
+export function getMinSnapshotId() {
+  return BigInt(sessionStorage.getItem(MIN_SNAPSHOT_KEY) ?? 0);
+}
+
+/** @param {bigint} snapshotId */
+export function raiseMinSnapshotId(snapshotId) {
+  if (snapshotId > getMinSnapshotId()) {
+    sessionStorage.setItem(MIN_SNAPSHOT_KEY, String(snapshotId));
+  }
+}
+
+/**
+ * @param {string} token
+ * @returns {Claims | null}
+ */
+function parseClaims(token) {
+  const payload = /^[\w-]+\.([\w-]+)\.[\w-]+$/.exec(token)?.[1] ?? "";
+  try {
+    const binary = atob(payload.replaceAll("-", "+").replaceAll("_", "/"));
+    const bytes = Uint8Array.from(binary, (character) => character.charCodeAt(0));
+    const claims = JSON.parse(new TextDecoder().decode(bytes));
+    return typeof claims.role === "string" ? claims : null;
+  } catch {
+    return null;
+  }
+}
