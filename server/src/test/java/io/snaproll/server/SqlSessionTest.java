@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -105,6 +106,45 @@ class SqlSessionTest {
       waitUntil(() -> listPins(node).isEmpty(), TIMEOUT);
       query(committed, "SET snaproll.snapshot = " + snapshotId);
       assertRefused(committed, COUNT_SQL, "72000", "expired");
+    }
+  }
+
+  @Test
+  void aPreparedStatementFollowsTheSchema() throws Exception {
+    try (SqlNode node = new SqlNode(directory, 600_000, 50);
+        Connection connection = SqlNode.connect(node.port, "prepareThreshold=1")) {
+      String countSql = "SELECT SUM(sale_count) FROM revenue GROUP BY currency ORDER BY 1";
+      String columnsSql = "SELECT * FROM revenue";
+      List<String> counts = query(connection, countSql);
+      query(connection, columnsSql);
+      changeSchema(node, 0, "DROP MATERIALIZED VIEW revenue");
+      assertRefused(connection, countSql, "42P01", "the views are [shipments]");
+
+      changeSchema(
+          node,
+          1,
+          "CREATE MATERIALIZED VIEW revenue AS SELECT currency, COUNT(*) AS sale_count FROM sales"
+              + " GROUP BY 1");
+      waitUntil(() -> isReadable(node, "revenue"), TIMEOUT);
+      assertThat(query(connection, countSql)).isEqualTo(counts);
+      assertRefused(connection, columnsSql, "0A000", "prepare it again");
+    }
+  }
+
+  private static void changeSchema(SqlNode node, int baseVersion, String ddl) throws IOException {
+    try (RawHttpClient client = new RawHttpClient(node.httpPort)) {
+      client.send(
+          RawHttpClient.formatPost(
+              "/v1/schema", "{\"base_version\":%d,\"ddl\":\"%s\"}".formatted(baseVersion, ddl)));
+      RawHttpClient.Response response = client.readResponse();
+      assertThat(response.status()).as(response.body()).isEqualTo(200);
+    }
+  }
+
+  private static boolean isReadable(SqlNode node, String view) throws IOException {
+    try (RawHttpClient client = new RawHttpClient(node.httpPort)) {
+      client.send(RawHttpClient.formatGet("/v1/rollups/" + view));
+      return client.readResponse().status() == 200;
     }
   }
 
