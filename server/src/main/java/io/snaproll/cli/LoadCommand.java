@@ -3,14 +3,12 @@ package io.snaproll.cli;
 import io.snaproll.load.FileLoader;
 import io.snaproll.verify.NodeClient;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.List;
-import me.tongfei.progressbar.DelegatingProgressBarConsumer;
-import me.tongfei.progressbar.ProgressBar;
-import me.tongfei.progressbar.ProgressBarBuilder;
-import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,8 +21,6 @@ import picocli.CommandLine.Parameters;
         "Loads CSV, JSON Lines or Parquet files. Run it again to continue after a failure.")
 @SuppressWarnings("NullAway.Init")
 final class LoadCommand extends BaseCommand {
-  private static final int BAR_WIDTH = 79;
-
   @Mixin private final UrlOption urlOption = new UrlOption();
 
   @Option(names = "--table", paramLabel = "T", required = true, description = "Table of the rows.")
@@ -62,7 +58,7 @@ final class LoadCommand extends BaseCommand {
     NodeClient client = urlOption.createClient();
     String result;
     try (ProgressBar bar = createProgressBar(totalBytes)) {
-      FileLoader loader = new FileLoader(client, table, files, timeZone, bar::stepTo);
+      FileLoader loader = new FileLoader(client, table, files, timeZone, bar::draw);
       try {
         loader.load(!reload);
       } catch (IOException e) {
@@ -71,7 +67,7 @@ final class LoadCommand extends BaseCommand {
                 .formatted(e.getMessage(), loader.describeResult()),
             e);
       }
-      bar.stepTo(totalBytes);
+      bar.draw(totalBytes);
       result = loader.describeResult();
     }
     getOut().println(result);
@@ -82,27 +78,6 @@ final class LoadCommand extends BaseCommand {
   @SuppressWarnings("SystemConsoleNull")
   private ProgressBar createProgressBar(long totalBytes) {
     boolean visible = System.console() != null && System.console().isTerminal();
-    return new ProgressBarBuilder()
-        .setTaskName(table)
-        .setInitialMax(totalBytes)
-        .setUnit(" MB", 1_000_000)
-        .setStyle(ProgressBarStyle.ASCII)
-        .setUpdateIntervalMillis(250)
-        .setConsumer(
-            new DelegatingProgressBarConsumer(
-                line -> {
-                  if (visible) {
-                    getErr().printf("\r%s", line);
-                  }
-                },
-                BAR_WIDTH) {
-              @Override
-              public void close() {
-                if (visible) {
-                  getErr().println();
-                }
-              }
-            })
-        .build();
+    return new ProgressBar(visible ? getErr() : new PrintWriter(Writer.nullWriter()), totalBytes);
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.load;
 
+import static io.snaproll.verify.DuckDb.convertError;
 import static io.snaproll.verify.Sql.quoteName;
 import static io.snaproll.verify.Sql.quotePath;
 import static io.snaproll.verify.Sql.quoteText;
@@ -175,11 +176,6 @@ final class ParquetChunkReader implements ChunkReader {
                 : file + ": row " + (firstRowNumber + Arrays.binarySearch(starts, (int) line)),
         starts[starts.length - 1],
         (long) ((double) rowCount / totalRowCount * Files.size(file)));
-  }
-
-  private static IOException convertError(SQLException failure) {
-    return new IOException(
-        String.valueOf(failure.getMessage()).lines().findFirst().orElse(""), failure);
   }
 
   private static void closeConnection(Connection connection) throws IOException {

@@ -23,7 +23,7 @@ import java.util.concurrent.Future;
 import org.duckdb.DuckDBConnection;
 
 /** A private in-memory DuckDB in UTC that loads no extension. One thread uses it. */
-final class DuckDb implements AutoCloseable {
+public final class DuckDb implements AutoCloseable {
   private static final int MAX_ERROR_LENGTH = 600;
   private static final int MIB_PER_THREAD = 256;
 
@@ -137,7 +137,7 @@ final class DuckDb implements AutoCloseable {
   }
 
   /** Keeps the line that states the cause: the driver prefixes another, and DuckDB appends SQL. */
-  private static IOException convertError(SQLException error) {
+  public static IOException convertError(SQLException error) {
     String message =
         String.valueOf(error.getMessage()).replaceFirst("^.*pending query result\\s+Error: ", "");
     String cause = message.lines().findFirst().orElse("");

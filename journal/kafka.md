@@ -1,0 +1,46 @@
+# Kafka ingest
+
+## Offsets
+
+Offsets in Kafka's own store cannot be committed atomically with a lake's entry, and a paused consumer can write after it has lost its
+partition. Idempotency keys do not help, because the next consumer cuts other batches. So an offset is a
+[cursor](loading.md) that moves in the same entry as its rows, if it is still where they began. The consumer group only divides the
+work, and every failure has one recovery: drop the uncommitted rows and seek to the cursors.
+
+Assigning partitions from the lake's membership would avoid the group, but every ingest node would need the same options. Not built.
+
+The consumer API does not expose topic ids, and continues in a recreated topic that has grown past the old offset. So the cursor has the id,
+and the admin client checks it after each fetch and before its commit. The cursor also passes transaction markers:
+otherwise retention on an idle topic deletes the marker, and a partition that lost nothing stops.
+
+A skip is a mark on the cursor at one offset. A node option would need a restart and would stay in the configuration.
+
+## Versions
+
+"The version is the LSN" is wrong in two cases, both found by reasoning:
+
+- A transaction that is open during the snapshot commits changes whose LSN is below the snapshot's. They would lose to its rows.
+- Incremental snapshot reads can lack an LSN, and so does a tombstone whose delete was compacted away.
+
+Version 0 for snapshot rows fixes the first, but a second snapshot would then lose to every earlier change. Numbering all events by their order fixes both,
+but lets the changes that a restarted connector repeats undo later ones for a while. `SourceVersions` uses the position, and numbers
+only the events at or below a floor that snapshots raise.
+
+Without a schema, `"1234"` is both a decimal and the Base64 of another one, and a timestamp's unit is unknown. Both are refused, with the
+setting that removes the doubt. `PartitionReaderTest` has the recorded output of Debezium 3.7.1 on PostgreSQL 15; the MySQL records in the tests are written by hand.
+
+## Speed
+
+One thread fetches and parses the next commit while the last is in flight. It joins a poll's records into JSON Lines for the HTTP path's parser, and
+goes through them one by one only after an error. Debezium records are rewritten as such lines through a Jackson tree; the schema before the payload is compared as bytes and not parsed again.
+
+Measured as in [Loading files](loading.md#speed), with the broker on the same 6 vCPUs, 6 partitions, LZ4 and SASL:
+
+| events/s | run 1 | run 2 | run 3 | share of HTTP |
+| --- | --- | --- | --- | --- |
+| HTTP | 324,000 | 380,000 | 308,000 | |
+| JSON rows | 212,000 | 283,000 | 224,000 | 65, 75, 73% |
+| Debezium without schemas | 88,000 | 89,000 | 99,000 | 27, 23, 32% |
+
+Neither was profiled. The likely limit is the one thread, so decoding partitions in parallel is the next thing to try.
+A node without Kafka options loads no class of the Kafka client.
