@@ -30,7 +30,7 @@ public record Backfill(
   public static final long NOT_READY = Long.MAX_VALUE;
 
   /** A step covers at most about this many keys, which bounds its memory and its delay. */
-  public static final int STEP_ROW_COUNT = 50_000;
+  public static final int STEP_ROW_COUNT = 20_000;
 
   /** Returns the steps for a lake that has {@code totalRowCount} events. */
   public static int computeStepCount(long totalRowCount) {

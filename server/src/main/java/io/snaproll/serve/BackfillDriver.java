@@ -9,14 +9,17 @@ import java.util.concurrent.Executor;
 
 /**
  * On the leader, proposes the steps of the oldest active {@link Backfill}. A step follows only when
- * the previous one is visible, so the other views are never behind by more than one. The progress
- * is in the log, so any leader continues it. State belongs to its executor.
+ * the previous one is visible, so the other views wait for few rows. The progress is in the log, so
+ * any leader continues it. State belongs to its executor.
  */
 public final class BackfillDriver {
-  private static final long TICK_MILLIS = 50;
+  private static final long TICK_MILLIS = 20;
 
   /** Lets the requests that were validated before the view was created commit without a retry. */
   private static final long FIRST_STEP_DELAY_MILLIS = 1_000;
+
+  /** A peer reports its progress only with its heartbeat, which is rarer than steps are. */
+  private static final int MAX_REPLICA_LAG_STEP_COUNT = 3;
 
   /** A replica that takes longer for a step is recovering, and sets no pace. */
   private static final long MAX_REPLICA_DELAY_MILLIS = 1_000;
@@ -91,12 +94,13 @@ public final class BackfillDriver {
     if (backfill.stepSnapshotIds().isEmpty()) {
       return elapsedMillis >= FIRST_STEP_DELAY_MILLIS;
     }
-    long stepSnapshotId = backfill.stepSnapshotIds().getLast();
-    return ServeService.getVisibleSnapshotId(cluster) >= stepSnapshotId
+    List<Long> stepIds = backfill.stepSnapshotIds();
+    long earlierStepId = stepIds.get(Math.max(0, stepIds.size() - MAX_REPLICA_LAG_STEP_COUNT));
+    return ServeService.getVisibleSnapshotId(cluster) >= stepIds.getLast()
         && (elapsedMillis >= MAX_REPLICA_DELAY_MILLIS
             || cluster.state().getMembership().members().stream()
                 .mapToLong(member -> cluster.peers().getServeProgress(member).snapshotId())
-                .allMatch(snapshotId -> snapshotId < 0 || snapshotId >= stepSnapshotId));
+                .allMatch(snapshotId -> snapshotId < 0 || snapshotId >= earlierStepId));
   }
 
   private List<Backfill> listActiveBackfills() {
