@@ -26,7 +26,6 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description =
         "Runs the standard workload, checks the answers and finds the highest query rate.",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false,
     subcommands = {EventsCommand.class, TilesCommand.class, ReportCommand.class})

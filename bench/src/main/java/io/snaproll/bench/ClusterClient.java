@@ -52,16 +52,15 @@ final class ClusterClient implements EventSink, FinalStateCheck.Exporter, AutoCl
     servingClient.query(requestId + 1, probeTarget, snapshotId);
   }
 
-  /** The slices rotate over the nodes. */
+  /**
+   * The slices rotate over the nodes. The events have stopped, so later snapshots hold the same
+   * groups, and a large export may outlast the retention of {@code slice.snapshotId()}.
+   */
   @Override
   public List<String> exportSlice(FinalStateCheck.Slice slice) throws InterruptedException {
     String target =
-        "/v1/rollups/%s?format=csv&snapshot=%d&seller_id.gte=%d&seller_id.lte=%d"
-            .formatted(
-                slice.view().getName(),
-                slice.snapshotId(),
-                slice.minSellerId(),
-                slice.maxSellerId());
+        "/v1/rollups/%s?format=csv&seller_id.gte=%d&seller_id.lte=%d"
+            .formatted(slice.view().getName(), slice.minSellerId(), slice.maxSellerId());
     String csv = servingClient.query(slice.index(), target, slice.snapshotId()).body();
     // No value contains a comma or a quote, so quoting is optional and carries no information.
     return csv.replace("\"", "").lines().toList();

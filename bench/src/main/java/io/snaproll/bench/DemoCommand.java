@@ -27,11 +27,10 @@ import tools.jackson.databind.JsonNode;
     name = "demo",
     description =
         "Streams marketplace events into a local cluster, opens its dashboard and verifies it.",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false)
 final class DemoCommand implements Callable<Integer> {
-  private static final int NODE_COUNT = 3;
+  private static final int DEMO_CLUSTER_SIZE = 3;
   private static final int HISTORY_EVENT_COUNT = 100_000;
   private static final int EVENT_RATE = 200;
   private static final int REQUEST_RATE = 4;
@@ -64,14 +63,14 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    List<URI> nodeUrls = ProcessGroup.listFreeNodeUrls(firstPort, NODE_COUNT);
+    List<URI> nodeUrls = ProcessGroup.listFreeNodeUrls(firstPort, DEMO_CLUSTER_SIZE);
     RunMonitor monitor = new RunMonitor();
     Marketplace marketplace = DemoEvents.createMarketplace(LocalDate.now(ZoneOffset.UTC));
     try (ProcessGroup processes = new ProcessGroup(monitor);
         ClusterClient cluster =
             new ClusterClient(ClusterEndpoints.createForLocalCluster(nodeUrls), marketplace)) {
       Path clusterDirectory = directory == null ? processes.getDirectory() : directory;
-      out.printf("Starting %d nodes in %s...%n", NODE_COUNT, clusterDirectory);
+      out.printf("Starting %d nodes in %s...%n", DEMO_CLUSTER_SIZE, clusterDirectory);
       processes.startServer(
           "cluster",
           new ProcessBuilder(

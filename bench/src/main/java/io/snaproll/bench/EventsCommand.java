@@ -23,7 +23,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "events",
     description = "Sends and records the events of a distributed run.",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false)
 final class EventsCommand implements Callable<Integer> {

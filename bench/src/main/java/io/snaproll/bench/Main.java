@@ -12,8 +12,10 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 
 /** The entry point of {@code snaproll bench} and {@code snaproll demo}. */
@@ -35,6 +37,14 @@ public final class Main {
   private static final Duration SIGNAL_GRACE_PERIOD = Duration.ofMillis(200);
 
   private static volatile boolean isShuttingDown;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Prints this help.")
+  @SuppressWarnings("UnusedVariable")
+  private boolean isHelpRequested;
 
   private Main() {}
 

@@ -34,7 +34,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "report",
     description = "Adds up the recordings of a distributed run and checks their answers.",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false)
 final class ReportCommand implements Callable<Integer> {

@@ -25,7 +25,6 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "tiles",
     description = "Sends and records one share of the tiles of a distributed run.",
-    mixinStandardHelpOptions = true,
     showDefaultValues = true,
     sortOptions = false)
 final class TilesCommand implements Callable<Integer> {
