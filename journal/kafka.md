@@ -42,5 +42,7 @@ Measured as in [Loading files](loading.md#speed), with the broker on the same 6 
 | JSON rows | 212,000 | 283,000 | 224,000 | 65, 75, 73% |
 | Debezium without schemas | 88,000 | 89,000 | 99,000 | 27, 23, 32% |
 
-Neither was profiled. The likely limit is the one thread, so decoding partitions in parallel is the next thing to try.
+A second series on the same loaded cores gave 140,000, 221,000 and 300,000 for JSON rows against 225,000, 306,000 and 314,000 over HTTP: 62, 72 and 95%.
+
+Neither format was profiled. The likely limit is the one thread, so decoding partitions in parallel is the next thing to try.
 A node without Kafka options loads no class of the Kafka client.

@@ -49,6 +49,8 @@ result without a message: with every field quoted, an empty cell is the empty st
 | CSV with gzip | 243,000 | 553,000 | 295,000 | 75, 145, 96% |
 | Parquet | 187,000 | 273,000 | 244,000 | 58, 72, 79% |
 
+A second series gave 83,000, 242,000 and 311,000 for Parquet against 225,000, 306,000 and 314,000 over HTTP: 37, 79 and 99%.
+
 ```sh
 ./mvnw -pl acceptance test -Dtest=SourcesBenchmark -Dorders=4000000    # the rates are in acceptance/target/surefire-reports
 ```
