@@ -51,6 +51,10 @@ abstract sealed class RowFormatter implements RowSink permits JsonWriter, CsvWri
   final void startRows(RowLayout layout, DimensionValue[] newKeyValues) {
     keyValues = newKeyValues;
     firstKeyTag += 1L << Integer.SIZE;
+    if (firstKeyTag == 0) {
+      // After 2^32 results the tags repeat.
+      keyTexts.clear();
+    }
     ColumnType timeType = layout.timeType();
     if (timeType != null) {
       timeTexts =

@@ -2,6 +2,8 @@ package io.snaproll.query;
 
 import static io.snaproll.query.IntegerText.WORDS;
 
+import java.util.Arrays;
+
 /**
  * A direct-mapped cache of short texts. An entry is a tag and three words, which are quicker to
  * copy than an array; the last byte is the text's length. One thread owns it.
@@ -33,6 +35,10 @@ public final class TextCache {
     WORDS.set(target, offset + Long.BYTES, entries[index + 2]);
     WORDS.set(target, offset, entries[index + 1]);
     return offset + (int) (lastWord >>> LENGTH_SHIFT);
+  }
+
+  void clear() {
+    Arrays.fill(entries, 0);
   }
 
   /** Stores the text from {@code start} up to {@code end}, unless it is too long. */

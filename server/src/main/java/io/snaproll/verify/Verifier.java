@@ -70,7 +70,8 @@ public final class Verifier {
       long snapshotId = pin.getSnapshotId();
       SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
       try (var downloads =
-              new AnswerDownloads(client, snapshot.listReadableViews(), snapshotId, directory);
+              new AnswerDownloads(
+                  client, selectViews(snapshot, snapshotId), snapshotId, directory);
           DuckDb database = new DuckDb()) {
         database.limitMemory(memoryLimitMib, directory.resolve("spill"));
         StoredZones.install(database, snapshot.getSchema().zones());
@@ -81,6 +82,20 @@ public final class Verifier {
       deleteDirectory(directory);
       Runtime.getRuntime().removeShutdownHook(cleanup);
     }
+  }
+
+  /** A view that became ready after the snapshot has no answer at it. */
+  private List<View> selectViews(SnapshotSql snapshot, long snapshotId) throws IOException {
+    List<View> views = snapshot.listReadableViews();
+    for (View view : lake.schema().views()) {
+      if (views.stream().noneMatch(readable -> readable.id() == view.id())) {
+        log.printf("%s: skipped, because it was not ready at snapshot %d%n", view, snapshotId);
+      }
+    }
+    if (views.isEmpty()) {
+      throw new IOException("no view can be compared at snapshot " + snapshotId);
+    }
+    return views;
   }
 
   private Report compareViews(

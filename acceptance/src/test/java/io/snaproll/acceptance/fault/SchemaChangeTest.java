@@ -87,7 +87,7 @@ class SchemaChangeTest {
     }
     amendments.join();
     assertProblem(client.queryRollup("channel_revenue?tag=before"), 404, "its first snapshot is");
-    assertVerified("--tag", "before");
+    assertThat(assertVerified("--tag", "before")).contains("channel_revenue: skipped");
     assertThat(assertVerified()).contains("channel_revenue: comparing", "payout_totals: comparing");
 
     String rows = client.queryRollup("channel_revenue?group_by=channel,is_early").getRows();
