@@ -24,6 +24,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,13 +123,15 @@ public final class NodeProcess {
             .addKeyValue("roles", self.roles())
             .addKeyValue("version", NodeProcess.class.getPackage().getImplementationVersion())
             .log("Listening");
-        awaitSignal(stopped);
+        AtomicBoolean drained = new AtomicBoolean();
+        awaitSignal(stopped, drained);
         LOG.info("Shutting down");
         if (kafka != null) {
           kafka.close();
         }
         node.beginShutdown();
         server.drain(DRAIN_TIMEOUT);
+        drained.set(true);
       }
     }
     node.findMerge().ifPresent(MergeService::close);
@@ -149,14 +152,17 @@ public final class NodeProcess {
     return kafka;
   }
 
-  private static void awaitSignal(CountDownLatch stopped) throws InterruptedException {
+  /** After the drain only background work is left, which survives being cut off as in a crash. */
+  private static void awaitSignal(CountDownLatch stopped, AtomicBoolean drained)
+      throws InterruptedException {
     CountDownLatch signalled = new CountDownLatch(1);
     Runnable hook =
         () -> {
           signalled.countDown();
-          boolean clean =
-              Uninterruptibles.awaitUninterruptibly(stopped, DRAIN_TIMEOUT.plus(CLOSE_TIMEOUT));
-          Runtime.getRuntime().halt(clean ? 0 : 1);
+          if (!Uninterruptibles.awaitUninterruptibly(stopped, DRAIN_TIMEOUT.plus(CLOSE_TIMEOUT))) {
+            LOG.warn("Exiting before every thread has stopped");
+          }
+          Runtime.getRuntime().halt(drained.get() ? 0 : 1);
         };
     Runtime.getRuntime().addShutdownHook(new Thread(hook, "shutdown"));
     signalled.await();
