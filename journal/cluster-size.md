@@ -108,7 +108,9 @@ simulation had no check for it; the new one fails at 2 of 700 seeds without the 
 The first run on 2 vCPUs of a busy guest, at 5196daf, took 27 minutes and failed two of its three clusters.
 
 - With `--replicas 2`, a node exited with code 1 after SIGTERM. Its drain took the whole 10 s, and its threads did not stop in another
-  10 s, probably for their low priority. The checker then ended the run and reported the writes in flight as unresolved. The code is now 0 once the drain
+  10 s, probably for their low priority. The checker then ended the run and reported the writes in flight as unresolved.
+  It also reported `LOST_WRITE`, because it skipped its final reads: the last answer named snapshot 10238, and 10248 was committed 340 ms after that one.
+  The lake had every entry up to 10255, and the files of entries 10225 to 10255 matched their checksums. The code is now 0 once the drain
   has ended, because the remaining work is on derived data.
 - With six cold nodes, three answers in the first seconds omitted a commit that was over 10 s old. The processors were saturated, which is not the normal
   load of that guarantee. This cluster is now skipped below 3 processors, and is unchanged above. Backpressure counts rows, not time, so it

@@ -197,4 +197,4 @@ first top 10 would take over half a second. The times are for a snapshot 60 s ol
 
 Top 10 of equal sellers was not changed. `RollupBenchmark` with a skew of 0 does not reproduce that
 case, because its Zipf traffic makes some sellers stand out: three seeded runs gave 0.6-0.9 ms for
-7 days both before and after this round, and 1.3-2.9 ms before and 1.0-2.9 ms after for 30 days.
+7 days both before and after these changes, and 1.3-2.9 ms before and 1.0-2.9 ms after for 30 days.
