@@ -111,7 +111,7 @@ The first run on 2 vCPUs of a busy guest, at 5196daf, took 27 minutes and failed
   10 s, probably for their low priority. The checker then ended the run and reported the writes in flight as unresolved.
   It also reported `LOST_WRITE`, because it skipped its final reads: the last answer named snapshot 10238, and 10248 was committed 340 ms after that one.
   The lake had every entry up to 10255, and the files of entries 10225 to 10255 matched their checksums. The code is now 0 once the drain
-  has ended, because the remaining work is on derived data.
+  has ended, because the remaining work is on derived data. With 3 or more processors, the tests still fail if a thread does not stop in time.
 - With six cold nodes, three answers in the first seconds omitted a commit that was over 10 s old. The processors were saturated, which is not the normal
-  load of that guarantee. This cluster is now skipped below 3 processors, and is unchanged above. Backpressure counts rows, not time, so it
-  did not engage at 2,000 events/s; a limit on the age of the oldest invisible commit was not tried.
+  load of that guarantee. Skipping the cluster on small machines was tried and reverted: it also drops the checks that passed, and hides a weakness. Backpressure
+  counts rows, not time, so it did not engage at 2,000 events/s. **This is not fixed**; a limit on the age of the oldest invisible commit is the next thing to try.

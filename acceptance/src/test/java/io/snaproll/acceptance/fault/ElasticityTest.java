@@ -3,7 +3,6 @@ package io.snaproll.acceptance.fault;
 import static io.snaproll.acceptance.Fixtures.assertClean;
 import static io.snaproll.acceptance.Fixtures.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
@@ -30,7 +29,6 @@ class ElasticityTest {
   private static final int EVENT_RATE = Integer.getInteger("snaproll.elasticity.events", 2_000);
   private static final int QUERY_RATE = Integer.getInteger("snaproll.elasticity.queries", 200);
   private static final int SNAPSHOTS_PER_STEP = 50;
-  private static final int MAX_NODES_PER_PROCESSOR = 2;
 
   @ParameterizedTest(name = "replicas={0}, roles={1}")
   @CsvSource(
@@ -41,16 +39,12 @@ class ElasticityTest {
         "2; ingest ingest merge merge serve serve"
       })
   void keepsEveryPromiseWhileNodesLeaveAndJoin(String replicas, String roles) {
-    List<String> nodeRoles = List.of(roles.split(" "));
-    assumeTrue(
-        nodeRoles.size() <= MAX_NODES_PER_PROCESSOR * Runtime.getRuntime().availableProcessors(),
-        "the checker's limit of 10 s for visibility holds only under normal load");
     Cluster.Builder builder =
         Cluster.builder("elasticity-" + replicas)
             .setReplicas(replicas)
             .setRetention(Duration.ofSeconds(10))
             .addJavaOptions(List.of("-Xmx2g"));
-    nodeRoles.forEach(builder::addNode);
+    List.of(roles.split(" ")).forEach(builder::addNode);
     try (Cluster cluster = builder.startCluster();
         Workload workload =
             Workload.startWorkload(cluster, new Workload.Options(7, EVENT_RATE, QUERY_RATE, 500))) {
