@@ -91,6 +91,23 @@ Each attempt by itself, one run:
 I expected the aggregate to cost in proportion to the groups. With more than two threads and millions of groups it costs about
 500 ns for every input row, and events in time order did not lower that.
 
+## Large views on a node that lacks shards
+
+Such a node builds an export in memory. With `--replicas 2` and 8 GiB heaps it refused 39M groups with 422, so nothing was compared.
+The answer is now downloaded in ranges whose boundaries come from the recompute, and concatenated, so the comparison is unchanged.
+On 6M uniform events, 3.1M groups and `--replicas 1`, with all nodes on 10 cores that other work shared:
+
+| nodes, heap | one export | parts of 1M groups | parts of 250,000 groups (kept) |
+| --- | --- | --- | --- |
+| 4, 2 GiB | 5.3 to 7.0 s | 7.8 to 8.8 s | |
+| 4, 640 MiB | 422 | | 11.0 s |
+| 4, 512 MiB | the node ran out of memory | 9.0 s | |
+| 10, 200 MiB | | the node ran out of memory | 11.9 and 13.5 s |
+
+The first plan was to request the whole view and split it after a 422. But the node that merges receives the other nodes' rows before it
+counts them, and can run out of memory instead. So the whole view is requested only from a node with every shard, or for a table
+of at most 250,000 events. The cost is that parts do not overlap with the recompute.
+
 ## Details that a simple query gets wrong
 
 - A user column named `file_row_number` or `file_index` hides DuckDB's virtual column. Renaming the columns by position in the

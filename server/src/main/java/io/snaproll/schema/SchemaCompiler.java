@@ -21,6 +21,11 @@ final class SchemaCompiler {
   private static final Pattern ADD_COLUMN =
       Pattern.compile(
           "ALTER TABLE " + NAME + " ADD COLUMN (.+)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
+  /** Matches the start of a second action, such as {@code , ADD}, but not {@code DECIMAL(9,2)}. */
+  private static final Pattern NEXT_ACTION =
+      Pattern.compile(", ?(ADD|ALTER|DROP|RENAME) ", Pattern.CASE_INSENSITIVE);
+
   private static final Pattern DROP_VIEW =
       Pattern.compile("DROP MATERIALIZED VIEW " + NAME, Pattern.CASE_INSENSITIVE);
 
@@ -98,6 +103,11 @@ final class SchemaCompiler {
   }
 
   private void addColumn(String tableName, String columnSql) {
+    if (NEXT_ACTION.matcher(columnSql).find()) {
+      throw new SchemaException(
+          "ALTER TABLE %s has more than one action in %s; use one statement for each column"
+              .formatted(tableName, ValueText.quote("ADD COLUMN " + columnSql)));
+    }
     Table table =
         tables.stream()
             .filter(candidate -> candidate.name().equalsIgnoreCase(tableName))

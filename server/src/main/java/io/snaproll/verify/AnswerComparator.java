@@ -156,7 +156,7 @@ final class AnswerComparator {
   }
 
   /** Prints a time in ISO 8601, with every digit that DuckDB prints. */
-  private static String formatText(Column dimension) {
+  static String formatText(Column dimension) {
     String text =
         switch (dimension.type().kind()) {
           case TIMESTAMP, TIMESTAMPTZ ->

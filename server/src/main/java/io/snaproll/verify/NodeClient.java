@@ -54,6 +54,11 @@ public final class NodeClient {
       @Nullable Long visibleSnapshotId,
       List<Node> nodes,
       List<Shard> shards) {
+    /** Returns the number of shards on the node that replied. */
+    long countOwnShards() {
+      return shards.stream().filter(shard -> shard.nodeId.equals(nodeId)).count();
+    }
+
     /** A member of the cluster. */
     public record Node(
         String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
@@ -80,6 +85,15 @@ public final class NodeClient {
 
     /** The DDL that leads to {@code version}. */
     public record Change(int version, long snapshotId, String ddl) {}
+  }
+
+  /** A 422 response, with which a node refuses an export that does not fit its memory. */
+  static final class UnprocessableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnprocessableException(String message) {
+      super(message);
+    }
   }
 
   private final URI url;
@@ -175,12 +189,16 @@ public final class NodeClient {
     return http.sendAsync(request.build(), BodyHandlers.ofString());
   }
 
-  /** Writes a view at one snapshot to {@code target} as CSV. Returns only if the file is whole. */
-  void downloadRollup(String viewName, List<String> groupBy, long snapshotId, Path target)
+  /**
+   * Writes a view at one snapshot to {@code target} as CSV. {@code filters} is appended to the
+   * query string. Returns only if the file is whole.
+   */
+  void downloadRollup(
+      String viewName, List<String> groupBy, long snapshotId, String filters, Path target)
       throws IOException, InterruptedException {
     String path =
-        "/v1/rollups/%s?snapshot=%d&format=csv&group_by=%s"
-            .formatted(viewName, snapshotId, String.join(",", groupBy));
+        "/v1/rollups/%s?snapshot=%d&format=csv&group_by=%s%s"
+            .formatted(viewName, snapshotId, String.join(",", groupBy), filters);
     BodyHandler<String> handler =
         head ->
             head.statusCode() == 200
@@ -213,9 +231,10 @@ public final class NodeClient {
         return response;
       }
       if ((status != 429 && status != 503) || System.nanoTime() - deadlineNanos > 0) {
-        throw new IOException(
+        String message =
             "%s %s returned %d: %s"
-                .formatted(request.method(), request.uri(), status, describeError(response)));
+                .formatted(request.method(), request.uri(), status, describeError(response));
+        throw status == 422 ? new UnprocessableException(message) : new IOException(message);
       }
       Thread.sleep(RETRY_INTERVAL);
     }

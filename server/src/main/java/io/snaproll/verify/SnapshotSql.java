@@ -70,6 +70,11 @@ public final class SnapshotSql {
     return selectTable(table, lake.store()::locate).formatCreateView();
   }
 
+  /** Returns the rows of the table's event files, an upper bound of the groups of its views. */
+  long countStoredRows(Table table) {
+    return selectTable(table, key -> key).sources().stream().mapToLong(Source::rowCount).sum();
+  }
+
   /** {@code locator} turns the key of a file into the path that DuckDB reads. */
   TableSql selectTable(Table table, UnaryOperator<String> locator) {
     List<Source> sources = new ArrayList<>();

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,8 @@ public final class Verifier {
   public Report verifySnapshot(@Nullable Long requestedId)
       throws IOException, InterruptedException {
     DuckDb.startLoading();
-    String servedLakeId = client.fetchStatus().lakeId();
+    NodeClient.Status status = client.fetchStatus();
+    String servedLakeId = status.lakeId();
     if (!lake.config().lakeId().equals(servedLakeId)) {
       throw new IOException(
           "%s serves lake_id %s, but %s has lake_id %s"
@@ -69,9 +71,15 @@ public final class Verifier {
     try (SnapshotPin pin = new SnapshotPin(client, requestedId, log)) {
       long snapshotId = pin.getSnapshotId();
       SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
+      // A node that lacks a shard cannot stream an export: it first collects the other nodes' rows.
+      boolean hasEveryShard = status.countOwnShards() == lake.config().shardCount();
+      Predicate<View> isPrefetched =
+          view ->
+              hasEveryShard
+                  || snapshot.countStoredRows(view.table()) <= AnswerDownloads.MAX_PART_GROUP_COUNT;
       try (var downloads =
               new AnswerDownloads(
-                  client, selectViews(snapshot, snapshotId), snapshotId, directory);
+                  client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory);
           DuckDb database = new DuckDb()) {
         database.limitMemory(memoryLimitMib, directory.resolve("spill"));
         StoredZones.install(database, snapshot.getSchema().zones());
@@ -128,7 +136,8 @@ public final class Verifier {
           log.printf("%s: comparing by %s%n", view, names);
           int maxListedCount = MAX_LISTED_DIFFERENCE_COUNT - differences.size();
           Comparison result =
-              comparator.compareAnswer(view, dimensions, answer.awaitFile(), maxListedCount);
+              comparator.compareAnswer(
+                  view, dimensions, answer.awaitFile(database), maxListedCount);
           groupCount += dimensions.equals(view.dimensions()) ? result.groupCount() : 0;
           differenceCount += result.differenceCount();
           differences.addAll(result.differences());

@@ -55,6 +55,8 @@ class SchemaChangeTest {
           ALTER TABLE t ADD COLUMN c BIGINT PRIMARY KEY        | cannot have NOT NULL
           ALTER TABLE t ADD COLUMN c BIGINT DEFAULT 1          | DEFAULT 1 is not supported
           ALTER TABLE t ADD COLUMN c BIGINT, d BIGINT          | unsupported SQL
+          ALTER TABLE t ADD COLUMN c INT, ADD COLUMN d INT     | use one statement for each column
+          ALTER TABLE t ADD COLUMN c DECIMAL(9,2),add d INT    | use one statement for each column
           ALTER TABLE t ADD COLUMN c DOUBLE                    | DOUBLE
           ALTER TABLE t ADD COLUMN TS BIGINT                   | name TS is used twice
           ALTER TABLE u ADD COLUMN c BIGINT                    | table u does not exist
