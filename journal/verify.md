@@ -105,8 +105,9 @@ On 6M uniform events, 3.1M groups and `--replicas 1`, with all nodes on 10 cores
 | 10, 200 MiB | | the node ran out of memory | 11.9 and 13.5 s |
 
 The first plan was to request the whole view and split it after a 422. But the node that merges receives the other nodes' rows before it
-counts them, and can run out of memory instead. So the whole view is requested only from a node with every shard, or for a table
-of at most 250,000 events. The cost is that parts do not overlap with the recompute.
+counts them, and ran out of memory instead. So the whole view is requested only from a node with every shard, or for a table
+of at most 250,000 events. The cost is that parts do not overlap with the recompute. The merging node now also counts each part's rows on arrival: with 4 nodes of
+512 MiB, three exports of that view got 422 in 0.3 to 0.5 s, and `verify` was then clean in 8.8 s.
 
 ## Details that a simple query gets wrong
 

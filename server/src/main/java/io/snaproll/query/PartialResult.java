@@ -32,6 +32,22 @@ public final class PartialResult {
     return stream != null ? stream.partCount() : readRows().size();
   }
 
+  /** Returns the number of rows in the result of {@link #encode}, without decoding them. */
+  public static int readRowCount(byte[] encoded) {
+    return new ByteReader(encoded).readUnsignedInt();
+  }
+
+  /**
+   * Throws UNPROCESSABLE unless parts of {@code rowCount} rows in all fit in memory beside their
+   * merged copy.
+   */
+  public static void checkMergeable(Query query, long rowCount) {
+    int maxRowCount = Rows.computeMaxRowCount(query) / 2;
+    if (rowCount > maxRowCount) {
+      throw Rows.refuseRowCount(query, maxRowCount);
+    }
+  }
+
   /** Decodes the result of {@link #encode} for a query with the same text. */
   public static PartialResult decode(Query query, byte[] encoded) {
     ByteReader reader = new ByteReader(encoded);

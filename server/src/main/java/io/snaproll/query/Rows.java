@@ -49,6 +49,16 @@ final class Rows implements RowSink {
     return (int) Math.min(MAX_HEAP_BYTES / 4 / rowBytes, Integer.MAX_VALUE / 2 / width);
   }
 
+  static RequestException refuseRowCount(Query query, int maxRowCount) {
+    return new RequestException(
+        ErrorCode.UNPROCESSABLE,
+        ("the query needs more than %d rows in memory; narrow its filters, or use format=csv"
+                + " and an order that starts with %s on a node that has every shard")
+            .formatted(
+                maxRowCount,
+                query.view().dimensions().get(query.view().shardDimensionIndex()).name()));
+  }
+
   int size() {
     return size;
   }
@@ -147,13 +157,7 @@ final class Rows implements RowSink {
     if (times.length - size < rowCount) {
       int maxRowCount = computeMaxRowCount(query);
       if (rowCount > maxRowCount - size) {
-        throw new RequestException(
-            ErrorCode.UNPROCESSABLE,
-            ("the query needs more than %d rows in memory; narrow its filters, or use format=csv"
-                    + " and an order that starts with %s on a node that has every shard")
-                .formatted(
-                    maxRowCount,
-                    query.view().dimensions().get(query.view().shardDimensionIndex()).name()));
+        throw refuseRowCount(query, maxRowCount);
       }
       int capacity =
           Math.min(maxRowCount, size + Math.max(rowCount, size < 1 << 20 ? size : size / 2));

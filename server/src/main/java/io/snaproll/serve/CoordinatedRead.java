@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -46,7 +47,8 @@ final class CoordinatedRead {
   private record Attempt(
       Selection selection,
       Map<Member, BitSet> route,
-      Map<Member, Supplier<List<PartialResult>>> parts) {
+      Map<Member, Supplier<List<PartialResult>>> parts,
+      AtomicLong remoteRowCount) {
     List<Member> listPendingMembers() {
       return route.keySet().stream().filter(member -> !parts.containsKey(member)).toList();
     }
@@ -161,7 +163,7 @@ final class CoordinatedRead {
     if (route == null) {
       lastRefusal = RequestException.unavailable("a shard that the query needs has no replica");
     } else if (attempts.stream().noneMatch(attempt -> attempt.route().equals(route))) {
-      Attempt attempt = new Attempt(selection, route, new LinkedHashMap<>());
+      Attempt attempt = new Attempt(selection, route, new LinkedHashMap<>(), new AtomicLong());
       attempts.add(attempt);
       route.forEach((member, ids) -> readPart(attempt, member, ids));
       mergeIfComplete(attempt);
@@ -202,7 +204,7 @@ final class CoordinatedRead {
     } else {
       var request = context.remoteReads().read(member, queries, ids, snapshotId);
       remoteRequests.add(request);
-      part = request.thenApply(encoded -> () -> RemoteReads.decode(queries, encoded));
+      part = request.thenApply(encoded -> admitRemotePart(attempt, encoded));
     }
     var _ =
         part.whenCompleteAsync(
@@ -223,6 +225,16 @@ final class CoordinatedRead {
               }
             },
             executor);
+  }
+
+  /** Refuses a part before the attempt's parts can fill the heap. Runs on any thread. */
+  private Supplier<List<PartialResult>> admitRemotePart(Attempt attempt, List<byte[]> encoded) {
+    for (int i = 0; i < encoded.size(); i++) {
+      long rowCount =
+          attempt.remoteRowCount().addAndGet(PartialResult.readRowCount(encoded.get(i)));
+      PartialResult.checkMergeable(queries.get(i), rowCount);
+    }
+    return () -> RemoteReads.decode(queries, encoded);
   }
 
   private void mergeIfComplete(Attempt attempt) {

@@ -114,6 +114,19 @@ final class QueryResultTest {
   }
 
   @Test
+  void refusesPartsThatWouldFillTheHeapBesideTheirMergedCopy() {
+    Query query = fixture.parser.parse("daily?format=csv");
+    int maxRowCount = Rows.computeMaxRowCount(query) / 2;
+    PartialResult.checkMergeable(query, maxRowCount);
+
+    RequestException error =
+        catchThrowableOfType(
+            RequestException.class, () -> PartialResult.checkMergeable(query, maxRowCount + 1));
+
+    assertThat(error.code()).isEqualTo(ErrorCode.UNPROCESSABLE);
+  }
+
+  @Test
   void jsonHasARowLimitAndCsvHasNone() {
     for (int group = 0; group <= 1_000_000; group++) {
       fixture.addRow(group / 1000, group % 1000, "USD", group);
