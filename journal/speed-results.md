@@ -1,10 +1,57 @@
 # Speed results
 
-Every run behind the published figures, on an otherwise idle guest with 32 vCPUs of an AMD EPYC and 125 GiB. At least
-48 GiB were touched first, because this guest supplies untouched pages slowly. In each run the sampled answers and the
+Every run behind the published figures, on guests with 32 vCPUs of an AMD EPYC and 125 GiB, newest first. At least
+28 GiB were touched first, because these guests supply untouched pages slowly. Unless noted, the sampled answers and the
 final state equalled the model, and `verify` was clean.
 
-## Highest passing rate
+## Highest passing rate of 962c582
+
+`bin/snaproll bench --start-rate 270000`, alternately, each build with its own generator, on an idle guest.
+
+| build | queries/s in runs 1, 2, 3 | node CPU per tile at that rate, us | page p99, ms | time that the vCPUs waited for the host, s |
+| --- | --- | --- | --- | --- |
+| b40ee7e | 202,867, 270,000, 280,800 | 47.8, 36.5, 38.1 | 50, 50, 68 | 312, 1.3, 1.1 |
+| 962c582 | 225,285, 260,689, 302,400 | 41.4, 38.5, 34.3 | 39, 34, 35 | 174, 7.7, 1.6 |
+
+The medians, 270,000 and 260,689, differ by less than either range, so no gain is shown. The host withheld CPU time in round 1.
+
+## One node of db60830
+
+On 14 vCPUs, beside the cluster of the next section on the same disk. Steps took 5 s, after a warm-up of 30 s (references: 10 s).
+
+| measure | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| Standard tiles/s: snaproll; PostgreSQL | 98,620; 21,280 | 106,206; 19,000 | 106,206; 20,520 |
+| Seller series/s: snaproll; Netty | 163,793; 206,896 | 176,896; 206,896 | 197,599; 223,448 |
+| CPU for a seller series, us: snaproll; Netty | 21.5; 17.2 | 18.5; 16.4 | 18.4; 16.1 |
+| Time that the vCPUs waited for the host, s | 100 | 137 | 15 |
+
+`--nodes 1 --drills query-overload --overload-rate 200000 --connections 15000` was refused as a usage error, so it has no result.
+
+## MinIO against the directory store
+
+db60830 on 18 vCPUs; MinIO shared the generator's 6. Latencies are in ms, from `--query-rate 20000 --duration 20s` after a warm-up of 30 s
+(MinIO: 15 s). Operations are 15 s of `/metrics`, over all nodes. The drills are `--warm-up 10s --duration 20s --drills empty-disk,kill-all`.
+A timeout ended all six drill runs during their final checks: `verify` did not finish, and the final state was seen to equal the model
+only on MinIO. No tile went unanswered on the other nodes or after readiness, and every pin and tag held.
+
+| measure | directory, runs 1, 2, 3 | MinIO, runs 1, 2, 3 |
+| --- | --- | --- |
+| Tile p99 | 2.46, 2.37, 2.44 | 3.68, 3.09, 2.84 |
+| Tile p99.9 | 8.1, 8.4, 8.6 | 8.5, 8.0, 6.9 |
+| Generator lag p99 | 0.70, 0.55, 0.54 | 1.94, 1.53, 1.39 |
+| Acknowledgement p50 | 12.1, 11.5, 12.1 | 22.5, 22.3, 20.3 |
+| Acknowledgement p99 | 25.4, 30.9, 25.6 | 52.7, 45.8, 41.5 |
+| Send to visible p99 | 31.1, 35.8, 32.7 | 63.0, 55.0, 54.1 |
+| `put` a second | 108, 108, 107 | 108, 107, 108 |
+| `put_if_absent` a second | 51, 51, 51 | 51, 51, 51 |
+| `get` a second | 378, 377, 378 | 443, 372, 373 |
+| `empty-disk`: ready, s | 12.1, 13.7, 11.4 | 16.1, 15.1, 14.4 |
+| `empty-disk`: the others' tile p99 | 3.4, 3.4, 3.1 | 4.3, 4.5, 4.9 |
+| `kill-all`: ready, s | 14.5, 13.8, 13.3 | 17.1, 17.8, 16.4 |
+| `kill-all`: backlog visible, s | 17.7, 17.0, 15.3 | 20.5, 21.0, 19.5 |
+
+## Highest passing rate of 6927e4b
 
 The builds ran alternately, both with the generator of 6927e4b: `bin/snaproll bench --launcher BUILD/bin/snaproll`, with
 `--start-rate 25000` for `baseline` (08836bc) and `--start-rate 250000` for 6927e4b.
@@ -116,12 +163,14 @@ An earlier PostgreSQL setup, on dense data of 90 days with smaller tiles, reache
 
 ## What is left
 
-300,000 tiles/s at the 88% utilization at which steps pass allows 35 µs of a node's CPU for each tile. The passing steps took 39 to 44.
+300,000 tiles/s at the 88% utilization at which steps pass allows 35 µs of a node's CPU for each tile. The best steps of 962c582
+took 34 to 41. The costs below are from the profiles in [point queries](point-queries.md).
 
-| cost at 217,000 tiles/s | µs for each tile | what could remove it |
+| cost at 220,000 tiles/s | µs for each tile | what could remove it |
 | --- | --- | --- |
-| Kernel and Netty | 20.6 | Little: the fixed-body server takes 16 to 17 near saturation, and io_uring gained nothing (`serving-path.md`). |
-| Parsing, execution and JSON | 11.3 | One table for each node instead of 64 shards' objects, which are usually cold; 7 KB of allocation for each tile. |
-| Write path and apply | 6.3 | Passing a node's own batches to merge without Parquet; the fixed costs of a commit. |
-| JIT | 3.2 | It still compiles after a minute. A warm-up before readiness would also remove the spike after a restart. The profiler's attachment may add to it. |
-| Scans, collections, others | 2.2 | |
+| Kernel and Netty | 22.5 to 25.1 | Little: the fixed-body server takes 16 to 17 near saturation, and io_uring gained nothing (`serving-path.md`). |
+| Execution and JSON | 7.4 to 9.5 | 3 µs are cache misses: one seller's series side by side in a page, or huge pages. |
+| Apply | 1.8 to 2.0 | One table for each node: an estimated 1 to 2 µs, together with execution. |
+| Rankings | 1.6 to 2.1 | |
+| Parsing | 1.2 to 1.6 | |
+| Ingest and merge | About 4, in the profile of 6927e4b | Passing a node's own batches to merge without Parquet; the fixed costs of a commit. |
