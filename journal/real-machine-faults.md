@@ -78,3 +78,56 @@ None of these gave a wrong answer.
   kernel and `/metrics` hung. B, with a pre-touched heap, had no such stall, but it also differs in build and replicas.
 - **Removing a member made the survivors' answers 1.2 to 3.0 s stale** in five of B's eight removals. In the worst case one survivor's merge stage
   did not advance for 3 s while it opened its new key buckets, although its log was current and its CPUs were not saturated. The cause is not known.
+
+## The repetition after the fixes
+
+The machines, the faults and the load were those of B, and for G those of C. These builds also have the new key index and the schema in the log.
+
+| run | commit | options | checked |
+| --- | --- | --- | --- |
+| E | db60830 | `--replicas 2` | 43.0M events, 1.4M tiles |
+| F | 7387ca7 | `--replicas all`; before the eighth fault, a column and a view over it were added | 43.1M events, 1.4M tiles |
+| G | db60830 | A directory, `--replicas 2` | 10.3M events, 0.5M tiles |
+
+No run had a violation, every node ended in the model's state, and no node exited on its own. `verify` exited 0, in F for the new view too, whose
+backfill ran through two partitions and a failover. E and F acknowledged about 80,000 events/s, outages included. Their clients
+stalled at times without a fault, probably behind the model thread as before, so the gaps are upper bounds: between faults the longest commit gap was 2.4 s in E and 1.6 s in F.
+
+Each cell is E / F.
+
+| fault | refused, % | commit gap, s | visibility gap, s | ready, s |
+| --- | --- | --- | --- | --- |
+| Partition from the peers, 14 s | 0 / 0* | 1.0 / 0.7 | 1.0 / 0.6 | 1.8 / 0.7 |
+| The same, 5 s | 0 / 0* | 0.1 / 0.2 | 0.2 / 0.5 | 0 / 0 |
+| The same, 14 s | 0* / 0 | 1.0 / 0.7 | 0.8 / 0.7 | 1.1 / 1.1 |
+| Partition from the store, 14 s | 0 / 0* | 0.2 / 2.3 | 0.3 / 2.3 | 2.2 / 1.9 |
+| The same | 0* / 0* | 1.7 / 2.1 | 1.5 / 2.1 | 2.7 / 5.9 |
+| Packets from the store lost, 14 s | 0 / 0 | 0.7 / 0.3 | 0.8 / 0.4 | 2.2 / 1.6 |
+| Packets to the peers lost, 14 s | 0* / 0* | 0.5 / 0.6 | 0.6 / 1.0 | 2.3 / 1.9 |
+| Packets from the peers lost, 14 s | 0* / 0* | 1.1 / 0.9 | 1.1 / 0.8 | 2.5 / 0.8 |
+| Partition from peers and store, 14 s | 0* / 2.17 | 1.1 / 2.4 | 1.1 / 2.8 | 3.1 / 3.2 |
+| 2% loss and 20 to 40 ms delay on every node, 14 s | 0 / 0 | 0.4 / 0.3 | 0.4 / 0.5 | 0.1 / 0.1 |
+| Pause, 14 s, with skewed clocks | 0* / 0.02* | 1.2 / 1.1 | 1.2 / 1.0 | 3.6 / 2.4 |
+| Power loss of one node, with the same clocks | 0.08* / 2.10* | 1.2 / 2.1 | 1.2 / 3.5 | 20.9 / 19.1 |
+| Store unreachable, 19 s | 0 / 0 | 20.1 / 19.2 | 20.1 / 19.1 | 1.5 / 1.3 |
+| Power loss of all nodes | | 20.7 / 22.6 | 19.6 / 19.1 | 17.7 / 18.3 |
+| Machine destroyed and replaced | 0.02 / 0.02* | 0.6 / 1.2 | 1.0 / 1.4 | 26 / 31 from the process's start |
+
+- **A deposed leader no longer removes healthy members.** After E, the leader was cut off from its peers and the store for 13 s. The log then had
+  one removal and one join, both its own.
+- **A leader without the store still stops commits, for 1.7 to 2.3 s** instead of 2.8 to 3.3, which fits its timeout of 2 s. All three times the
+  old leader then followed its successor, at most 0.7 s stale.
+- **The stall at a member's removal remains.** The survivors were 1.4 to 1.7 s stale in three of E's eight removals, and 1.2 to 4.0 s in five of F's eight.
+  The two worst, 3.7 and 4.0 s, came after the schema change, the first during its backfill. In that one both survivors had a current log and idle CPUs,
+  and their serve stage stood still for 3 s while they opened their new key buckets. The cause is still not known.
+- **After a power loss of all nodes, commits resume later**: after 21 to 23 s instead of 11 to 14 on MinIO, and after 15 to 19 s instead of 7 to 9.5 in G.
+  These builds restore the shards before they take events. The nodes were ready no later than before: after 18 s, and 15 to 19 s in G.
+- **G refused 6.2% of the reads between faults**, like D and unlike C, so the frequent maintenance of D was not the cause. In the two recoveries
+  that were examined, single nodes fell up to 5.6 s behind in turn for about 20 s after they were ready, and the leadership moved twice. Three cold JVMs shared 8 vCPUs; their CPU use was not recorded.
+
+## Schema changes under faults on one machine
+
+A separate client with its own recompute ran against three processes at 90f10f3, twice with `--replicas all` and twice with `2`. Under amendments, deletes
+and stale events on 300,000 keys, it made 176 changes that added columns and created, dropped and replaced views, also during their backfills. Meanwhile 56 faults
+killed or paused one node, or killed all, some with empty disks. All 18,299 answers, 4,259 of them at pins, equalled the recompute, and no backfill was stuck.
+It found one defect: `verify` reported success, without naming the views that it skipped, at a snapshot before all current views.

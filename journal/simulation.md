@@ -68,6 +68,10 @@ The range ran twice more, split over ten 8-core guests. At af2315c, which had ne
 99019 on the change log check, and 37564, 43231 and 99254 on readiness. At bf26179, which differs in production code only by
 the reordered announcement, all 100,000 passed: 2.07 million simulated seconds.
 
+At db60830, with streamed changes, drains and schema changes, all 100,000 passed at the first attempt, at 55 to 86 seeds/s on each of ten
+8-core guests: 2.10 million simulated seconds, 3.2 million acknowledged writes, 10.9 million checked answers, 255,000 failovers and
+12,000 completed drains. 940,000 of the answers, in 42,855 seeds, came from backfilled views, and 2,984 seeds had a backfill that overflowed.
+
 ## Removing the protections
 
 Each row is one mutation of the production code at commit 1ee7416. Each fails within the first 21 seeds.
