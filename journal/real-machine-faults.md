@@ -121,8 +121,8 @@ Each cell is E / F.
   The two worst, 3.7 and 4.0 s, came after the schema change, the first during its backfill. In that one both survivors had a current log and idle CPUs,
   and their serve stage stood still for 3 s while they opened their new key buckets. The cause is still not known.
 - **After a power loss of all nodes, commits resume later**: after 21 to 23 s instead of 11 to 14 on MinIO, and after 15 to 19 s instead of 7 to 9.5 in G.
-  These builds restore the shards before they take events. The nodes were ready no later than before: after 18 s, and 15 to 19 s in G.
-- **G refused 6.2% of the reads between faults**, like D and unlike C, so the frequent maintenance of D was not the cause. In the two recoveries
+  These builds restore the shards before they take events. The nodes were ready after 18 s, and 15 to 19 s in G, within the earlier ranges.
+- **G refused 6.2% of the reads between faults**, like D and unlike C, although it had the default maintenance interval. In the two recoveries
   that were examined, single nodes fell up to 5.6 s behind in turn for about 20 s after they were ready, and the leadership moved twice. Three cold JVMs shared 8 vCPUs; their CPU use was not recorded.
 
 ## Schema changes under faults on one machine
@@ -130,4 +130,4 @@ Each cell is E / F.
 A separate client with its own recompute ran against three processes at 90f10f3, twice with `--replicas all` and twice with `2`. Under amendments, deletes
 and stale events on 300,000 keys, it made 176 changes that added columns and created, dropped and replaced views, also during their backfills. Meanwhile 56 faults
 killed or paused one node, or killed all, some with empty disks. All 18,299 answers, 4,259 of them at pins, equalled the recompute, and no backfill was stuck.
-It found one defect: `verify` reported success, without naming the views that it skipped, at a snapshot before all current views.
+It found one defect: `verify` reported success, without naming the views that it skipped, at a snapshot before all current views. It now names them and exits 2.
