@@ -140,3 +140,17 @@ Three runs of `ingest-burst`, two with 19,000 connections and one with 17,000, e
 without the final checks. The last two had "Too many open files" and failed in reading a node's memory from `/proc`; the
 first one's message was not kept. The guess that a burst needs only its 2,000 open requests in sockets was wrong. So the
 `query-overload` runs with 4 cores and 17,000 or 19,000 connections, which preceded a burst, have no final check either.
+
+## Overload of one node
+
+At 23d33e3, one node of 4 cores with `--history-events 3000000 --event-rate 29000 --connections 15000 --query-rate 200000`, overloaded from its first query.
+Each cell has the three 10 s intervals of the warm-up, then the two after it. The final state equalled the model, and `verify` was clean.
+
+| run | 1,000 queries/s answered | refused | send to visible p99, s |
+| --- | --- | --- | --- |
+| 1 | 57, 104, 121; 136, 140 | 111,000, 49,299, 52,861; 0, 11,726 | 8.7, 15.7, 17.2; 0.7, 0.9 |
+| 2 | 71, 113, 126; 145, 133 | 90,037, 39,474, 0; 0, 0 | 8.7, 15.8, 16.6; 0.8, 0.8 |
+| 3 | 81, 125, 132; 154, 137 | 14,396, 0, 2,169; 0, 0 | 8.5, 15.7, 15.6; 0.7, 0.9 |
+
+A warm node works through 15,000 connections in about 100 ms, which is the threshold of the refusals, so most of the excess still times out in the client.
+The cold node also fell behind on events, and that backlog lasted until the pause after the warm-up.

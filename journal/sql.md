@@ -58,3 +58,9 @@ attached to the latter, and its rate still rising.
 The first profile had `NumberOutput` and date formatting among the top frames, so rows now use the tiles' integer formatter and text cache; that gain was not measured alone.
 Shares of the event loops' samples afterwards: system calls 30%, the read 17%, encoding rows 15%, decoding Bind 10%. Rows are 40% larger than JSON, since each value has a
 4-byte length, and a cached result is encoded again for each caller, while HTTP copies its bytes.
+
+## Repeated on a quieter machine
+
+At 23d33e3, on 14 vCPUs beside one other benchmark, HTTP then prepared SQL in each round: 111,999 and 121,010; 131,032 and 111,999; 151,076 and 103,999
+queries/s. The goal of 70% held in two rounds and was missed by a point in the third. On the busy machine the same pairs had been 68,200 and 64,100;
+87,900 and 56,000; 78,000 and 41,700.
