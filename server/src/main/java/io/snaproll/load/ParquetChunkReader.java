@@ -58,9 +58,9 @@ final class ParquetChunkReader implements ChunkReader {
     Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
     closer.register(() -> closeConnection(connection));
     Statement statement = connection.createStatement();
-    String source =
-        "FROM read_parquet(%s, hive_partitioning = false)"
-            .formatted(quotePath(parquet.toAbsolutePath().toString()));
+    String path = quotePath(parquet.toAbsolutePath().toString());
+    refuseNanosecondInstants(statement, path);
+    String source = "FROM read_parquet(%s, hive_partitioning = false)".formatted(path);
     List<String> names = new ArrayList<>();
     List<String> fields = new ArrayList<>();
     try (ResultSet columns = statement.executeQuery("DESCRIBE " + source)) {
@@ -97,6 +97,22 @@ final class ParquetChunkReader implements ChunkReader {
     } catch (IOException | RuntimeException e) {
       closer.close();
       throw e;
+    }
+  }
+
+  /** DuckDB would truncate them, which could make two keys or versions equal. */
+  private static void refuseNanosecondInstants(Statement statement, String path)
+      throws SQLException {
+    String query =
+        "SELECT name FROM parquet_schema("
+            + path
+            + ") WHERE logical_type LIKE 'TimestampType(isAdjustedToUTC=1%NanoSeconds%'";
+    try (ResultSet columns = statement.executeQuery(query)) {
+      if (columns.next()) {
+        throw new IllegalArgumentException(
+            "column %s has UTC timestamps in nanoseconds; save it in microseconds, in pandas or pyarrow with coerce_timestamps='us'"
+                .formatted(ValueText.quote(columns.getString(1))));
+      }
     }
   }
 

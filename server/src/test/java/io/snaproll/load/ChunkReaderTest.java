@@ -90,6 +90,14 @@ final class ChunkReaderTest {
         .hasMessageContainingAll("'items'", "INTEGER[]");
   }
 
+  /** pyarrow wrote the file, because DuckDB has no such type. */
+  @Test
+  void refusesUtcTimestampsInNanoseconds() throws Exception {
+    Path file = Path.of(getClass().getResource("nanoseconds.parquet").toURI());
+    assertThatThrownBy(() -> readFirstChunk(file, null))
+        .hasMessageContainingAll("'placed'", "nanoseconds");
+  }
+
   private static Chunk readFirstChunk(Path file, @Nullable String timeZone) throws IOException {
     try (ChunkReader reader = ChunkReader.open(file, timeZone)) {
       return requireNonNull(reader.readChunk());
