@@ -5,12 +5,14 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.MemoryAccount;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 
 /** One node's view of the cluster: everything that the roles need to reach the log and peers. */
 public final class Cluster {
   private final Environment environment;
+  private final MemoryAccount memory;
   private final Transport transport;
   private final Lake lake;
   private final Member self;
@@ -28,6 +30,7 @@ public final class Cluster {
     this.transport = transport;
     this.lake = lake;
     this.self = self;
+    memory = new MemoryAccount(environment.heapBytes());
     CommitLog commitLog = new CommitLog(lake);
     logExecutor = environment.createExecutor("log", 1);
     follower =
@@ -57,6 +60,10 @@ public final class Cluster {
 
   public Environment environment() {
     return environment;
+  }
+
+  public MemoryAccount memory() {
+    return memory;
   }
 
   public Transport transport() {

@@ -21,6 +21,11 @@ public interface Environment {
   /** Returns the number of processors that CPU-bound work may use. */
   int processorCount();
 
+  /** Returns the size of the heap that the node's {@link MemoryAccount} divides. */
+  default long heapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
   /** Creates an executor that runs at most {@code threadCount} tasks at once, in FIFO order. */
   Executor createExecutor(String name, int threadCount);
 
