@@ -169,12 +169,30 @@ public final class Shard {
       @Nullable Shard combinedTotals,
       long snapshotId,
       List<byte[]> changes) {
-    @Nullable Shard[] targets = new Shard[shardsById.length];
-    for (int i = 0; i < targets.length; i++) {
-      targets[i] = selectIfPreceding(shardsById[i], snapshotId);
-    }
+    apply(shardsById, combinedTotals, snapshotId, new StagedChanges(), changes);
+  }
+
+  /**
+   * Applies a snapshot whose changes are {@code staged}, which this consumes, and {@code changes}.
+   */
+  public static void apply(
+      @Nullable Shard[] shardsById,
+      @Nullable Shard combinedTotals,
+      long snapshotId,
+      StagedChanges staged,
+      List<byte[]> changes) {
     SnapshotApplier.apply(
-        targets, selectIfPreceding(combinedTotals, snapshotId), snapshotId, changes);
+        selectPreceding(shardsById, snapshotId),
+        selectIfPreceding(combinedTotals, snapshotId),
+        snapshotId,
+        staged,
+        changes);
+  }
+
+  /** Adds some of the changes of a snapshot to {@code staged}, for its {@link #apply}. */
+  public static void stage(
+      @Nullable Shard[] shardsById, long snapshotId, StagedChanges staged, List<byte[]> changes) {
+    staged.add(selectPreceding(shardsById, snapshotId), changes);
   }
 
   /**
@@ -331,6 +349,14 @@ public final class Shard {
 
   private static int getTableIndex(View view, boolean totals) {
     return TABLES_PER_VIEW * view.id() + (totals ? 1 : 0);
+  }
+
+  private static @Nullable Shard[] selectPreceding(@Nullable Shard[] shardsById, long snapshotId) {
+    @Nullable Shard[] selected = new Shard[shardsById.length];
+    for (int i = 0; i < selected.length; i++) {
+      selected[i] = selectIfPreceding(shardsById[i], snapshotId);
+    }
+    return selected;
   }
 
   /** Returns {@code shard} if {@code snapshotId} is its next snapshot, and null if it has it. */

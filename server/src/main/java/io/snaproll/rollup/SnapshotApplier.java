@@ -14,13 +14,16 @@ final class SnapshotApplier {
   private final long snapshotId;
   private final List<View> views;
   private final ChangeIndex changes;
+  private final StagedChanges staged;
   private final TableWriter[] groupWriters;
   private final TableWriter[] totalWriters;
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
   private long prefetchedBits;
 
-  private SnapshotApplier(Shard anyShard, long snapshotId, ChangeIndex changes) {
+  private SnapshotApplier(
+      Shard anyShard, long snapshotId, ChangeIndex changes, StagedChanges staged) {
+    this.staged = staged;
     this.snapshotId = snapshotId;
     this.changes = changes;
     views = anyShard.schema().views();
@@ -28,16 +31,21 @@ final class SnapshotApplier {
     totalWriters = createWriters(anyShard, true);
   }
 
-  /** Applies {@code changes} to the shards that are not null, which all precede the snapshot. */
+  /**
+   * Applies {@code staged} and {@code changes} to the shards that are not null, which all precede
+   * the snapshot.
+   */
   static void apply(
       @Nullable Shard[] shardsById,
       @Nullable Shard combinedTotals,
       long snapshotId,
+      StagedChanges staged,
       List<byte[]> changes) {
     Shard[] shards = Arrays.stream(shardsById).filter(Objects::nonNull).toArray(Shard[]::new);
     if (shards.length > 0) {
       ChangeIndex index = new ChangeIndex(changes, shardsById, shards[0].schema().nextViewId());
-      new SnapshotApplier(shards[0], snapshotId, index).applyToShards(shards, combinedTotals);
+      new SnapshotApplier(shards[0], snapshotId, index, staged)
+          .applyToShards(shards, combinedTotals);
     }
   }
 
@@ -51,9 +59,14 @@ final class SnapshotApplier {
     for (Shard shard : shards) {
       shard.startApply();
       for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
-        if (changes.hasChanges(shard.shardId(), views.get(viewIndex).id())) {
+        int viewId = views.get(viewIndex).id();
+        TableWriter stagedGroups = staged.findWriter(shard.shardId(), viewId);
+        if (stagedGroups != null || changes.hasChanges(shard.shardId(), viewId)) {
           applyToView(
-              shard, viewIndex, combinedWriters == null ? null : combinedWriters[viewIndex]);
+              shard,
+              viewIndex,
+              Objects.requireNonNullElse(stagedGroups, groupWriters[viewIndex]),
+              combinedWriters == null ? null : combinedWriters[viewIndex]);
         }
       }
       shard.finishApply();
@@ -66,9 +79,9 @@ final class SnapshotApplier {
     }
   }
 
-  private void applyToView(Shard shard, int viewIndex, @Nullable TableWriter combined) {
+  private void applyToView(
+      Shard shard, int viewIndex, TableWriter groups, @Nullable TableWriter combined) {
     View view = views.get(viewIndex);
-    TableWriter groups = groupWriters[viewIndex];
     TableWriter totals = totalWriters[viewIndex];
     groups.setTable(shard.getTable(view, false));
     totals.setTable(shard.getTable(view, true));
