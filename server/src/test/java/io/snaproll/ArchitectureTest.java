@@ -35,7 +35,8 @@ final class ArchitectureTest {
   /** A package may depend only on those of earlier layers. */
   private static final List<Set<String>> LAYERS =
       List.of(
-          Set.of("common", "runtime"),
+          Set.of("common"),
+          Set.of("runtime"),
           Set.of("schema", "store"),
           Set.of("access"),
           Set.of("change", "lake"),

@@ -7,9 +7,6 @@ public enum MemoryPool {
   /** The shards that a node serves. */
   ROLLUPS(0, 1, Double.POSITIVE_INFINITY),
 
-  /** Shards at pins and tags, which can be loaded again. */
-  OLD_SNAPSHOTS(1.0 / 32, 1.0 / 5, Double.POSITIVE_INFINITY),
-
   /** The bodies and parsed rows of event requests, until they are committed. */
   WRITES(1.0 / 8, 1.0 / 2, 7),
 
