@@ -152,6 +152,7 @@ public final class Cluster implements Deployment {
     private boolean isProxied;
     private @Nullable String lakeUri;
     private @Nullable Path secretFile;
+    private @Nullable Path archiveFile;
 
     private Builder(Path directory) {
       this.directory = directory;
@@ -175,6 +176,12 @@ public final class Cluster implements Deployment {
     /** Creates the lake at {@code lakeUri} instead of in the run directory. */
     public Builder setLake(String lakeUri) {
       this.lakeUri = lakeUri.contains(":") ? lakeUri : Path.of(lakeUri).toAbsolutePath().toString();
+      return this;
+    }
+
+    /** Replaces {@code init}: extracts a ZIP file that has {@code lake/} into the run directory. */
+    public Builder setArchive(Path archiveFile) {
+      this.archiveFile = archiveFile;
       return this;
     }
 
@@ -236,7 +243,11 @@ public final class Cluster implements Deployment {
         initArguments.addAll(List.of("--lake", cluster.lakeUri, "--schema", schemaFile));
         initArguments.addAll(
             List.of("--replicas", replicas, "--snapshot-retention", retention.toSeconds() + "s"));
-        Launcher.runCommandWithJavaOptions(javaOptions, initArguments).requireSuccess("init");
+        if (archiveFile == null) {
+          Launcher.runCommandWithJavaOptions(javaOptions, initArguments).requireSuccess("init");
+        } else {
+          Directories.extractArchive(archiveFile, directory);
+        }
         cluster.startAllNodes();
         return cluster;
       } catch (RuntimeException e) {

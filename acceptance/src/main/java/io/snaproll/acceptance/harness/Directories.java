@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.spi.ToolProvider;
 
 /** Damage to, and inspection of, a node's data directory or a part of the lake. */
 public final class Directories {
@@ -48,6 +49,13 @@ public final class Directories {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  public static void extractArchive(Path zipFile, Path target) {
+    String[] arguments = {"--extract", "--file=" + zipFile, "--dir=" + target};
+    if (ToolProvider.findFirst("jar").orElseThrow().run(System.out, System.err, arguments) != 0) {
+      throw new IllegalStateException("cannot extract zipFile=" + zipFile);
     }
   }
 
