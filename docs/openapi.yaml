@@ -446,7 +446,7 @@ components:
         application/json:
           schema:
             type: object
-            required: [version, tables, views, changes, warnings]
+            required: [version, tables, views, seller_views, changes, warnings]
             properties:
               version: { $ref: "#/components/schemas/Count" }
               tables:
@@ -477,6 +477,10 @@ components:
                     backfill_percent: { type: integer, minimum: 0, maximum: 100 }
                     first_snapshot_id: { type: [integer, "null"], format: int64 }
                     failure: { type: [string, "null"] }
+              seller_views:
+                description: The names of the views that are granted to the role seller.
+                type: array
+                items: { type: string }
               changes:
                 description: The DDL of each version, from that of init on.
                 type: array

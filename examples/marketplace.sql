@@ -48,3 +48,7 @@ SELECT seller_id,
        SUM(amount_cents) AS refund_cents
 FROM refunds
 GROUP BY 1, 2, 3, 4;
+
+-- A seller's token reads its own rows of these views, and sees no other view.
+GRANT SELECT ON seller_daily_revenue TO seller;
+GRANT SELECT ON seller_daily_refunds TO seller;

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.workload.Workload;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -89,6 +91,18 @@ public final class Fixtures {
         "{'_table':'refunds','refund_id':'%s','version':1,'order_id':'o','seller_id':%d,"
             + "'refund_time':'%s','currency':'USD','reason':%s,'amount_cents':%d}\n",
         refundId, sellerId, time, reason, amountCents);
+  }
+
+  public static String createToken(Path secretFile, String... options) {
+    List<Object> arguments = new ArrayList<>(List.of("token", "--secret-file", secretFile));
+    arguments.addAll(List.of(options));
+    Launcher.Result result = Launcher.runCommand(arguments.toArray());
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    return result.standardOutput().strip();
+  }
+
+  public static String createSellerToken(Path secretFile, long sellerId) {
+    return createToken(secretFile, "--role=seller", "--filter=seller_id=" + sellerId);
   }
 
   public static long commitOrders(ApiClient client, String... lines) {

@@ -56,14 +56,7 @@ record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<Loca
       PrintWriter out)
       throws IOException, InterruptedException {
     List<URI> nodeUrls = ProcessGroup.listFreeNodeUrls(options.firstPort, options.nodeCount);
-    String schemaFile = processes.writeSchemaFile().toString();
-    List<String> init =
-        new ArrayList<>(
-            List.of(launcher.toString(), "init", "--lake", lake, "--schema", schemaFile));
-    if (options.replicas != null) {
-      init.addAll(List.of("--replicas", options.replicas));
-    }
-    processes.runCommand(init.toArray(String[]::new));
+    createLake(options, lake, launcher, processes);
 
     CpuPinning pinning = new CpuPinning(options.nodeCount, options.coresPerNode);
     List<LocalNode> nodes = new ArrayList<>();
@@ -87,5 +80,28 @@ record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<Loca
     }
     pinning.pinGenerator(processes, out);
     return new BenchCluster(ClusterEndpoints.createForLocalCluster(nodeUrls), lake, nodes);
+  }
+
+  private static void createLake(
+      Options options, String lake, Path launcher, ProcessGroup processes)
+      throws IOException, InterruptedException {
+    Path schemaFile = processes.writeSchemaFile();
+    List<String> init =
+        new ArrayList<>(
+            List.of(
+                launcher.toString(), "init", "--lake", lake, "--schema", schemaFile.toString()));
+    if (options.replicas != null) {
+      init.addAll(List.of("--replicas", options.replicas));
+    }
+    try {
+      processes.runCommand(init.toArray(String[]::new));
+    } catch (RunFailedException e) {
+      if (!String.valueOf(e.getMessage()).contains("GRANT SELECT")) {
+        throw e;
+      }
+      // The launcher is that of release 1, which refuses GRANT and lets sellers read every view.
+      Files.writeString(schemaFile, Files.readString(schemaFile).replaceAll("(?m)^GRANT .*", ""));
+      processes.runCommand(init.toArray(String[]::new));
+    }
   }
 }

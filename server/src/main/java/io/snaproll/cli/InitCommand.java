@@ -31,7 +31,11 @@ final class InitCommand extends BaseCommand {
   }
 
   static String describeNewLake(Lake lake) {
-    return "Created lake %s with tables %s and views %s"
-        .formatted(lake.store().locate(""), lake.schema().tables(), lake.schema().views());
+    return "Created lake %s with tables %s and views %s; views granted to sellers: %s"
+        .formatted(
+            lake.store().locate(""),
+            lake.schema().tables(),
+            lake.schema().views(),
+            lake.schema().sellerViews());
   }
 }

@@ -43,6 +43,7 @@ final class SchemaCommand extends BaseCommand {
         .printf(
             "schema version %d is in effect from snapshot %d%n",
             version, changed.changes().get(version).snapshotId());
+    printGrants("", changed);
     for (ViewState view : changed.views()) {
       if (view.schemaVersion() == version) {
         waitForBackfill(client, view);
@@ -59,6 +60,14 @@ final class SchemaCommand extends BaseCommand {
               change.version(), change.snapshotId(), change.ddl().strip());
     }
     schema.views().forEach(view -> getOut().println("-- " + describeView(view)));
+    printGrants("-- ", schema);
+  }
+
+  private void printGrants(String prefix, SchemaState schema) {
+    // A node of release 1 omits the field.
+    if (schema.sellerViews() != null) {
+      getOut().println(prefix + "views granted to sellers: " + schema.sellerViews());
+    }
   }
 
   private void waitForBackfill(NodeClient client, ViewState created)

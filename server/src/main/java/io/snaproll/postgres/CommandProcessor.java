@@ -30,6 +30,7 @@ final class CommandProcessor {
   private final PostgresContext settings;
   private final MessageWriter writer = MessageWriter.getForCurrentThread();
   private final NamedObjects objects = new NamedObjects();
+  private final Caller caller;
   private final Session session;
   private @Nullable Runnable continuation;
   private @Nullable CompletableFuture<?> awaited;
@@ -39,6 +40,7 @@ final class CommandProcessor {
 
   CommandProcessor(PostgresContext settings, Caller caller, Map<String, String> options) {
     this.settings = settings;
+    this.caller = caller;
     session = new Session(settings.sql(), caller, options, settings.eventLoop(), objects);
   }
 
@@ -118,7 +120,7 @@ final class CommandProcessor {
   }
 
   private CompletableFuture<List<Prepared>> prepare(String text, List<ParameterType> types) {
-    return settings.sql().prepare(text, types, settings.eventLoop());
+    return settings.sql().prepare(caller, text, types, settings.eventLoop());
   }
 
   private void startSimpleQuery(List<Prepared> statements) {

@@ -22,6 +22,7 @@ public final class Query {
   private final ReadOptions options;
   private final String text;
   private final String cacheKey;
+  private final boolean requiresGrant;
 
   Query(
       View view,
@@ -30,7 +31,8 @@ public final class Query {
       long limit,
       ReadOptions options,
       String text,
-      String cacheKey) {
+      String cacheKey,
+      boolean requiresGrant) {
     this.view = view;
     this.shape = shape;
     this.filters = filters;
@@ -38,6 +40,7 @@ public final class Query {
     this.options = options;
     this.text = text;
     this.cacheKey = cacheKey;
+    this.requiresGrant = requiresGrant;
     int timeIndex = view.timeDimensionIndex();
     timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
     byTime = shape.keyDimensions().length < shape.groupBy().size();
@@ -61,9 +64,15 @@ public final class Query {
     return cacheKey;
   }
 
+  /** Returns whether the caller is a seller, which may read the view only while it is granted. */
+  public boolean requiresGrant() {
+    return requiresGrant;
+  }
+
   /** Returns this query for a caller that reads {@link QueryResult#getRows} instead of JSON. */
   public Query keepRows() {
-    return new Query(view, filters, shape, limit, options, text, ROWS_PREFIX + cacheKey);
+    return new Query(
+        view, filters, shape, limit, options, text, ROWS_PREFIX + cacheKey, requiresGrant);
   }
 
   boolean keepsRows() {

@@ -26,6 +26,7 @@ final class QueryBuilder {
   private Optional<String> tag = Optional.empty();
   private OptionalLong maxStalenessMillis = OptionalLong.empty();
   private boolean csv;
+  private boolean requiresGrant;
 
   QueryBuilder(ViewColumns columns) {
     this.columns = columns;
@@ -74,6 +75,7 @@ final class QueryBuilder {
    * @return whether that took the filter as one more parameter
    */
   boolean restrict(RowFilter filter) {
+    requiresGrant = true;
     ResultColumn dimension = columns.findDimension(filter.column());
     if (dimension == null) {
       throw RequestException.forbidden(
@@ -115,7 +117,8 @@ final class QueryBuilder {
     }
     ReadOptions options = new ReadOptions(minSnapshot, snapshot, tag, maxStalenessMillis, csv);
     ResultShape shape = columns.getShape(groupBy, orderBy);
-    Query query = new Query(columns.view(), filters, shape, limit, options, text, cacheKey);
+    Query query =
+        new Query(columns.view(), filters, shape, limit, options, text, cacheKey, requiresGrant);
     int unitIndex = columns.view().unitDimensionIndex();
     if (unitIndex >= 0 && !query.isConstantInRow(unitIndex)) {
       String unit = columns.dimensions().get(unitIndex).name();

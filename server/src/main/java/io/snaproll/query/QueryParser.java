@@ -44,8 +44,9 @@ public final class QueryParser {
    * ordinary parameter of the query's text and cache key, so neither a cache nor another node needs
    * to know the caller.
    *
+   * @param filter that of a seller, or null for a caller that reads every view
    * @throws RequestException FORBIDDEN if the view lacks the filter's column or the query names
-   *     another value of it
+   *     another value of it; for a view without a grant, the same as for an unknown one
    */
   public Query parse(String viewAndParameters, @Nullable RowFilter filter) {
     String text = viewAndParameters;
@@ -53,6 +54,9 @@ public final class QueryParser {
     int end = findDelimiter(text, '?', 0, text.length());
     String viewName = decode(text.substring(0, end), encoded);
     ViewColumns columns = viewsByName.get(viewName);
+    if (filter != null && (columns == null || !schema.isGrantedToSellers(columns.view()))) {
+      throw createMissingGrantError(viewName, schema);
+    }
     if (columns == null) {
       throw new RequestException(
           ErrorCode.NOT_FOUND,
@@ -96,6 +100,14 @@ public final class QueryParser {
       text += (text.indexOf('?') < 0 ? '?' : '&') + parameter;
     }
     return builder.build(text, cacheKey);
+  }
+
+  /** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
+  public static RequestException createMissingGrantError(String viewName, Schema schema) {
+    return new RequestException(
+        ErrorCode.NOT_FOUND,
+        "view=%s does not exist or is not granted to role seller; the granted views are %s"
+            .formatted(viewName, schema.sellerViews()));
   }
 
   private static int findDelimiter(String text, char delimiter, int start, int end) {

@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One version of the compiled tables and views of a lake. An id is never reused, and a view is the
@@ -12,6 +13,7 @@ public final class Schema {
   private final int version;
   private final List<Table> tables;
   private final List<View> views;
+  private final List<View> sellerViews;
   private final List<List<View>> viewsByTableId;
   private final int nextViewId;
   private final Map<String, ZoneDefinition> zones;
@@ -20,6 +22,7 @@ public final class Schema {
       int version,
       List<Table> tables,
       List<View> views,
+      Set<View> sellerViews,
       int nextViewId,
       Map<String, ZoneDefinition> zones) {
     this.version = version;
@@ -27,6 +30,7 @@ public final class Schema {
     this.zones = Map.copyOf(zones);
     this.tables = List.copyOf(tables);
     this.views = List.copyOf(views);
+    this.sellerViews = views.stream().filter(sellerViews::contains).toList();
     this.viewsByTableId =
         tables.stream()
             .map(table -> views.stream().filter(view -> view.table().id() == table.id()).toList())
@@ -55,6 +59,15 @@ public final class Schema {
   /** Returns the views that are not dropped, by ascending id. */
   public List<View> views() {
     return views;
+  }
+
+  /** Returns those of {@link #views} that are granted to the role seller. */
+  public List<View> sellerViews() {
+    return sellerViews;
+  }
+
+  public boolean isGrantedToSellers(View view) {
+    return sellerViews.contains(view);
   }
 
   public Optional<Table> findTable(String name) {

@@ -1,15 +1,21 @@
 package io.snaproll.schema;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import net.sf.jsqlparser.statement.Statement;
 import net.sf.jsqlparser.statement.create.table.CreateTable;
 import net.sf.jsqlparser.statement.create.view.CreateView;
+import net.sf.jsqlparser.statement.grant.Grant;
+import net.sf.jsqlparser.statement.grant.PrivilegeClause;
+import net.sf.jsqlparser.statement.grant.Revoke;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,27 +36,43 @@ final class SchemaCompiler {
       Pattern.compile("DROP MATERIALIZED VIEW " + NAME, Pattern.CASE_INSENSITIVE);
 
   private final int version;
+  private final int ddlVersion;
   private final List<Table> tables = new ArrayList<>();
   private final List<View> views = new ArrayList<>();
+
+  /** Holds instances, not names, so a view that takes a dropped view's name has no grant. */
+  private final Set<View> sellerViews = new HashSet<>();
+
   private final Map<String, ZoneDefinition> zonesByName = new TreeMap<>();
   private final Function<String, ZoneDefinition> zones;
   private int nextViewId;
 
   /** {@code newZones} gives the rules of the zones that {@code base} does not have. */
-  private SchemaCompiler(@Nullable Schema base, Function<String, ZoneDefinition> newZones) {
+  private SchemaCompiler(
+      @Nullable Schema base, int ddlVersion, Function<String, ZoneDefinition> newZones) {
+    this.ddlVersion = ddlVersion;
     version = base == null ? 0 : base.version() + 1;
     zones = name -> zonesByName.computeIfAbsent(name, newZones);
     if (base != null) {
       tables.addAll(base.tables());
       views.addAll(base.views());
+      sellerViews.addAll(base.sellerViews());
       zonesByName.putAll(base.zones());
       nextViewId = base.nextViewId();
     }
   }
 
   static Schema compile(
-      @Nullable Schema base, String ddl, Function<String, ZoneDefinition> newZones) {
-    return new SchemaCompiler(base, newZones).compileScript(ddl);
+      @Nullable Schema base,
+      String ddl,
+      int ddlVersion,
+      Function<String, ZoneDefinition> newZones) {
+    if (ddlVersion > SchemaDefinition.CURRENT_DDL_VERSION) {
+      throw new SchemaException(
+          "ddl_version=%d is above this release's %d; use a newer release"
+              .formatted(ddlVersion, SchemaDefinition.CURRENT_DDL_VERSION));
+    }
+    return new SchemaCompiler(base, ddlVersion, newZones).compileScript(ddl);
   }
 
   private Schema compileScript(String ddl) {
@@ -72,7 +94,7 @@ final class SchemaCompiler {
       throw new SchemaException("the schema change has no statement");
     }
     tables.replaceAll(table -> table.withSchemaVersion(version));
-    return new Schema(version, tables, views, nextViewId, zonesByName);
+    return new Schema(version, tables, views, sellerViews, nextViewId, zonesByName);
   }
 
   private void compileStatement(String sql) {
@@ -81,15 +103,17 @@ final class SchemaCompiler {
     if (version > 0 && addColumn.matches()) {
       addColumn(SqlSyntax.parseName(addColumn.group(1)), addColumn.group(2));
     } else if (version > 0 && dropView.matches()) {
-      String name = SqlSyntax.parseName(dropView.group(1));
-      if (!views.removeIf(view -> view.name().equalsIgnoreCase(name))) {
-        throw new SchemaException("view " + name + " does not exist; the views are " + views);
-      }
+      views.remove(getView(SqlSyntax.parseName(dropView.group(1))));
     } else {
       switch (SqlSyntax.parseStatement(sql)) {
         case CreateTable table -> tables.add(TableCompiler.compile(tables.size(), table, zones));
         case CreateView view ->
-            views.add(ViewCompiler.compile(nextViewId++, view, sql, tables, zones));
+            addView(ViewCompiler.compile(nextViewId++, view, sql, tables, zones));
+        case Grant grant ->
+            sellerViews.addAll(resolveGrantedViews(grant, grant.getClause(), "GRANT", "TO"));
+        case Revoke revoke ->
+            resolveGrantedViews(revoke, revoke.getClause(), "REVOKE", "FROM")
+                .forEach(sellerViews::remove);
         default ->
             throw new SchemaException(
                 ValueText.quote(sql)
@@ -97,9 +121,44 @@ final class SchemaCompiler {
                     + (version == 0
                         ? ""
                         : ", ALTER TABLE name ADD COLUMN, DROP MATERIALIZED VIEW name")
-                    + " or CREATE MATERIALIZED VIEW");
+                    + ", CREATE MATERIALIZED VIEW, GRANT or REVOKE");
       }
     }
+  }
+
+  private void addView(View view) {
+    views.add(view);
+    if (ddlVersion == SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION) {
+      sellerViews.add(view);
+    }
+  }
+
+  /** Refuses any privilege but SELECT, any role but seller, and any option. */
+  private List<View> resolveGrantedViews(
+      Statement statement, PrivilegeClause clause, String keyword, String preposition) {
+    List<String> names =
+        clause.getTarget() == null
+            ? List.of()
+            : clause.getTarget().getNames().stream().map(parts -> String.join(".", parts)).toList();
+    String expectedSql =
+        "%s SELECT ON %s %s seller".formatted(keyword, String.join(", ", names), preposition);
+    String sql = statement.toString();
+    if (!sql.replace(" ON TABLE ", " ON ")
+        .replaceFirst("\"seller\"$", "seller")
+        .equalsIgnoreCase(expectedSql)) {
+      throw new SchemaException(
+          "%s is not supported; use %s SELECT ON view %s seller. Admins and analysts read every view"
+              .formatted(ValueText.quote(sql), keyword, preposition));
+    }
+    return names.stream().map(SqlSyntax::parseName).map(this::getView).toList();
+  }
+
+  private View getView(String name) {
+    return views.stream()
+        .filter(view -> view.name().equalsIgnoreCase(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new SchemaException("view " + name + " does not exist; the views are " + views));
   }
 
   private void addColumn(String tableName, String columnSql) {

@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +9,22 @@ import org.jspecify.annotations.Nullable;
  * The stored form of a schema or of a change: its DDL and the rules of every time zone that it is
  * the first to name. Compiling uses only these rules, so a row stays in its bucket when a node's
  * time zone database changes.
+ *
+ * @param ddlVersion fixes the meaning of {@code ddl}. Version 1 was stored without this field; it
+ *     has no GRANT, and its CREATE MATERIALIZED VIEW grants the view to sellers.
  */
-public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones) {
+public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones, Integer ddlVersion) {
+  static final int IMPLICIT_GRANT_DDL_VERSION = 1;
+  static final int CURRENT_DDL_VERSION = 2;
+
+  public SchemaDefinition {
+    ddlVersion = Objects.requireNonNullElse(ddlVersion, IMPLICIT_GRANT_DDL_VERSION);
+  }
+
+  public SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones) {
+    this(ddl, zones, CURRENT_DDL_VERSION);
+  }
+
   /**
    * Validates the DDL and copies its zones from the running JDK.
    *
@@ -22,17 +37,21 @@ public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones) {
   /** Like {@link #capture(String)}, for a change of {@code base} unless that is null. */
   public static SchemaDefinition capture(@Nullable Schema base, String ddl) {
     Map<String, ZoneDefinition> zones = new TreeMap<>();
-    SchemaCompiler.compile(base, ddl, name -> zones.computeIfAbsent(name, ZoneDefinition::capture));
+    SchemaCompiler.compile(
+        base,
+        ddl,
+        CURRENT_DDL_VERSION,
+        name -> zones.computeIfAbsent(name, ZoneDefinition::capture));
     return new SchemaDefinition(ddl, zones);
   }
 
   public Schema compile() {
-    return SchemaCompiler.compile(null, ddl, this::findZone);
+    return SchemaCompiler.compile(null, ddl, ddlVersion, this::findZone);
   }
 
   /** Returns the schema that follows {@code base}, for which this change was captured. */
   public Schema compileChange(Schema base) {
-    return SchemaCompiler.compile(base, ddl, this::findZone);
+    return SchemaCompiler.compile(base, ddl, ddlVersion, this::findZone);
   }
 
   private ZoneDefinition findZone(String name) {

@@ -40,12 +40,14 @@ final class ReadableViews {
     return current;
   }
 
-  /** Returns whether each query's view exists, and is exact at {@code snapshotId}. */
+  /**
+   * Returns whether each query's view exists for its caller, and is exact at {@code snapshotId}.
+   */
   boolean canRead(List<Query> queries, long snapshotId) {
     SchemaCatalog.Versions versions = catalog.getVersions();
     if (versions.getLatest().version() > 0) {
       for (Query query : queries) {
-        if (findRefusal(versions, query.view(), snapshotId) != null) {
+        if (findRefusal(versions, query, snapshotId) != null) {
           return false;
         }
       }
@@ -56,7 +58,7 @@ final class ReadableViews {
   /** Throws the refusal of a read for which {@link #canRead} is false. */
   void checkReadable(List<Query> queries, long snapshotId) {
     for (Query query : queries) {
-      RequestException refusal = findRefusal(catalog.getVersions(), query.view(), snapshotId);
+      RequestException refusal = findRefusal(catalog.getVersions(), query, snapshotId);
       if (refusal != null) {
         throw refusal;
       }
@@ -90,7 +92,12 @@ final class ReadableViews {
   }
 
   private static @Nullable RequestException findRefusal(
-      SchemaCatalog.Versions versions, View view, long snapshotId) {
+      SchemaCatalog.Versions versions, Query query, long snapshotId) {
+    View view = query.view();
+    // A query that was parsed before a REVOKE may have waited for a snapshot after it.
+    if (query.requiresGrant() && !versions.getLatest().isGrantedToSellers(view)) {
+      return QueryParser.createMissingGrantError(view.name(), versions.getLatest());
+    }
     if (!versions.getLatest().views().contains(view)) {
       return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped");
     }

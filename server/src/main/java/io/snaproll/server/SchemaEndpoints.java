@@ -32,6 +32,7 @@ final class SchemaEndpoints {
       int version,
       List<TableBody> tables,
       List<ViewBody> views,
+      List<String> sellerViews,
       List<ChangeBody> changes,
       List<String> warnings) {}
 
@@ -129,7 +130,13 @@ final class SchemaEndpoints {
     List<TableBody> tables = schema.tables().stream().map(SchemaEndpoints::describeTable).toList();
     return ApiResponse.ofJson(
         HttpResponseStatus.OK,
-        new SchemaBody(schema.version(), tables, describeViews(versions), changes, warnings));
+        new SchemaBody(
+            schema.version(),
+            tables,
+            describeViews(versions),
+            schema.sellerViews().stream().map(View::name).toList(),
+            changes,
+            warnings));
   }
 
   private static TableBody describeTable(Table table) {

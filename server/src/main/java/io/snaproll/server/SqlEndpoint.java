@@ -49,7 +49,8 @@ final class SqlEndpoint {
       throw RequestException.invalid("query must be a string of SQL");
     }
     return completedFuture(body.path("query"))
-        .thenCompose(query -> sql.prepare(readText(query), List.of(), request.eventLoop()))
+        .thenCompose(
+            query -> sql.prepare(request.caller(), readText(query), List.of(), request.eventLoop()))
         .thenCompose(statements -> select(request, statements, body.path("parameters"), options))
         .exceptionally(SqlEndpoint::encodeRefusal);
   }

@@ -15,8 +15,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relations of one schema: its views, and four that describe them. Tables are not among them,
- * since they cannot be queried. Immutable.
+ * The relations of one schema for a caller: its visible views, and four that describe them. Tables
+ * are not among them, since they cannot be queried. Immutable.
  */
 final class Catalog {
   static final String DATABASE = "snaproll";
@@ -26,15 +26,17 @@ final class Catalog {
   private static final long FIRST_OID = 16_384;
 
   private final Schema schema;
+  private final List<View> views;
   private final Map<String, Relation> relationsByName = new HashMap<>();
 
-  Catalog(Schema schema) {
+  Catalog(Schema schema, List<View> views) {
     this.schema = schema;
+    this.views = views;
     List<@Nullable Object[]> tables = new ArrayList<>();
     List<@Nullable Object[]> columns = new ArrayList<>();
     List<@Nullable Object[]> relations = new ArrayList<>();
     List<@Nullable Object[]> attributes = new ArrayList<>();
-    for (View view : schema.views()) {
+    for (View view : views) {
       ViewRelation relation = new ViewRelation(view);
       relationsByName.put(VIEW_SCHEMA + "." + Ascii.toLowerCase(view.name()), relation);
       long oid = FIRST_OID + view.id();
@@ -95,8 +97,7 @@ final class Catalog {
     Relation relation = relationsByName.get(Ascii.toLowerCase(name));
     if (relation == null) {
       throw SqlState.UNDEFINED_TABLE.createError(
-          "view %s does not exist; the views are %s"
-              .formatted(ValueText.quote(name), schema.views()));
+          "view %s does not exist; the views are %s".formatted(ValueText.quote(name), views));
     }
     return relation;
   }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A statement that has been checked against one schema. Immutable, and shared by all callers. */
+/** A statement that has been checked against one catalog. Immutable, and shared by its callers. */
 public final class Prepared {
   final Statement statement;
   final Schema schema;

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.math.LongMath;
+import io.snaproll.access.AccessRole;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
@@ -34,13 +35,15 @@ public final class SqlService {
   private static final int MAX_CACHED_CHARACTER_COUNT = 1 << 20;
   private static final int RESULT_HEAP_DIVISOR = 4;
 
-  private record CacheKey(String text, List<ParameterType> declaredTypes) {}
+  private record CacheKey(Catalog catalog, String text, List<ParameterType> declaredTypes) {}
 
   /** The statements that were prepared for one schema, which go when it changes. */
-  private record PlanCache(Catalog catalog, Cache<CacheKey, List<Prepared>> statements) {
+  private record PlanCache(
+      Catalog catalog, Catalog sellerCatalog, Cache<CacheKey, List<Prepared>> statements) {
     PlanCache(Schema schema) {
       this(
-          new Catalog(schema),
+          new Catalog(schema, schema.views()),
+          new Catalog(schema, schema.sellerViews()),
           Caffeine.newBuilder()
               .executor(Runnable::run)
               .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
@@ -48,6 +51,10 @@ public final class SqlService {
                   (CacheKey key, List<Prepared> statements) ->
                       key.text().length() + countEntries(statements))
               .build());
+    }
+
+    Catalog getCatalog(Caller caller) {
+      return caller.role() == AccessRole.SELLER ? sellerCatalog : catalog;
     }
   }
 
@@ -81,16 +88,16 @@ public final class SqlService {
         .sum();
   }
 
-  /** Prepares each statement of {@code text} for the current schema. */
+  /** Prepares each statement of {@code text} for the views that {@code caller} now sees. */
   public CompletableFuture<List<Prepared>> prepare(
-      String text, List<ParameterType> declaredTypes, Executor executor) {
+      Caller caller, String text, List<ParameterType> declaredTypes, Executor executor) {
     if (text.length() > MAX_STATEMENT_LENGTH) {
       throw SqlState.STATEMENT_TOO_COMPLEX.createError(
           "the SQL has %d characters; the limit is %d"
               .formatted(text.length(), MAX_STATEMENT_LENGTH));
     }
     PlanCache cache = getPlanCache();
-    CacheKey key = new CacheKey(text, declaredTypes);
+    CacheKey key = new CacheKey(cache.getCatalog(caller), text, declaredTypes);
     List<Prepared> cached = cache.statements().getIfPresent(key);
     return cached != null
         ? completedFuture(cached)
@@ -132,7 +139,20 @@ public final class SqlService {
       queries = List.of(query.keepRows());
     }
     return resumeOn(executor, serve.read(queries, options, executor))
-        .thenCompose(answer -> evaluate(plan, answer, startRow, endRow, frame, executor));
+        .thenCompose(
+            answer ->
+                evaluate(refreshPlan(caller, prepared), answer, startRow, endRow, frame, executor));
+  }
+
+  /** A plan over a catalog holds its rows, so it may name a view that has since been revoked. */
+  private Plan refreshPlan(Caller caller, Prepared prepared) {
+    Plan plan = requireNonNull(prepared.plan);
+    if (plan.pushdown() != null || isCurrent(prepared)) {
+      return plan;
+    }
+    Catalog catalog = getPlanCache().getCatalog(caller);
+    return requireNonNull(
+        new Prepared(prepared.statement, catalog, prepared.parameterTypes()).plan);
   }
 
   Cluster cluster() {
@@ -160,7 +180,7 @@ public final class SqlService {
     List<Prepared> statements = new ArrayList<>();
     for (List<Token> tokens : texts) {
       Statement statement = StatementParser.parse(ClientQueries.translate(tokens));
-      statements.add(new Prepared(statement, cache.catalog(), key.declaredTypes()));
+      statements.add(new Prepared(statement, key.catalog(), key.declaredTypes()));
     }
     cache.statements().put(key, statements);
     return statements;

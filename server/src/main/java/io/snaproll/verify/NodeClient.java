@@ -73,7 +73,11 @@ public final class NodeClient {
 
   /** The reply to {@code /v1/schema}. */
   public record SchemaState(
-      int version, List<ViewState> views, List<Change> changes, List<String> warnings) {
+      int version,
+      List<ViewState> views,
+      @Nullable List<String> sellerViews,
+      List<Change> changes,
+      List<String> warnings) {
     /** {@code schemaVersion} is the version that created the view. */
     public record ViewState(
         String name,

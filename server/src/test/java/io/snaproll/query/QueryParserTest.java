@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class QueryParserTest {
   private static final String VIEW = "daily";
-  private static final QueryParser PARSER = new RollupFixture(RollupFixture.SALES_DDL, 1).parser;
+  private static final QueryParser PARSER =
+      new RollupFixture(RollupFixture.SALES_DDL + ";GRANT SELECT ON daily TO seller", 1).parser;
 
   @ParameterizedTest
   @CsvSource(

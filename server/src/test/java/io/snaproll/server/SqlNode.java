@@ -89,6 +89,7 @@ final class SqlNode implements AutoCloseable {
                 schema.append(
                     "CREATE MATERIALIZED VIEW %s WITH (unit_column = 'currency') AS %s;"
                         .formatted(name, select)));
+    schema.append("GRANT SELECT ON revenue, shipments TO seller");
     node =
         new TestNode(
             directory, SchemaDefinition.capture(schema.toString()), retentionMillis, (_, _) -> {});

@@ -3,17 +3,27 @@ package io.snaproll.server;
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static io.snaproll.cluster.LocalCluster.commit;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.access.Caller;
+import io.snaproll.access.TestCredentials;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.query.Query;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.serve.ServeService;
+import io.snaproll.sql.Prepared;
+import io.snaproll.sql.SqlService;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +46,49 @@ class SqlSchemaChangeTest {
       SchemaCatalog catalog = node.getCluster().lake().catalog();
       waitUntil(() -> catalog.getVersions().listActiveBackfills().isEmpty(), TIMEOUT);
       assertThat(sumRows(statement)).isEqualTo(200);
+    }
+  }
+
+  /**
+   * A read that waits for its min_snapshot, or a bound portal, is planned before it is answered.
+   */
+  @Test
+  void aRevokeAppliesToReadsThatWerePlannedBeforeIt(@TempDir Path directory) throws Exception {
+    try (SqlNode node = new SqlNode(directory, 60_000, 100)) {
+      Caller seller = TestCredentials.createSeller("seller_id=3");
+      Executor executor = node.getCluster().environment().createExecutor("caller", 1);
+      ServeService serve = node.node.getNode().getServe();
+      SqlService sql = new SqlService(node.getCluster(), () -> serve);
+      Query query = serve.parse(seller, "revenue");
+      Prepared listing =
+          sql.prepare(
+                  seller, "SELECT table_name FROM information_schema.tables", List.of(), executor)
+              .join()
+              .getFirst();
+      Supplier<Integer> rowCounter =
+          () ->
+              completedFuture(query)
+                  .thenComposeAsync(
+                      _ -> serve.read(List.of(query), query.options(), executor), executor)
+                  .join()
+                  .results()
+                  .getFirst()
+                  .rowCount();
+      Supplier<Integer> viewCounter =
+          () ->
+              completedFuture(listing)
+                  .thenComposeAsync(
+                      _ -> sql.select(seller, listing, List.of(), query.options(), 0, executor),
+                      executor)
+                  .join()
+                  .rows()
+                  .rowCount();
+      waitUntil(() -> rowCounter.get() > 0, TIMEOUT);
+      assertThat(viewCounter.get()).isEqualTo(2);
+
+      changeSchema(node, "REVOKE SELECT ON revenue FROM seller");
+      assertThatThrownBy(rowCounter::get).hasMessageContaining("the granted views are [shipments]");
+      assertThat(viewCounter.get()).isEqualTo(1);
     }
   }
 

@@ -36,6 +36,7 @@ public final class TestNode implements AutoCloseable {
           ) WITH (version_column = 'version');
           CREATE MATERIALIZED VIEW totals WITH (shard_column = 'id') AS
           SELECT id, label, COUNT(*) AS row_count FROM sales GROUP BY 1, 2;
+          GRANT SELECT ON totals TO seller;
           """);
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();

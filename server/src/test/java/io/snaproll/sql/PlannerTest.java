@@ -3,6 +3,7 @@ package io.snaproll.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.access.Caller;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -10,18 +11,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The answers are tested elsewhere; this checks how much of the work the query path gets. */
 class PlannerTest {
-  private static final Catalog CATALOG =
-      new Catalog(
-          SchemaDefinition.capture(
-                  """
-                  CREATE TABLE t (id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL,
-                    seller BIGINT NOT NULL, day DATE NOT NULL, unit VARCHAR NOT NULL,
-                    cents BIGINT NOT NULL, tip BIGINT) WITH (version_column = 'version');
-                  CREATE MATERIALIZED VIEW v WITH (unit_column = 'unit') AS
-                  SELECT seller, day, unit, COUNT(*) AS n, SUM(cents) AS cents, SUM(tip) AS tip
-                  FROM t GROUP BY 1, 2, 3;\
-                  """)
-              .compile());
+  private static final Schema SCHEMA =
+      SchemaDefinition.capture(
+              """
+              CREATE TABLE t (id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL,
+                seller BIGINT NOT NULL, day DATE NOT NULL, unit VARCHAR NOT NULL,
+                cents BIGINT NOT NULL, tip BIGINT) WITH (version_column = 'version');
+              CREATE MATERIALIZED VIEW v WITH (unit_column = 'unit') AS
+              SELECT seller, day, unit, COUNT(*) AS n, SUM(cents) AS cents, SUM(tip) AS tip
+              FROM t GROUP BY 1, 2, 3;\
+              """)
+          .compile();
+  private static final Catalog CATALOG = new Catalog(SCHEMA, SCHEMA.views());
 
   @ParameterizedTest
   @CsvSource(

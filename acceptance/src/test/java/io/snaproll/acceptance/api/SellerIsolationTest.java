@@ -1,6 +1,7 @@
 package io.snaproll.acceptance.api;
 
 import static io.snaproll.acceptance.Fixtures.assertProblem;
+import static io.snaproll.acceptance.Fixtures.createSellerToken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.ApiClient;
@@ -110,19 +111,6 @@ class SellerIsolationTest {
                   tag == null ? null : '"' + tag + '"',
                   String.join("\",\"", queries)));
     }
-  }
-
-  private static String createSellerToken(Path secretFile, int sellerId) {
-    return Launcher.runCommand(
-            "token",
-            "--secret-file",
-            secretFile,
-            "--role",
-            "seller",
-            "--filter",
-            "seller_id=" + sellerId)
-        .standardOutput()
-        .strip();
   }
 
   /** Keys repeat, so rows move between sellers. */
