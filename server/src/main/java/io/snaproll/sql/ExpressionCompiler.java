@@ -37,12 +37,20 @@ final class ExpressionCompiler {
 
   /** Compiles a value whose type is comparable with {@code type}, and converts it. */
   Term compileAs(Expression expression, SqlType type) {
-    Term term = compile(expression, type);
+    return checkComparable(compile(expression, type), type).castTo(type);
+  }
+
+  /** Compiles an integer or a NUMERIC, and keeps its type. */
+  Term compileNumber(Expression expression) {
+    return checkComparable(compile(expression, SqlType.NUMERIC), SqlType.NUMERIC);
+  }
+
+  private static Term checkComparable(Term term, SqlType type) {
     if (!term.type().isComparableWith(type)) {
       throw SqlState.DATATYPE_MISMATCH.createError(
           "expected a value of type %s, not %s".formatted(type, term.type()));
     }
-    return term.castTo(type);
+    return term;
   }
 
   /** {@code defaultType} applies only if the expression has no type of its own. */
@@ -115,8 +123,7 @@ final class ExpressionCompiler {
           compileMatch(
               call,
               (text, pattern) ->
-                  TextPattern.matchesLike(
-                      text.toLowerCase(Locale.ROOT), pattern.toLowerCase(Locale.ROOT)));
+TextPattern.matchesLike(TextPattern.foldCase(text), TextPattern.foldCase(pattern)));
       case REGEX -> compileMatch(call, TextPattern::matchesRegex);
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO -> compileArithmetic(call);
       case CASE -> compileCase(operands);
@@ -124,20 +131,18 @@ final class ExpressionCompiler {
         SqlType target = ((Literal) call.getOperand(1)).type();
         yield compile(call.getOperand(0), target).castTo(target);
       }
-      case ABS ->
-          compileAs(call.getOperand(0), SqlType.NUMERIC)
-              .map(SqlType.NUMERIC, value -> ((BigDecimal) value).abs());
+      case ABS -> compileAbsoluteValue(call.getOperand(0));
       case ROUND -> compileRound(operands);
       case COALESCE -> compileCoalesce(operands);
       case NULLIF -> compileNullIf(operands);
       case DATE_TRUNC -> compileTruncation(call);
       case SNAPSHOT_ID -> new Term(SqlType.BIGINT, frame -> frame.snapshotId);
-      case NOW -> new Term(SqlType.TIMESTAMPTZ, frame -> frame.timeMicros);
+      case NOW, CURRENT_TIMESTAMP -> new Term(SqlType.TIMESTAMPTZ, frame -> frame.timeMicros);
       case CURRENT_DATE ->
           new Term(SqlType.DATE, frame -> Math.floorDiv(frame.timeMicros, Times.MICROS_PER_DAY));
-      case CURRENT_USER ->
+      case CURRENT_USER, SESSION_USER ->
           new Term(SqlType.TEXT, frame -> Values.ofText(frame.caller.getPrincipal().toString()));
-      case CURRENT_DATABASE -> compileText(Catalog.DATABASE);
+      case CURRENT_DATABASE, CURRENT_CATALOG -> compileText(Catalog.DATABASE);
       case CURRENT_SCHEMA -> compileText(Catalog.VIEW_SCHEMA);
       case VERSION -> compileText("PostgreSQL " + Settings.SERVER_VERSION);
       case COUNT, COUNT_DISTINCT, SUM, AVG, MIN, MAX ->
@@ -151,8 +156,13 @@ final class ExpressionCompiler {
     return new Term(SqlType.TEXT, _ -> value);
   }
 
-  /** Compiles expressions to the narrowest type that holds them all. */
-  private List<Term> compileToCommonType(List<Expression> expressions) {
+  /** A quoted number or a parameter may exceed the type of what it is compared with. */
+  private List<Term> compileComparable(List<Expression> expressions) {
+    return compileToCommonType(expressions, type -> type.isInteger() ? SqlType.BIGINT : type);
+  }
+
+  /** Compiles expressions to what {@code widener} makes of the narrowest type that holds them all. */
+  private List<Term> compileToCommonType(List<Expression> expressions, UnaryOperator<SqlType> widener) {
     List<@Nullable Term> typedTerms = new ArrayList<>();
     SqlType common = null;
     for (Expression expression : expressions) {
@@ -162,8 +172,7 @@ final class ExpressionCompiler {
         common = common == null ? term.type() : findCommonType(common, term.type());
       }
     }
-    // A quoted number or a parameter may exceed the type of what it is compared with.
-    SqlType type = common == null ? SqlType.TEXT : common.isInteger() ? SqlType.BIGINT : common;
+    SqlType type = common == null ? SqlType.TEXT : widener.apply(common);
     List<Term> terms = new ArrayList<>();
     for (int i = 0; i < expressions.size(); i++) {
       Term term = typedTerms.get(i);
@@ -207,7 +216,7 @@ final class ExpressionCompiler {
   }
 
   private Term compileComparison(List<Expression> operands, IntPredicate acceptsOrder) {
-    List<Term> terms = compileToCommonType(operands);
+    List<Term> terms = compileComparable(operands);
     return terms
         .getFirst()
         .combine(
@@ -227,7 +236,7 @@ final class ExpressionCompiler {
   }
 
   private Term compileListMembership(List<Expression> operands) {
-    List<Term> terms = compileToCommonType(operands);
+    List<Term> terms = compileComparable(operands);
     List<Term> alternatives = terms.subList(1, terms.size());
     return new Term(
         SqlType.BOOLEAN,
@@ -281,20 +290,16 @@ final class ExpressionCompiler {
     Operator operator = call.operator();
     int firstIndex = isUntyped(call.getOperand(0)) ? 1 : 0;
     Term first = compile(call.getOperand(firstIndex), SqlType.NUMERIC);
+    Expression other = call.getOperand(1 - firstIndex);
     Term second =
-        compile(
-            call.getOperand(1 - firstIndex),
-            first.type() == SqlType.NUMERIC
-                ? SqlType.NUMERIC
-                : first.type() == SqlType.INTERVAL ? SqlType.TIMESTAMPTZ : SqlType.BIGINT);
+        first.type().isNumeric() && isUntyped(other)
+            ? compileAs(other, first.type())
+            : compile(other, first.type() == SqlType.INTERVAL ? SqlType.TIMESTAMPTZ : SqlType.BIGINT);
     Term left = firstIndex == 0 ? first : second;
     Term right = firstIndex == 0 ? second : first;
     if (left.type().isNumeric() && right.type().isNumeric()) {
-      boolean isInteger = left.type().isInteger() && right.type().isInteger();
-      return left.combine(
-          right,
-          isInteger ? SqlType.BIGINT : SqlType.NUMERIC,
-          (a, b) -> Numbers.apply(operator, a, b));
+      SqlType type = findCommonType(left.type(), right.type());
+      return left.combine(right, type, (a, b) -> Numbers.apply(operator, a, b, type));
     }
     Term result =
         operator == Operator.ADD && right.type().isTemporal()
@@ -334,7 +339,7 @@ final class ExpressionCompiler {
       branches.add(operands.get(i + 1));
     }
     branches.add(operands.getLast());
-    List<Term> results = compileToCommonType(branches);
+    List<Term> results = compileToCommonType(branches, UnaryOperator.identity());
     return new Term(
         results.getFirst().type(),
         frame -> {
@@ -347,7 +352,7 @@ final class ExpressionCompiler {
   }
 
   private Term compileCoalesce(List<Expression> operands) {
-    List<Term> terms = compileToCommonType(operands);
+    List<Term> terms = compileToCommonType(operands, UnaryOperator.identity());
     return new Term(
         terms.getFirst().type(),
         frame -> {
@@ -359,15 +364,26 @@ final class ExpressionCompiler {
         });
   }
 
+  /** The result has the type of the first operand, unless the second makes it a NUMERIC. */
   private Term compileNullIf(List<Expression> operands) {
-    List<Term> terms = compileToCommonType(operands);
+    int typedIndex = isUntyped(operands.getFirst()) ? 1 : 0;
+    Term typed = compileValue(operands.get(typedIndex));
+    Term adapted = compile(operands.get(1 - typedIndex), typed.type());
+    SqlType common = findCommonType(typed.type(), adapted.type());
+    Term first = (typedIndex == 0 ? typed : adapted).castTo(common);
+    Term second = (typedIndex == 0 ? adapted : typed).castTo(common);
     return new Term(
-        terms.getFirst().type(),
+        common,
         frame -> {
-          Object value = terms.getFirst().evaluate(frame);
-          Object other = terms.getLast().evaluate(frame);
+          Object value = first.evaluate(frame);
+          Object other = second.evaluate(frame);
           return value != null && other != null && Values.compare(value, other) == 0 ? null : value;
-        });
+        }).castTo(common == SqlType.NUMERIC ? common : typed.type());
+  }
+
+  private Term compileAbsoluteValue(Expression operand) {
+    Term number = compileNumber(operand);
+    return number.map(SqlType.NUMERIC, value -> Numbers.toDecimal(value).abs()).castTo(number.type());
   }
 
   private Term compileRound(List<Expression> operands) {

@@ -1,5 +1,8 @@
 package io.snaproll.sql;
 
+import java.math.BigDecimal;
+import com.google.common.collect.Iterables;
+import io.snaproll.sql.Expression.Call;
 import static io.snaproll.sql.Expression.createCall;
 
 import com.google.common.base.Ascii;
@@ -46,11 +49,11 @@ final class ExpressionParser {
   private static final Map<String, Operator> FUNCTIONS_WITHOUT_PARENTHESES =
       Map.of(
           "current_date", Operator.CURRENT_DATE,
-          "current_timestamp", Operator.NOW,
-          "current_catalog", Operator.CURRENT_DATABASE,
+          "current_timestamp", Operator.CURRENT_TIMESTAMP,
+          "current_catalog", Operator.CURRENT_CATALOG,
           "current_schema", Operator.CURRENT_SCHEMA,
           "current_user", Operator.CURRENT_USER,
-          "session_user", Operator.CURRENT_USER);
+          "session_user", Operator.SESSION_USER);
 
   private final TokenReader tokens;
   private int depth;
@@ -131,11 +134,29 @@ final class ExpressionParser {
     return membership;
   }
 
-  private Expression parseAlternatives(Expression left, String closingSymbol) {
+  private Call parseAlternatives(Expression left, String closingSymbol) {
     List<Expression> operands = tokens.readList(this::parseExpression);
     tokens.expect(closingSymbol);
     operands.addFirst(left);
     return createCall(Operator.IN, operands);
+  }
+
+  /** In PostgreSQL's IN, only the alternatives without a column share a type. */
+  private static Expression separateColumns(Call membership) {
+    Expression left = membership.getOperand(0);
+    List<Expression> operands = Lists.newArrayList(left);
+    List<Expression> conditions = new ArrayList<>();
+    for (Expression alternative : Iterables.skip(membership.operands(), 1)) {
+      if (alternative.contains(Name.class::isInstance)) {
+        conditions.add(createCall(Operator.EQUAL, left, alternative));
+      } else {
+        operands.add(alternative);
+      }
+    }
+    if (operands.size() > 1) {
+      conditions.addFirst(createCall(Operator.IN, operands));
+    }
+    return conditions.size() == 1 ? conditions.getFirst() : createCall(Operator.OR, conditions);
   }
 
   private Expression parsePredicate() {
@@ -148,7 +169,7 @@ final class ExpressionParser {
       predicate = createCall(Operator.AND, lower, createCall(Operator.AT_MOST, left, parseSum()));
     } else if (tokens.accept("in")) {
       tokens.expect("(");
-      predicate = parseAlternatives(left, ")");
+      predicate = separateColumns(parseAlternatives(left, ")"));
     } else if (tokens.accept("like")) {
       predicate = createCall(Operator.LIKE, left, parseSum());
     } else if (tokens.accept("ilike")) {
@@ -192,8 +213,16 @@ final class ExpressionParser {
   private Expression parseFactor() {
     Operator sign = acceptOperator(ADDITIONS);
     if (sign != null) {
-      Literal factor = new Literal(SqlType.INTEGER, sign == Operator.ADD ? 1L : -1L);
-      return createCall(Operator.MULTIPLY, factor, parseNested(this::parseFactor));
+      Expression operand = parseNested(this::parseFactor);
+      if (operand instanceof Literal(_, String _)) {
+        throw SqlException.unsupported("a sign before a quoted literal");
+      }
+      if (sign == Operator.SUBTRACT && operand instanceof Literal(_, Number number)) {
+        return negateLiteral(number);
+      }
+      // A factor of the narrowest type leaves the type of the operand; a parameter may have none.
+      Literal factor = new Literal(operand instanceof Parameter ? SqlType.BIGINT : SqlType.SMALLINT, sign == Operator.ADD ? 1L : -1L);
+      return createCall(Operator.MULTIPLY, factor, operand);
     }
     Expression expression = parsePrimary();
     while (tokens.accept("::")) {
@@ -257,9 +286,9 @@ final class ExpressionParser {
     Token first = tokens.peek();
     if (tokens.peek(1).kind() == Kind.STRING
         || (first.is("timestamp") && tokens.peek(2).is("time"))) {
-      SqlType type = parseType();
-      Expression literal = createCast(parsePrimary(), type);
-      if (type == SqlType.INTERVAL && tokens.isAtName()) {
+      Literal target = parseType();
+      Expression literal = createCast(parsePrimary(), target);
+      if (target.type() == SqlType.INTERVAL && tokens.isAtName()) {
         throw SqlException.unsupported("a unit after the quotes of an INTERVAL");
       }
       return literal;
@@ -296,18 +325,18 @@ final class ExpressionParser {
     return createCall(isDistinct ? Operator.COUNT_DISTINCT : function, arguments);
   }
 
-  private SqlType parseType() {
+  /** Returns the second operand of {@link Operator#CAST}. */
+  private Literal parseType() {
     tokens.acceptAll("pg_catalog", ".");
     String name = tokens.readName();
     SqlType type = SqlType.findByName(name);
     if (type == null || tokens.peek().is("(")) {
       throw SqlException.unsupported("type " + name + (type == null ? "" : " with a modifier"));
     }
-    boolean isTimestamp = type == SqlType.TIMESTAMP;
-    if (isTimestamp && !tokens.acceptAll("without", "time", "zone")) {
-      return tokens.acceptAll("with", "time", "zone") ? SqlType.TIMESTAMPTZ : type;
+    if (type == SqlType.TIMESTAMP && !tokens.acceptAll("without", "time", "zone") && tokens.acceptAll("with", "time", "zone")) {
+      type = SqlType.TIMESTAMPTZ;
     }
-    return type;
+    return new Literal(type, name.equals("varchar") ? name : type.getInternalName());
   }
 
   Parameter parseParameter() {
@@ -327,11 +356,23 @@ final class ExpressionParser {
     if (integer == null) {
       return new Literal(SqlType.NUMERIC, Numbers.parse(text));
     }
-    return new Literal(integer <= Integer.MAX_VALUE ? SqlType.INTEGER : SqlType.BIGINT, integer);
+    return createIntegerLiteral(integer);
   }
 
-  private static Expression createCast(Expression operand, SqlType type) {
-    return createCall(Operator.CAST, operand, new Literal(type, null));
+  /** The sign is part of a literal, so the lowest value of an integer type has that type. */
+  private static Literal negateLiteral(Number number) {
+    BigDecimal negated = Numbers.toDecimal(number).negate();
+    boolean isInteger =
+        number instanceof Long integer ? integer != Long.MIN_VALUE : negated.toString().equals(Long.toString(Long.MIN_VALUE));
+    return isInteger ? createIntegerLiteral(negated.longValueExact()) : new Literal(SqlType.NUMERIC, negated);
+  }
+
+  private static Literal createIntegerLiteral(long integer) {
+    return new Literal(integer == (int) integer ? SqlType.INTEGER : SqlType.BIGINT, integer);
+  }
+
+  private static Expression createCast(Expression operand, Literal target) {
+    return createCall(Operator.CAST, operand, target);
   }
 
   private static Expression negateIf(boolean negated, Expression condition) {

@@ -24,9 +24,12 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
   /** The operand of COUNT(*) is never NULL. */
   record Aggregate(Operator operator, Term operand) {
     SqlType type() {
-      return operator == Operator.COUNT || operator == Operator.COUNT_DISTINCT
-          ? SqlType.BIGINT
-          : operand.type();
+      return switch (operator) {
+        case COUNT, COUNT_DISTINCT -> SqlType.BIGINT;
+        case SUM -> operand.type().compareTo(SqlType.BIGINT) < 0 ? SqlType.BIGINT : SqlType.NUMERIC;
+        case AVG -> SqlType.NUMERIC;
+        default -> operand.type();
+      };
     }
   }
 
@@ -44,7 +47,7 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
           new Aggregate(
               call.operator(),
               adds
-                  ? compiler.compileAs(operand, SqlType.NUMERIC)
+                  ? compiler.compileNumber(operand)
                   : compiler.compileValue(operand)));
     }
     return new Grouping(keys.stream().map(compiler::compileValue).toList(), aggregates);
@@ -114,7 +117,7 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
       count++;
       switch (aggregate.operator()) {
         case SUM, AVG ->
-            value = value == null ? operand : ((BigDecimal) value).add((BigDecimal) operand);
+            value = Numbers.apply(Operator.ADD, value == null ? BigDecimal.ZERO : value, operand, aggregate.type());
         case MIN -> value = value == null || Values.compare(operand, value) < 0 ? operand : value;
         case MAX -> value = value == null || Values.compare(operand, value) > 0 ? operand : value;
         case COUNT_DISTINCT -> allowance.reserveValues(distinctValues.add(operand) ? 2 : 0);
@@ -126,7 +129,7 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
       return switch (aggregate.operator()) {
         case COUNT -> count;
         case COUNT_DISTINCT -> (long) distinctValues.size();
-        case AVG -> value == null ? null : Numbers.apply(Operator.DIVIDE, value, count);
+        case AVG -> value == null ? null : Numbers.apply(Operator.DIVIDE, value, count, SqlType.NUMERIC);
         default -> value;
       };
     }

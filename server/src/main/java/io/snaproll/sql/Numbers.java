@@ -11,7 +11,8 @@ public final class Numbers {
   /** Of the integer part and of the fraction, each. It bounds the time of an operation. */
   public static final int MAX_DIGIT_COUNT = 100;
 
-  private static final int QUOTIENT_SCALE = 16;
+  private static final int MIN_QUOTIENT_DIGIT_COUNT = 16;
+  private static final int DIGIT_GROUP_LENGTH = 4;
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d++(\\.\\d*+)?|\\.\\d++)([eE][+-]?\\d{1,3})?");
 
@@ -50,10 +51,10 @@ public final class Numbers {
   }
 
   /** A quotient of two integers is truncated, as in PostgreSQL. */
-  static Object apply(Operator operator, Object left, Object right) {
+  static Object apply(Operator operator, Object left, Object right, SqlType resultType) {
     BigDecimal first = toDecimal(left);
     BigDecimal second = toDecimal(right);
-    boolean isInteger = left instanceof Long && right instanceof Long;
+    boolean isInteger = resultType.isInteger();
     if ((operator == Operator.DIVIDE || operator == Operator.MODULO) && second.signum() == 0) {
       throw SqlState.DIVISION_BY_ZERO.createError("division by zero");
     }
@@ -62,14 +63,35 @@ public final class Numbers {
           case ADD -> first.add(second);
           case SUBTRACT -> first.subtract(second);
           case MULTIPLY -> first.multiply(second);
-          case MODULO -> first.remainder(second);
+          case MODULO -> first.remainder(second).setScale(Math.max(first.scale(), second.scale()));
           default ->
               isInteger
                   ? first.divide(second, 0, RoundingMode.DOWN)
                   : first.divide(
-                      second, Math.max(QUOTIENT_SCALE, first.scale()), RoundingMode.HALF_UP);
+                      second, selectQuotientScale(first, second), RoundingMode.HALF_UP);
         };
-    return isInteger ? (Object) toInteger(result, SqlType.BIGINT) : checkRange(result);
+    return isInteger ? (Object) toInteger(result, resultType) : checkRange(result);
+  }
+
+  /**
+   * Returns the scale of PostgreSQL's quotient: that of either operand, or more if 16 significant
+   * digits need it. PostgreSQL estimates them in groups of four, from each operand's first group.
+   */
+  private static int selectQuotientScale(BigDecimal dividend, BigDecimal divisor) {
+    int exponent = findFirstGroupExponent(dividend) - findFirstGroupExponent(divisor);
+    if (getFirstGroup(dividend) <= getFirstGroup(divisor)) {
+      exponent -= DIGIT_GROUP_LENGTH;
+    }
+    return Math.max(MIN_QUOTIENT_DIGIT_COUNT - exponent, Math.max(dividend.scale(), divisor.scale()));
+  }
+
+  private static int findFirstGroupExponent(BigDecimal number) {
+    int exponent = number.signum() == 0 ? 0 : number.precision() - number.scale() - 1;
+    return exponent - Math.floorMod(exponent, DIGIT_GROUP_LENGTH);
+  }
+
+  private static int getFirstGroup(BigDecimal number) {
+    return number.abs().movePointLeft(findFirstGroupExponent(number)).intValue();
   }
 
   static BigDecimal round(BigDecimal number, long scale) {

@@ -32,7 +32,7 @@ enum Operator {
   MODULO,
   /** Pairs of a condition and a result, and then the result of ELSE. */
   CASE,
-  /** The value, and a NULL of the target type. */
+  /** The value, and a literal of the target type that holds its internal name. */
   CAST,
   COUNT_DISTINCT,
   COUNT(0, 1),
@@ -47,10 +47,13 @@ enum Operator {
   DATE_TRUNC(2, 2),
   SNAPSHOT_ID(0, 0),
   NOW(0, 0),
+  CURRENT_TIMESTAMP(0, 0),
   CURRENT_DATE(0, 0),
+  CURRENT_CATALOG(0, 0),
   CURRENT_DATABASE(0, 0),
   CURRENT_SCHEMA(0, 0),
   CURRENT_USER(0, 0),
+  SESSION_USER(0, 0),
   VERSION(0, 0);
 
   private static final Map<String, Operator> FUNCTIONS_BY_NAME =

@@ -158,9 +158,11 @@ record ResolvedSelect(
           && qualifier == null
           && name != null
           && (prefersOutputs || findColumn(name) < 0)) {
+        // A name in another case is matched only where PostgreSQL would find none.
+        boolean needsSameCase = names.contains(name) || findColumn(name) >= 0;
         List<Expression> matches =
             IntStream.range(0, names.size())
-                .filter(i -> Ascii.equalsIgnoreCase(names.get(i), name))
+                .filter(i -> needsSameCase ? names.get(i).equals(name) : Ascii.equalsIgnoreCase(names.get(i), name))
                 .mapToObj(outputs::get)
                 .distinct()
                 .toList();
@@ -199,13 +201,27 @@ record ResolvedSelect(
       return Iterables.indexOf(columns, column -> Ascii.equalsIgnoreCase(column.name(), name));
     }
 
+    /** As in PostgreSQL, a cast or a CASE has its own name only if it passes on no other. */
     private String chooseName(Expression output) {
-      return switch (output) {
-        case Slot(int index) -> columns.get(index).name();
-        case Call call when call.operator() == Operator.CAST -> chooseName(call.getOperand(0));
-        case Call call when call.operator() == Operator.COUNT_DISTINCT -> "count";
-        case Call call when call.operator().isFunction() -> call.operator().getFunctionName();
-        default -> "?column?";
+      String name = findName(output);
+      if (name != null) {
+        return name;
+      }
+      if (output instanceof Call call && call.operator() == Operator.CAST) {
+        return String.valueOf(((Literal) call.getOperand(1)).value());
+      }
+      return output.isCallOf(Operator.CASE) ? "case" : "?column?";
+    }
+
+    private @Nullable String findName(Expression output) {
+      if (!(output instanceof Call call)) {
+        return output instanceof Slot(int index) ? columns.get(index).name() : null;
+      }
+      return switch (call.operator()) {
+        case CAST -> findName(call.getOperand(0));
+        case CASE -> findName(call.operands().getLast());
+        case COUNT_DISTINCT -> "count";
+        default -> call.operator().isFunction() ? call.operator().getFunctionName() : null;
       };
     }
   }

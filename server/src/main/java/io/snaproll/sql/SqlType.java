@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import com.google.common.base.Ascii;
 import io.snaproll.schema.ColumnType;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,15 @@ public enum SqlType {
       case "timestamptz" -> TIMESTAMPTZ;
       case "interval" -> INTERVAL;
       default -> null;
+    };
+  }
+
+  /** Returns the name in {@code pg_type}, which a cast gives its result column. */
+  String getInternalName() {
+    return switch (this) {
+      case BOOLEAN -> "bool";
+      case SMALLINT, INTEGER, BIGINT -> "int" + binaryLength;
+      default -> Ascii.toLowerCase(name());
     };
   }
 

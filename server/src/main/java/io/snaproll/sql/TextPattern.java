@@ -50,6 +50,12 @@ final class TextPattern {
             + (matcher.group(4) == null ? "%" : ""));
   }
 
+  /** Maps each code point by itself, as ILIKE does; {@code toLowerCase} also reads its neighbors. */
+  static String foldCase(String text) {
+    int[] codePoints = text.codePoints().map(Character::toLowerCase).toArray();
+    return new String(codePoints, 0, codePoints.length);
+  }
+
   private static String checkLength(String pattern) {
     if (pattern.length() > MAX_LENGTH) {
       throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(

@@ -25,6 +25,7 @@ public final class Times {
       Pattern.compile(
           "(?<date>[\\d-]{10})(?:[T ](?<minute>\\d\\d:\\d\\d)(?<second>:[\\d.]+)?)?"
               + " ?(?<offset>Z|[+-][\\d:]+)?");
+  private static final Pattern TRAILING_ZEROS = Pattern.compile("0+(?=Z?$)");
   private static final Pattern INTERVAL = Pattern.compile("([+-]?\\d{1,7}) *([a-z]+?)s?");
 
   /** A month has no fixed length. */
@@ -77,7 +78,11 @@ public final class Times {
 
   /** Returns PostgreSQL's ISO style. */
   static String format(SqlType type, long time) {
-    return ValueText.format(type.toColumnType(), time).replace('T', ' ').replace("Z", "+00");
+    String text = ValueText.format(type.toColumnType(), time);
+    if (text.indexOf('.') >= 0) {
+      text = TRAILING_ZEROS.matcher(text).replaceFirst("");
+    }
+    return text.replace('T', ' ').replace("Z", "+00");
   }
 
   static long convert(long time, SqlType source, SqlType target) {
