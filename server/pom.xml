@@ -96,6 +96,13 @@
       <version>1.1.0.Beta3</version>
     </dependency>
     <dependency>
+      <!-- For Parquet files in Brotli. Snappy and LZ4 come with kafka-clients. -->
+      <groupId>com.aayushatharva.brotli4j</groupId>
+      <artifactId>brotli4j</artifactId>
+      <version>1.23.0</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
       <version>1.6.0-1</version>

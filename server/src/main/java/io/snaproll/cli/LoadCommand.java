@@ -1,5 +1,8 @@
 package io.snaproll.cli;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import com.google.common.io.MoreFiles;
 import io.snaproll.load.FileLoader;
 import io.snaproll.verify.NodeClient;
 import java.io.IOException;
@@ -38,14 +41,18 @@ final class LoadCommand extends BaseCommand {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "Files in the order of their events, each optionally compressed with gzip.")
-  private List<Path> files;
+      description = "Files, optionally compressed with gzip, or data set directories, in the order of their events.")
+  private List<Path> paths;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (timeZone != null && !ZoneId.getAvailableZoneIds().contains(timeZone)) {
       throw new IllegalArgumentException(
           "--parquet-time-zone '" + timeZone + "' is not an IANA zone name such as UTC");
+    }
+    List<Path> files = new ArrayList<>();
+    for (Path path : paths) {
+      addFiles(path, files);
     }
     long totalBytes = 0;
     for (Path file : files) {
@@ -58,7 +65,7 @@ final class LoadCommand extends BaseCommand {
     NodeClient client = urlOption.createClient();
     String result;
     try (ProgressBar bar = createProgressBar(totalBytes)) {
-      FileLoader loader = new FileLoader(client, table, files, timeZone, bar::draw);
+      FileLoader loader = new FileLoader(client, table, files, timeZone == null ? null : ZoneId.of(timeZone), bar::draw);
       try {
         loader.load(!reload);
       } catch (IOException e) {
@@ -72,6 +79,23 @@ final class LoadCommand extends BaseCommand {
     }
     getOut().println(result);
     return 0;
+  }
+
+  /** A data set keeps markers and checksums under names that start with _ or a period. */
+  private static void addFiles(Path path, List<Path> files) throws IOException {
+    if (!Files.isDirectory(path)) {
+      files.add(path);
+      return;
+    }
+    if (Stream.of("_delta_log", "_spark_metadata", ".hoodie", "metadata").map(path::resolve).anyMatch(Files::isDirectory)) {
+      throw new IllegalArgumentException(
+          path + " is a table whose log decides which of its files count; export its rows first");
+    }
+    for (Path child : MoreFiles.listFiles(path).stream().sorted().toList()) {
+      if (!path.relativize(child).toString().matches("(?s)[_.].*")) {
+        addFiles(child, files);
+      }
+    }
   }
 
   /** Draws only on a terminal, so that a log gets just the result. */

@@ -23,6 +23,11 @@ record Chunk(
   static final String JSON_LINES = "application/x-ndjson";
   static final Chunk EMPTY = new Chunk(new byte[0], JSON_LINES, _ -> "", 0, 0);
 
+  /** {@code text} must continue after a carriage return, since a line feed may follow it. */
+  static boolean endsLine(byte[] text, int index) {
+    return text[index] == '\n' || (text[index] == '\r' && text[index + 1] != '\n');
+  }
+
   String locateLastRow() {
     return locator.apply(lastLineNumber);
   }

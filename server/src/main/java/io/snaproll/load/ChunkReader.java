@@ -1,5 +1,7 @@
 package io.snaproll.load;
 
+import java.time.ZoneId;
+import io.snaproll.schema.TableDescription;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.CountingInputStream;
@@ -21,7 +23,7 @@ interface ChunkReader extends Closeable {
   @Nullable Chunk readChunk() throws IOException;
 
   /** Recognizes the compression and the format by the content, whatever the file's name. */
-  static ChunkReader open(Path file, @Nullable String timeZone) throws IOException {
+  static ChunkReader open(Path file, TableDescription table, @Nullable ZoneId timeZone) throws IOException {
     CountingInputStream stored = new CountingInputStream(Files.newInputStream(file));
     try {
       InputStream content = new BufferedInputStream(stored);
@@ -31,12 +33,12 @@ interface ChunkReader extends Closeable {
       }
       if (peekText(content, 4).equals("PAR1")) {
         try (InputStream parquet = content) {
-          return ParquetChunkReader.open(file, compressed ? parquet : null, timeZone);
+          return ParquetChunkReader.open(file, compressed ? parquet : null, table, timeZone);
         }
       }
       InputStream text = new BufferedInputStream(Utf8Input.open(content));
       boolean json = peekText(text, BUFFER_BYTES).matches("(?s)\\s*(\\[\\s*)?\\{.*");
-      return new TextChunkReader(file, text, json, stored::getCount);
+      return new TextChunkReader(file, text, json, PartitionValues.parsePath(file, table), stored::getCount);
     } catch (IOException | RuntimeException e) {
       stored.close();
       throw e;

@@ -56,12 +56,12 @@ final class ChunkSender {
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable String sentPosition;
 
-  ChunkSender(NodeClient client, String table, String loadId, Consumer<Chunk> commitListener)
+  ChunkSender(NodeClient client, String path, String loadId, Consumer<Chunk> commitListener)
       throws IOException, InterruptedException {
     this.client = client;
     this.loadId = loadId;
     this.commitListener = commitListener;
-    path = "/v1/tables/" + UrlEscapers.urlPathSegmentEscaper().escape(table) + "/events";
+    this.path = path;
     sentPosition = fetchPosition();
   }
 

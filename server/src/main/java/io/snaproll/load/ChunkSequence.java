@@ -1,5 +1,8 @@
 package io.snaproll.load;
 
+import dev.hardwood.reader.ParquetReadException;
+import java.time.ZoneId;
+import io.snaproll.schema.TableDescription;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.Closeable;
@@ -18,18 +21,20 @@ import org.jspecify.annotations.Nullable;
  * and a hash of all of them, so equal positions mean equal rows. One thread uses it.
  */
 final class ChunkSequence implements Closeable {
+  private final TableDescription table;
   private final List<Path> files;
-  private final @Nullable String timeZone;
+  private final @Nullable ZoneId timeZone;
   private final HashStream128 hash = Hashing.xxh3_128().hashStream();
   private @Nullable ChunkReader reader;
   private int fileIndex;
   private long finishedFileBytes;
   private long chunkCount;
 
-  ChunkSequence(String table, List<Path> files, @Nullable String timeZone) {
+  ChunkSequence(TableDescription table, List<Path> files, @Nullable ZoneId timeZone) {
     this.files = files;
     this.timeZone = timeZone;
-    hash.putString(table);
+    this.table = table;
+    hash.putString(table.name());
   }
 
   /** Returns null after the last chunk. An error names the file. */
@@ -39,10 +44,10 @@ final class ChunkSequence implements Closeable {
       Chunk chunk;
       try {
         if (reader == null) {
-          reader = ChunkReader.open(file, timeZone);
+          reader = ChunkReader.open(file, table, timeZone);
         }
         chunk = reader.readChunk();
-      } catch (IOException | IllegalArgumentException e) {
+      } catch (IOException | IllegalArgumentException | ParquetReadException | UnsupportedOperationException e) {
         throw new IOException(file + ": " + describeError(e), e);
       }
       if (chunk != null) {

@@ -1,5 +1,9 @@
 package io.snaproll.load;
 
+import java.util.Map;
+import com.google.common.net.UrlEscapers;
+import java.time.ZoneId;
+import io.snaproll.schema.TableDescription;
 import io.snaproll.verify.NodeClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +20,7 @@ public final class FileLoader {
   private final NodeClient client;
   private final String table;
   private final List<Path> files;
-  private final @Nullable String timeZone;
+  private final @Nullable ZoneId timeZone;
   private final LongConsumer progressListener;
   private @Nullable Chunk lastSkipped;
   private @Nullable Chunk lastCommitted;
@@ -29,7 +33,7 @@ public final class FileLoader {
       NodeClient client,
       String table,
       List<Path> files,
-      @Nullable String timeZone,
+      @Nullable ZoneId timeZone,
       LongConsumer progressListener) {
     this.client = client;
     this.table = table;
@@ -40,12 +44,14 @@ public final class FileLoader {
 
   /** With {@code resume}, skips the rows that an earlier run has loaded. */
   public void load(boolean resume) throws IOException, InterruptedException {
-    try (ChunkSequence chunks = new ChunkSequence(table, files, timeZone)) {
+    String tablePath = "/v1/tables/" + UrlEscapers.urlPathSegmentEscaper().escape(table);
+    TableDescription description = client.callJson("GET", tablePath, Map.of(), TableDescription.class);
+    try (ChunkSequence chunks = new ChunkSequence(description, files, timeZone)) {
       Chunk chunk = chunks.readChunk();
       if (chunk == null) {
         return;
       }
-      ChunkSender sender = new ChunkSender(client, table, chunks.getPosition(), this::recordCommit);
+      ChunkSender sender = new ChunkSender(client, tablePath + "/events", chunks.getPosition(), this::recordCommit);
       String earlierPosition = sender.getSentPosition();
       if (resume && earlierPosition != null) {
         lastSkipped = chunks.skipTo(chunk, earlierPosition);

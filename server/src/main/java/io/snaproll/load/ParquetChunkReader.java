@@ -1,86 +1,70 @@
 package io.snaproll.load;
 
-import static io.snaproll.verify.DuckDb.convertError;
-import static io.snaproll.verify.Sql.quoteName;
-import static io.snaproll.verify.Sql.quotePath;
-import static io.snaproll.verify.Sql.quoteText;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.io.Closer;
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.InputFile;
+import dev.hardwood.reader.ColumnReaders;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.SchemaNode;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.schema.TableDescription;
+import io.snaproll.schema.TableDescription.Field;
 import io.snaproll.schema.ValueText;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Properties;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a Parquet file into CSV chunks. DuckDB decodes it and streams each row as a line of text,
- * in the file's order, so the node converts and checks the values as it does any others.
+ * Turns a Parquet file into CSV chunks in the file's order, so that the node checks the values as it
+ * does any others.
  */
 final class ParquetChunkReader implements ChunkReader {
-  private static final Pattern NESTED_TYPE = Pattern.compile("(STRUCT|MAP|UNION|VARIANT).*|.*]");
-  private static final Pattern LINE_BREAK = Pattern.compile("\r\n|\r|\n");
-  private static final CharMatcher LINE_BREAK_CHARACTER = CharMatcher.anyOf("\r\n");
+  private static final int DECODER_THREAD_COUNT = 2;
+  private static final int BATCH_ROW_COUNT = 2_048;
+
+  /** Spark's INT96 timestamps are in UTC; those of other writers may be local. */
+  private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
 
   private final Path file;
   private final Closer closer;
-  private final byte[] header;
+  private final ColumnReaders batches;
+  private final List<ParquetColumn> columns = new ArrayList<>();
+  private final List<Field> targets;
+  private final PartitionValues partition;
   private final long totalRowCount;
-  private final ResultSet lines;
   private long rowCount;
-  private boolean atEnd;
+  private int batchRowIndex;
+  private int batchRowCount;
 
-  private ParquetChunkReader(Path file, Path parquet, @Nullable String timeZone, Closer closer)
-      throws SQLException {
+  private ParquetChunkReader(Path file, Path parquet, TableDescription table, @Nullable ZoneId timeZone, Closer closer) throws IOException {
     this.file = file;
     this.closer = closer;
-    Properties properties = new Properties();
-    properties.put("autoinstall_known_extensions", "false");
-    properties.put("autoload_known_extensions", "false");
-    properties.put("enable_external_file_cache", "false");
-    properties.put("jdbc_stream_results", "true");
-    properties.put("threads", "2");
-    Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
-    closer.register(() -> closeConnection(connection));
-    Statement statement = connection.createStatement();
-    String path = quotePath(parquet.toAbsolutePath().toString());
-    refuseNanosecondInstants(statement, path);
-    String source = "FROM read_parquet(%s, hive_partitioning = false)".formatted(path);
-    List<String> names = new ArrayList<>();
-    List<String> fields = new ArrayList<>();
-    try (ResultSet columns = statement.executeQuery("DESCRIBE " + source)) {
-      while (columns.next()) {
-        names.add(quoteName(columns.getString(1)));
-        fields.add(formatField(columns.getString(1), columns.getString(2), timeZone));
-      }
+    HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
+    closer.register(context::close);
+    ParquetFileReader reader = closer.register(ParquetFileReader.open(InputFile.of(parquet), context));
+    totalRowCount = reader.getFileMetaData().numRows();
+    targets = reader.getFileSchema().getRootNode().children().stream().map(node -> findTarget(node, table)).toList();
+    partition = PartitionValues.parsePath(file, table).excludeColumns(targets.stream().map(Field::name).toList());
+    batches = closer.register(reader.buildColumnReaders(ColumnProjection.all()).batchSize(BATCH_ROW_COUNT).build());
+    ZoneId int96Zone = reader.getFileMetaData().keyValueMetadata().containsKey(SPARK_SCHEMA_KEY) ? ZoneOffset.UTC : timeZone;
+    for (Field target : targets) {
+      columns.add(new ParquetColumn(batches.getColumnReader(columns.size()), target, timeZone, int96Zone));
     }
-    header = (String.join(",", names) + "\n").getBytes(UTF_8);
-    try (ResultSet count = statement.executeQuery("SELECT count(*) " + source)) {
-      count.next();
-      totalRowCount = count.getLong(1);
-    }
-    lines =
-        statement.executeQuery(
-            "SELECT concat(%s) %s".formatted(String.join(", ',', ", fields), source));
   }
 
   /** Parquet needs random access, so {@code decompressed}, if given, is copied to a file. */
-  static ChunkReader open(Path file, @Nullable InputStream decompressed, @Nullable String timeZone)
+  static ChunkReader open(Path file, @Nullable InputStream decompressed, TableDescription table, @Nullable ZoneId timeZone)
       throws IOException {
     Closer closer = Closer.create();
     try {
@@ -90,98 +74,43 @@ final class ParquetChunkReader implements ChunkReader {
         closer.register(() -> Files.delete(parquet));
         Files.copy(decompressed, parquet, REPLACE_EXISTING);
       }
-      return new ParquetChunkReader(file, parquet, timeZone, closer);
-    } catch (SQLException e) {
-      closer.close();
-      throw convertError(e);
+      return new ParquetChunkReader(file, parquet, table, timeZone, closer);
     } catch (IOException | RuntimeException e) {
       closer.close();
       throw e;
     }
   }
 
-  /** DuckDB would truncate them, which could make two keys or versions equal. */
-  private static void refuseNanosecondInstants(Statement statement, String path)
-      throws SQLException {
-    String query =
-        "SELECT name FROM parquet_schema("
-            + path
-            + ") WHERE logical_type LIKE 'TimestampType(isAdjustedToUTC=1%NanoSeconds%'";
-    try (ResultSet columns = statement.executeQuery(query)) {
-      if (columns.next()) {
-        throw new IllegalArgumentException(
-            "column %s has UTC timestamps in nanoseconds; save it in microseconds, in pandas or pyarrow with coerce_timestamps='us'"
-                .formatted(ValueText.quote(columns.getString(1))));
-      }
+  private static Field findTarget(SchemaNode node, TableDescription table) {
+    String column = "column " + ValueText.quote(node.name());
+    if (node instanceof SchemaNode.GroupNode || node.maxRepetitionLevel() > 0) {
+      throw new IllegalArgumentException(column + " has a nested type");
     }
-  }
-
-  /** Returns SQL for a CSV field. A time that cannot be converted exactly is left for the node. */
-  private static String formatField(String name, String type, @Nullable String timeZone) {
-    String column = quoteName(name);
-    if (NESTED_TYPE.matcher(type).matches()) {
-      throw new IllegalArgumentException(
-          "column %s has the nested type %s".formatted(ValueText.quote(name), type));
-    }
-    if (type.startsWith("TIMESTAMP")) {
-      String instant = column;
-      if (!type.equals("TIMESTAMP WITH TIME ZONE")) {
-        if (timeZone == null) {
-          throw new IllegalArgumentException(
-              "column %s is a timestamp without a time zone; name one with --parquet-time-zone"
-                  .formatted(ValueText.quote(name)));
-        }
-        instant = "timezone(%s, %s::TIMESTAMP)".formatted(quoteText(timeZone), column);
-      }
-      return "CASE WHEN isfinite(%s) AND %s THEN make_timestamp(epoch_us(%s)) || 'Z' ELSE %1$s || 'Z' END"
-          .formatted(
-              column,
-              type.equals("TIMESTAMP_NS") ? "epoch_ns(" + column + ") % 1000 = 0" : "true",
-              instant);
-    }
-    return switch (type) {
-      case "BLOB" -> quoteField("decode(" + column + ")");
-      case "VARCHAR", "JSON" -> quoteField(column);
-      default -> column;
-    };
-  }
-
-  private static String quoteField(String text) {
-    return "'\"' || replace(" + text + ", '\"', '\"\"') || '\"'";
+    return table.findColumn(node.name().strip()).orElseThrow(() -> new IllegalArgumentException(column + " is unknown in table " + table.name()));
   }
 
   @Override
   public @Nullable Chunk readChunk() throws IOException {
-    ByteArrayOutputStream body = new ByteArrayOutputStream(Chunk.MAX_BYTES / 2);
-    body.writeBytes(header);
+    ByteWriter body = new ByteWriter(Chunk.MAX_BYTES / 2);
+    partition.writeCsvNames(',', body);
+    for (int i = 0; i < targets.size(); i++) {
+      CsvFields.writeQuoted(targets.get(i).name(), body);
+      writeSeparator(i, body);
+    }
+    long firstRowNumber = rowCount + 1;
     IntArrayList lineNumbers = new IntArrayList();
     int lineNumber = 2;
-    try {
-      while (!atEnd && lineNumbers.size() < Chunk.MAX_ROW_COUNT && body.size() < Chunk.MAX_BYTES) {
-        atEnd = !lines.next();
-        if (!atEnd) {
-          String line = lines.getString(1);
-          body.writeBytes(line.getBytes(UTF_8));
-          body.write('\n');
-          lineNumbers.add(lineNumber++);
-          if (LINE_BREAK_CHARACTER.matchesAnyOf(line)) {
-            lineNumber += (int) LINE_BREAK.matcher(line).results().count();
-          }
-        }
+    while (lineNumbers.size() < Chunk.MAX_ROW_COUNT && body.size() < Chunk.MAX_BYTES && advanceRow()) {
+      int startOffset = body.size();
+      writeRow(body);
+      lineNumbers.add(lineNumber);
+      for (int i = startOffset; i < body.size(); i++) {
+        lineNumber += Chunk.endsLine(body.array(), i) ? 1 : 0;
       }
-    } catch (SQLException e) {
-      throw convertError(e);
-    }
-    if (atEnd && rowCount + lineNumbers.size() != totalRowCount) {
-      throw new IOException(
-          "only %d of %d rows could be decoded"
-              .formatted(rowCount + lineNumbers.size(), totalRowCount));
     }
     if (lineNumbers.isEmpty()) {
       return null;
     }
-    long firstRowNumber = rowCount + 1;
-    rowCount += lineNumbers.size();
     int[] starts = lineNumbers.toIntArray();
     return new Chunk(
         body.toByteArray(),
@@ -189,17 +118,46 @@ final class ParquetChunkReader implements ChunkReader {
         line ->
             line == 1
                 ? file.toString()
-                : file + ": row " + (firstRowNumber + Arrays.binarySearch(starts, (int) line)),
+                : file + ": row " + (firstRowNumber + findRowIndex(starts, (int) line)),
         starts[starts.length - 1],
         (long) ((double) rowCount / totalRowCount * Files.size(file)));
   }
 
-  private static void closeConnection(Connection connection) throws IOException {
-    try {
-      connection.close();
-    } catch (SQLException e) {
-      throw convertError(e);
+  private static int findRowIndex(int[] firstLineNumbers, int lineNumber) {
+    int index = Arrays.binarySearch(firstLineNumbers, lineNumber);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  private boolean advanceRow() throws IOException {
+    batchRowIndex++;
+    while (batchRowIndex >= batchRowCount) {
+      if (!batches.nextBatch()) {
+        if (rowCount != totalRowCount) {
+          throw new IOException("%d rows were decoded, but the footer counts %d".formatted(rowCount, totalRowCount));
+        }
+        return false;
+      }
+      batchRowIndex = 0;
+      batchRowCount = batches.getRecordCount();
     }
+    rowCount++;
+    return true;
+  }
+
+  private void writeRow(ByteWriter body) {
+    partition.writeCsvValues(',', body);
+    try {
+      for (int i = 0; i < columns.size(); i++) {
+        columns.get(i).writeField(batchRowIndex, body);
+        writeSeparator(i, body);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("row " + rowCount + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void writeSeparator(int columnIndex, ByteWriter body) {
+    body.writeByte(columnIndex == targets.size() - 1 ? '\n' : ',');
   }
 
   @Override

@@ -1,5 +1,11 @@
 package io.snaproll.load;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.Collection;
+import tools.jackson.core.JacksonException;
+import io.snaproll.common.Json;
+import io.snaproll.common.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import com.google.common.primitives.Bytes;
 import io.snaproll.ingest.parse.CsvHeader;
 import java.io.IOException;
@@ -20,16 +26,19 @@ final class TextChunkReader implements ChunkReader {
   private final @Nullable CsvHeader header;
   private final LongSupplier storedBytes;
   private final byte[] buffer = new byte[Chunk.MAX_BYTES];
+  private final PartitionValues partition;
+  private final IntArrayList rowEndOffsets = new IntArrayList();
   private boolean started;
   private int size;
   private long lineNumber;
 
-  TextChunkReader(Path file, InputStream utf8, boolean json, LongSupplier storedBytes)
+  TextChunkReader(Path file, InputStream utf8, boolean json, PartitionValues partition, LongSupplier storedBytes)
       throws IOException {
     this.file = file;
     this.storedBytes = storedBytes;
     text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET);
     header = json ? null : CsvHeader.read(text);
+    this.partition = header == null ? partition : partition.excludeColumns(header.listNames());
     lineNumber = header == null ? 1 : header.lineNumber() + 1;
   }
 
@@ -42,9 +51,11 @@ final class TextChunkReader implements ChunkReader {
     }
     started = true;
     long firstLineNumber = lineNumber;
+    rowEndOffsets.clear();
     int end = skipRows();
+    rowEndOffsets.add(end);
     long lineCount = lineNumber - firstLineNumber;
-    byte[] rows = Arrays.copyOf(buffer, end);
+    byte[] rows = formatRows();
     size -= end;
     System.arraycopy(buffer, end, buffer, 0, size);
     long fileOffset = Math.max(0, storedBytes.getAsLong() - size);
@@ -58,11 +69,51 @@ final class TextChunkReader implements ChunkReader {
     }
     long headerLineNumber = header.lineNumber();
     return new Chunk(
-        Bytes.concat(header.line(), rows),
+        rows,
         Chunk.CSV,
         line -> formatLine(line == 1 ? headerLineNumber : firstLineNumber + line - 2),
         lineCount + 1,
         fileOffset);
+  }
+
+  private byte[] formatRows() {
+    ByteWriter body = new ByteWriter(size + CsvHeader.MAX_END_OFFSET);
+    if (header != null) {
+      partition.writeCsvNames(header.delimiter(), body);
+      body.writeRaw(header.line(), 0, header.line().length);
+    }
+    int start = 0;
+    for (int end : rowEndOffsets) {
+      if (!partition.values().isEmpty()) {
+        start = writePartitionValues(start, end, body);
+      }
+      body.writeRaw(buffer, start, end - start);
+      start = end;
+    }
+    return body.toByteArray();
+  }
+
+  /** Returns the offset of the rest of the row. A blank or invalid row is left to the node. */
+  private int writePartitionValues(int start, int end, ByteWriter body) {
+    String row = new String(buffer, start, end - start, ISO_8859_1);
+    if (header != null) {
+      if (!row.replace(header.delimiter(), ' ').isBlank()) {
+        partition.writeCsvValues(header.delimiter(), body);
+      }
+      return start;
+    }
+    Collection<String> names;
+    try {
+      names = Json.MAPPER.readTree(buffer, start, end - start).propertyNames();
+    } catch (JacksonException _) {
+      return start;
+    }
+    if (names.isEmpty()) {
+      return start;
+    }
+    body.writeByte('{');
+    partition.excludeColumns(names).writeJsonFields(body);
+    return start + row.indexOf('{') + 1;
   }
 
   /** Returns the end of the chunk's last row, and advances the line number to the next row. */
@@ -76,10 +127,11 @@ final class TextChunkReader implements ChunkReader {
     for (int i = 0; i < size - 1 && rowCount < Chunk.MAX_ROW_COUNT; i++) {
       byte character = buffer[i];
       if (character <= '\r') {
-        if (character == '\n' || (character == '\r' && buffer[i + 1] != '\n')) {
+        if (Chunk.endsLine(buffer, i)) {
           lineCount++;
           if (!quoted) {
             end = i + 1;
+            rowEndOffsets.add(end);
             rowCount++;
             lineNumber += lineCount;
             lineCount = 0;

@@ -70,18 +70,7 @@ final class EventEndpoints {
 
   CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
     Schema schema = node.getCluster().lake().schema();
-    Table table =
-        schema
-            .findTable(tableName)
-            .orElseThrow(
-                () ->
-                    new RequestException(
-                        ErrorCode.NOT_FOUND,
-                        "unknown table %s; the tables are %s"
-                            .formatted(
-                                ValueText.quote(tableName),
-                                schema.tables().stream().map(Table::name).toList())));
-    return ingest(request, schema, table);
+    return ingest(request, schema, TableEndpoint.getTable(schema, tableName));
   }
 
   CompletableFuture<ApiResponse> postEvents(ApiRequest request) {

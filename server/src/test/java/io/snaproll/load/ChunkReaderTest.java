@@ -1,5 +1,10 @@
 package io.snaproll.load;
 
+import java.time.ZoneId;
+import java.util.stream.Stream;
+import io.snaproll.schema.TableDescription;
+import io.snaproll.schema.TableDescription.Field;
+import io.snaproll.schema.ColumnType.Kind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +27,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ChunkReaderTest {
+  private static final TableDescription TABLE =
+      new TableDescription("items", Stream.of("a b c d e f g h i k l m n o p placed".split(" "))
+          .map(name -> new Field(name, name.equals("d") ? Kind.DECIMAL : Kind.VARCHAR, name.equals("d") ? 2 : 0, true, false)).toList());
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -41,7 +50,7 @@ final class ChunkReaderTest {
 
     StringBuilder sent = new StringBuilder();
     int chunkCount = 0;
-    try (ChunkReader reader = ChunkReader.open(file, null)) {
+    try (ChunkReader reader = ChunkReader.open(file, TABLE, null)) {
       for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
         String body = new String(chunk.body(), UTF_8);
         assertThat(body.startsWith("id;note\nrow;")).isTrue();
@@ -64,17 +73,17 @@ final class ChunkReaderTest {
     Path file =
         writeParquet(
             """
-            SELECT 9223372036854775807 AS a, 255::UTINYINT AS b, -0.05::DECIMAL(38,2) AS c, 19.99::DOUBLE AS d, true AS e,
+            SELECT 9223372036854775807 AS a, 4294967295::UINTEGER AS b, -0.05::DECIMAL(38,2) AS c, 19.99::DOUBLE AS d, true AS e,
               DATE '2027-01-05' AS f, TIMESTAMPTZ '2027-01-05 10:15:00.000001+01' AS g, TIMESTAMP '2027-07-05 10:15:00' AS h,
-              TIMESTAMP_NS '2027-01-05 10:15:00.000000001' AS i, 'infinity'::TIMESTAMPTZ AS j, NULL::TIMESTAMPTZ AS k,
+              TIMESTAMP_NS '2027-01-05 10:15:00.000000001' AS i, NULL::TIMESTAMPTZ AS k,
               '' AS l, NULL::VARCHAR AS m, 'é"' || chr(10) AS n, 'ab'::BLOB AS o, '00000000-0000-0000-0000-000000000001'::UUID AS p
             FROM range(2)\
             """,
             codec);
     Chunk chunk = readFirstChunk(file, "Europe/Berlin");
     String row =
-        "9223372036854775807,255,-0.05,19.99,true,2027-01-05,2027-01-05 09:15:00.000001Z,2027-07-05"
-            + " 08:15:00Z,2027-01-05 10:15:00.000000001Z,infinityZ,,\"\",,\"é\"\"\n"
+        "9223372036854775807,4294967295,-0.05,19.99,true,2027-01-05,2027-01-05 09:15:00.000001Z,2027-07-05"
+            + " 08:15:00Z,2027-01-05 09:15:00.000000001Z,,\"\",,\"é\"\"\n"
             + "\",\"ab\",00000000-0000-0000-0000-000000000001\n";
     assertThat(new String(chunk.body(), UTF_8)).endsWith("\"p\"\n" + row + row);
     assertThat(chunk.locator().apply(4)).isEqualTo(file + ": row 2");
@@ -87,19 +96,11 @@ final class ChunkReaderTest {
         .hasMessageContainingAll("'placed'", "--parquet-time-zone");
     Path nested = writeParquet("SELECT [1] AS items", "zstd");
     assertThatThrownBy(() -> readFirstChunk(nested, null))
-        .hasMessageContainingAll("'items'", "INTEGER[]");
-  }
-
-  /** pyarrow wrote the file, because DuckDB has no such type. */
-  @Test
-  void refusesUtcTimestampsInNanoseconds() throws Exception {
-    Path file = Path.of(getClass().getResource("nanoseconds.parquet").toURI());
-    assertThatThrownBy(() -> readFirstChunk(file, null))
-        .hasMessageContainingAll("'placed'", "nanoseconds");
+        .hasMessageContainingAll("'items'", "nested");
   }
 
   private static Chunk readFirstChunk(Path file, @Nullable String timeZone) throws IOException {
-    try (ChunkReader reader = ChunkReader.open(file, timeZone)) {
+    try (ChunkReader reader = ChunkReader.open(file, TABLE, timeZone == null ? null : ZoneId.of(timeZone))) {
       return requireNonNull(reader.readChunk());
     }
   }

@@ -117,7 +117,6 @@ class PostgresDifferentialTest {
       List<String> actual = readResult(connection, sql, List.of(), false);
       if (expected.equals(DATA_EXCEPTION) != actual.equals(DATA_EXCEPTION)) {
         oneSidedErrorCount++;
-        System.out.println("ONESIDED " + (expected.equals(DATA_EXCEPTION) ? "pg " : "we ") + sql);
       } else if (!expected.equals(DATA_EXCEPTION)) {
         assertThat(actual).as("seed=%d %s", SEED, sql).isEqualTo(expected);
         answeredCount++;

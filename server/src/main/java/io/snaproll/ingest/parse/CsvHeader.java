@@ -70,6 +70,10 @@ public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
     return header;
   }
 
+  public List<String> listNames() {
+    return splitValues(new String(line, ISO_8859_1).strip(), delimiter);
+  }
+
   private static char selectDelimiter(String line) {
     return DELIMITERS.stream()
         .max(Comparator.comparingInt(delimiter -> CharMatcher.is(delimiter).countIn(line)))

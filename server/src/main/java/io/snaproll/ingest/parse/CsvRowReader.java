@@ -31,6 +31,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   private final RequestRows rows;
   private final RowBuilder builder;
   private final CsvHeader header;
+  private final UnquotedLines lines;
   private final IntArrayList fieldIndexes = new IntArrayList();
 
   /** The row's leading fields of only white space, set once the row proves not to be blank. */
@@ -44,6 +45,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
     this.rows = rows;
     this.builder = rows.getBuilder(table.name());
     this.header = header;
+    lines = new UnquotedLines(header.delimiter());
   }
 
   static void read(InputStream utf8, RequestRows rows, Table table) throws IOException {
@@ -87,8 +89,16 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
       fieldIndexes.add(name.isEmpty() ? UNNAMED : builder.claimFieldIgnoringCase(name));
       return;
     }
+    // With commas, RFC 4180 decides what a quote means.
+    if (header.delimiter() != ',') {
+      lines.addField(position, text, offset, quoted ? length : 0);
+    }
     if (length == 0 && !quoted) {
       return;
+    }
+    if (length == 2 && !quoted && text[offset] == '\\' && text[offset + 1] == 'N') {
+      throw new IllegalArgumentException(
+          "field %d is \\N, which may mean NULL; write NULL as an empty field, or put the text in quotes".formatted(position + 1));
     }
     if (!rowBegun) {
       if (hasOnlySpaces(text, offset, length)) {
@@ -160,6 +170,10 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
     if (rowBegun) {
       if (getFieldCount() != fieldIndexes.size()) {
         throw createFieldCountError(getFieldCount() < fieldIndexes.size() ? "fewer" : "more");
+      }
+      if (lines.canBeRowsOf(fieldIndexes.size())) {
+        throw new IllegalArgumentException(
+            "a quoted field spans lines that are also whole rows if its quotes are text; save the file with commas and quoted fields");
       }
       builder.endRow();
     }
