@@ -56,6 +56,35 @@ paths:
         "200": { $ref: "#/components/responses/Commit" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/tables/{table}:
+    get:
+      operationId: describeTable
+      summary: Returns the columns of a table.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string }, example: orders }
+      responses:
+        "200":
+          description: The columns in the order of their declaration.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, columns]
+                properties:
+                  name: { type: string }
+                  columns:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, type, scale, nullable, primary_key]
+                      properties:
+                        name: { type: string }
+                        type: { type: string, enum: [BOOLEAN, SMALLINT, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMPTZ, VARCHAR] }
+                        scale: { type: integer }
+                        nullable: { type: boolean }
+                        primary_key: { type: boolean }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/loads/{load_id}:
     get:
       operationId: getLoad

@@ -1,7 +1,5 @@
 package io.snaproll.cli;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
 import com.google.common.io.MoreFiles;
 import io.snaproll.load.FileLoader;
 import io.snaproll.verify.NodeClient;
@@ -11,7 +9,9 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,7 +41,9 @@ final class LoadCommand extends BaseCommand {
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
-      description = "Files, optionally compressed with gzip, or data set directories, in the order of their events.")
+      description =
+          "Files, optionally compressed with gzip, or data set directories, in the order of their"
+              + " events.")
   private List<Path> paths;
 
   @Override
@@ -65,7 +67,9 @@ final class LoadCommand extends BaseCommand {
     NodeClient client = urlOption.createClient();
     String result;
     try (ProgressBar bar = createProgressBar(totalBytes)) {
-      FileLoader loader = new FileLoader(client, table, files, timeZone == null ? null : ZoneId.of(timeZone), bar::draw);
+      FileLoader loader =
+          new FileLoader(
+              client, table, files, timeZone == null ? null : ZoneId.of(timeZone), bar::draw);
       try {
         loader.load(!reload);
       } catch (IOException e) {
@@ -87,7 +91,9 @@ final class LoadCommand extends BaseCommand {
       files.add(path);
       return;
     }
-    if (Stream.of("_delta_log", "_spark_metadata", ".hoodie", "metadata").map(path::resolve).anyMatch(Files::isDirectory)) {
+    if (Stream.of("_delta_log", "_spark_metadata", ".hoodie", "metadata")
+        .map(path::resolve)
+        .anyMatch(Files::isDirectory)) {
       throw new IllegalArgumentException(
           path + " is a table whose log decides which of its files count; export its rows first");
     }

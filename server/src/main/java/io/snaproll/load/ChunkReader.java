@@ -1,17 +1,17 @@
 package io.snaproll.load;
 
-import java.time.ZoneId;
-import io.snaproll.schema.TableDescription;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.io.CountingInputStream;
 import io.snaproll.ingest.parse.Utf8Input;
+import io.snaproll.schema.TableDescription;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,8 @@ interface ChunkReader extends Closeable {
   @Nullable Chunk readChunk() throws IOException;
 
   /** Recognizes the compression and the format by the content, whatever the file's name. */
-  static ChunkReader open(Path file, TableDescription table, @Nullable ZoneId timeZone) throws IOException {
+  static ChunkReader open(Path file, TableDescription table, @Nullable ZoneId timeZone)
+      throws IOException {
     CountingInputStream stored = new CountingInputStream(Files.newInputStream(file));
     try {
       InputStream content = new BufferedInputStream(stored);
@@ -38,7 +39,8 @@ interface ChunkReader extends Closeable {
       }
       InputStream text = new BufferedInputStream(Utf8Input.open(content));
       boolean json = peekText(text, BUFFER_BYTES).matches("(?s)\\s*(\\[\\s*)?\\{.*");
-      return new TextChunkReader(file, text, json, PartitionValues.parsePath(file, table), stored::getCount);
+      return new TextChunkReader(
+          file, text, json, PartitionValues.parsePath(file, table), stored::getCount);
     } catch (IOException | RuntimeException e) {
       stored.close();
       throw e;

@@ -1,6 +1,5 @@
 package io.snaproll.load;
 
-import com.google.common.net.UrlEscapers;
 import io.snaproll.verify.NodeClient;
 import java.io.IOException;
 import java.net.http.HttpResponse;

@@ -1,16 +1,16 @@
 package io.snaproll.load;
 
-import dev.hardwood.reader.ParquetReadException;
-import java.time.ZoneId;
-import io.snaproll.schema.TableDescription;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.hardwood.reader.ParquetReadException;
+import io.snaproll.schema.TableDescription;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -47,7 +47,10 @@ final class ChunkSequence implements Closeable {
           reader = ChunkReader.open(file, table, timeZone);
         }
         chunk = reader.readChunk();
-      } catch (IOException | IllegalArgumentException | ParquetReadException | UnsupportedOperationException e) {
+      } catch (IOException
+          | IllegalArgumentException
+          | ParquetReadException
+          | UnsupportedOperationException e) {
         throw new IOException(file + ": " + describeError(e), e);
       }
       if (chunk != null) {

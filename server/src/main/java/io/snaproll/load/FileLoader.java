@@ -1,13 +1,13 @@
 package io.snaproll.load;
 
-import java.util.Map;
 import com.google.common.net.UrlEscapers;
-import java.time.ZoneId;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.verify.NodeClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +45,15 @@ public final class FileLoader {
   /** With {@code resume}, skips the rows that an earlier run has loaded. */
   public void load(boolean resume) throws IOException, InterruptedException {
     String tablePath = "/v1/tables/" + UrlEscapers.urlPathSegmentEscaper().escape(table);
-    TableDescription description = client.callJson("GET", tablePath, Map.of(), TableDescription.class);
+    TableDescription description =
+        client.callJson("GET", tablePath, Map.of(), TableDescription.class);
     try (ChunkSequence chunks = new ChunkSequence(description, files, timeZone)) {
       Chunk chunk = chunks.readChunk();
       if (chunk == null) {
         return;
       }
-      ChunkSender sender = new ChunkSender(client, tablePath + "/events", chunks.getPosition(), this::recordCommit);
+      ChunkSender sender =
+          new ChunkSender(client, tablePath + "/events", chunks.getPosition(), this::recordCommit);
       String earlierPosition = sender.getSentPosition();
       if (resume && earlierPosition != null) {
         lastSkipped = chunks.skipTo(chunk, earlierPosition);

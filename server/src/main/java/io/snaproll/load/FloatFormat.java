@@ -5,7 +5,6 @@ import io.snaproll.schema.TableDescription.Field;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.util.function.ToDoubleFunction;
 
 /**
  * A binary floating-point format, and the decimal value that one of its numbers means in a column:
@@ -36,17 +35,23 @@ enum FloatFormat {
       return nearest.toPlainString();
     }
     if (isText) {
-      throw createError(number, "has no single spelling as text; save the column as strings or integers");
+      throw createError(
+          number, "has no single spelling as text; save the column as strings or integers");
     }
     BigDecimal shortest = exact.round(new MathContext(distinctDigitCount)).stripTrailingZeros();
     if (shortest.scale() <= column.scale() && convertsTo(shortest, number)) {
       return shortest.toPlainString();
     }
-    throw createError(number, "is not exactly one value with %d fraction digits; round the column, or save it as decimals".formatted(column.scale()));
+    throw createError(
+        number,
+        "is not exactly one value with %d fraction digits; round the column, or save it as decimals"
+            .formatted(column.scale()));
   }
 
   private boolean isOnlySource(BigDecimal decimal, double number) {
-    return convertsTo(decimal, number) && !convertsTo(decimal.add(decimal.ulp()), number) && !convertsTo(decimal.subtract(decimal.ulp()), number);
+    return convertsTo(decimal, number)
+        && !convertsTo(decimal.add(decimal.ulp()), number)
+        && !convertsTo(decimal.subtract(decimal.ulp()), number);
   }
 
   private boolean convertsTo(BigDecimal decimal, double number) {

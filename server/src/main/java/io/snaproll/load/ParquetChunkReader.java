@@ -23,17 +23,18 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a Parquet file into CSV chunks in the file's order, so that the node checks the values as it
- * does any others.
+ * Turns a Parquet file into CSV chunks in the file's order, so that the node checks the values as
+ * it does any others.
  */
 final class ParquetChunkReader implements ChunkReader {
   private static final int DECODER_THREAD_COUNT = 2;
   private static final int BATCH_ROW_COUNT = 2_048;
 
-  /** Spark's INT96 timestamps are in UTC; those of other writers may be local. */
+  private static final String ARROW_SCHEMA_KEY = "ARROW:schema";
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
 
   private final Path file;
@@ -47,24 +48,40 @@ final class ParquetChunkReader implements ChunkReader {
   private int batchRowIndex;
   private int batchRowCount;
 
-  private ParquetChunkReader(Path file, Path parquet, TableDescription table, @Nullable ZoneId timeZone, Closer closer) throws IOException {
+  private ParquetChunkReader(
+      Path file, Path parquet, TableDescription table, @Nullable ZoneId timeZone, Closer closer)
+      throws IOException {
     this.file = file;
     this.closer = closer;
     HardwoodContext context = HardwoodContext.create(DECODER_THREAD_COUNT);
     closer.register(context::close);
-    ParquetFileReader reader = closer.register(ParquetFileReader.open(InputFile.of(parquet), context));
+    ParquetFileReader reader =
+        closer.register(ParquetFileReader.open(InputFile.of(parquet), context));
     totalRowCount = reader.getFileMetaData().numRows();
-    targets = reader.getFileSchema().getRootNode().children().stream().map(node -> findTarget(node, table)).toList();
-    partition = PartitionValues.parsePath(file, table).excludeColumns(targets.stream().map(Field::name).toList());
-    batches = closer.register(reader.buildColumnReaders(ColumnProjection.all()).batchSize(BATCH_ROW_COUNT).build());
-    ZoneId int96Zone = reader.getFileMetaData().keyValueMetadata().containsKey(SPARK_SCHEMA_KEY) ? ZoneOffset.UTC : timeZone;
+    targets =
+        reader.getFileSchema().getRootNode().children().stream()
+            .map(node -> findTarget(node, table))
+            .toList();
+    partition =
+        PartitionValues.parsePath(file, table)
+            .excludeColumns(targets.stream().map(Field::name).toList());
+    batches =
+        closer.register(
+            reader.buildColumnReaders(ColumnProjection.all()).batchSize(BATCH_ROW_COUNT).build());
+    ZoneId int96Zone =
+        selectInt96Zone(reader.getFileMetaData().keyValueMetadata().keySet(), timeZone);
     for (Field target : targets) {
-      columns.add(new ParquetColumn(batches.getColumnReader(columns.size()), target, timeZone, int96Zone));
+      columns.add(
+          new ParquetColumn(batches.getColumnReader(columns.size()), target, timeZone, int96Zone));
     }
   }
 
   /** Parquet needs random access, so {@code decompressed}, if given, is copied to a file. */
-  static ChunkReader open(Path file, @Nullable InputStream decompressed, TableDescription table, @Nullable ZoneId timeZone)
+  static ChunkReader open(
+      Path file,
+      @Nullable InputStream decompressed,
+      TableDescription table,
+      @Nullable ZoneId timeZone)
       throws IOException {
     Closer closer = Closer.create();
     try {
@@ -81,12 +98,25 @@ final class ParquetChunkReader implements ChunkReader {
     }
   }
 
+  /** Spark's INT96 timestamps are in UTC. Arrow's are in UTC or local, column by column. */
+  private static @Nullable ZoneId selectInt96Zone(
+      Set<String> footerKeys, @Nullable ZoneId timeZone) {
+    if (footerKeys.contains(SPARK_SCHEMA_KEY)
+        || (timeZone != null && timeZone.normalized().equals(ZoneOffset.UTC))) {
+      return ZoneOffset.UTC;
+    }
+    return footerKeys.contains(ARROW_SCHEMA_KEY) ? null : timeZone;
+  }
+
   private static Field findTarget(SchemaNode node, TableDescription table) {
     String column = "column " + ValueText.quote(node.name());
     if (node instanceof SchemaNode.GroupNode || node.maxRepetitionLevel() > 0) {
       throw new IllegalArgumentException(column + " has a nested type");
     }
-    return table.findColumn(node.name().strip()).orElseThrow(() -> new IllegalArgumentException(column + " is unknown in table " + table.name()));
+    return table
+        .findColumn(node.name().strip())
+        .orElseThrow(
+            () -> new IllegalArgumentException(column + " is unknown in table " + table.name()));
   }
 
   @Override
@@ -100,7 +130,9 @@ final class ParquetChunkReader implements ChunkReader {
     long firstRowNumber = rowCount + 1;
     IntArrayList lineNumbers = new IntArrayList();
     int lineNumber = 2;
-    while (lineNumbers.size() < Chunk.MAX_ROW_COUNT && body.size() < Chunk.MAX_BYTES && advanceRow()) {
+    while (lineNumbers.size() < Chunk.MAX_ROW_COUNT
+        && body.size() < Chunk.MAX_BYTES
+        && advanceRow()) {
       int startOffset = body.size();
       writeRow(body);
       lineNumbers.add(lineNumber);
@@ -133,7 +165,8 @@ final class ParquetChunkReader implements ChunkReader {
     while (batchRowIndex >= batchRowCount) {
       if (!batches.nextBatch()) {
         if (rowCount != totalRowCount) {
-          throw new IOException("%d rows were decoded, but the footer counts %d".formatted(rowCount, totalRowCount));
+          throw new IOException(
+              "%d rows were decoded, but the footer counts %d".formatted(rowCount, totalRowCount));
         }
         return false;
       }

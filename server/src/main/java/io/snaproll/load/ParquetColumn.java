@@ -2,7 +2,6 @@ package io.snaproll.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -47,12 +46,16 @@ final class ParquetColumn {
    * @param localZone the zone of timestamps that are not adjusted to UTC
    * @param int96Zone the zone of INT96 timestamps, which do not say whether they are
    */
-  ParquetColumn(ColumnReader reader, Field target, @Nullable ZoneId localZone, @Nullable ZoneId int96Zone) {
+  ParquetColumn(
+      ColumnReader reader, Field target, @Nullable ZoneId localZone, @Nullable ZoneId int96Zone) {
     this.reader = reader;
     this.target = target;
     physicalType = reader.getColumnSchema().type();
     LogicalType logicalType = reader.getColumnSchema().logicalType();
-    formatter = logicalType == null ? selectPhysicalFormatter(int96Zone) : selectLogicalFormatter(logicalType, localZone);
+    formatter =
+        logicalType == null
+            ? selectPhysicalFormatter(int96Zone)
+            : selectLogicalFormatter(logicalType, localZone);
   }
 
   /** {@code rowIndex} is within the reader's current batch. */
@@ -83,11 +86,17 @@ final class ParquetColumn {
     };
   }
 
-  private @Nullable IntFunction<String> selectLogicalFormatter(LogicalType logicalType, @Nullable ZoneId localZone) {
+  private @Nullable IntFunction<String> selectLogicalFormatter(
+      LogicalType logicalType, @Nullable ZoneId localZone) {
     return switch (logicalType) {
-      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _, LogicalType.NullType _ -> null;
+      case LogicalType.StringType _,
+          LogicalType.EnumType _,
+          LogicalType.JsonType _,
+          LogicalType.NullType _ ->
+          null;
       case LogicalType.IntType type when type.isSigned() -> row -> Long.toString(getInteger(row));
-      case LogicalType.IntType _ when physicalType == PhysicalType.INT32 -> row -> Integer.toUnsignedString(reader.getInts()[row]);
+      case LogicalType.IntType _ when physicalType == PhysicalType.INT32 ->
+          row -> Integer.toUnsignedString(reader.getInts()[row]);
       case LogicalType.IntType _ -> row -> Long.toUnsignedString(getInteger(row));
       case LogicalType.DecimalType type -> {
         if (type.scale() > 0) {
@@ -96,30 +105,43 @@ final class ParquetColumn {
         yield row -> getDecimal(row, type.scale()).toPlainString();
       }
       case LogicalType.Float16Type _ ->
-          row -> FloatFormat.FLOAT16.formatNumber(Float.float16ToFloat(getBytes(row).order(ByteOrder.LITTLE_ENDIAN).getShort()), target);
+          row ->
+              FloatFormat.FLOAT16.formatNumber(
+                  Float.float16ToFloat(getBytes(row).order(ByteOrder.LITTLE_ENDIAN).getShort()),
+                  target);
       case LogicalType.UuidType _ -> this::formatUuid;
       case LogicalType.DateType _ -> row -> LocalDate.ofEpochDay(getInteger(row)).toString();
       case LogicalType.TimeType type ->
-          row -> ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(getDuration(row, type.unit()).toNanos())) + (type.isAdjustedToUTC() ? "+00" : "");
+          row ->
+              ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(getDuration(row, type.unit()).toNanos()))
+                  + (type.isAdjustedToUTC() ? "+00" : "");
       case LogicalType.TimestampType type ->
           selectTimestampFormatter(
-              row -> LocalDateTime.ofInstant(Instant.EPOCH.plus(getDuration(row, type.unit())), ZoneOffset.UTC),
+              row ->
+                  LocalDateTime.ofInstant(
+                      Instant.EPOCH.plus(getDuration(row, type.unit())), ZoneOffset.UTC),
               type.isAdjustedToUTC() ? ZoneOffset.UTC : localZone);
       default -> throw createError("no column can hold the type " + logicalType);
     };
   }
 
-  private IntFunction<String> selectTimestampFormatter(IntFunction<LocalDateTime> values, @Nullable ZoneId zone) {
+  private IntFunction<String> selectTimestampFormatter(
+      IntFunction<LocalDateTime> values, @Nullable ZoneId zone) {
     checkNotTextKey("a timestamp");
     if (zone == null) {
-      throw createError("its timestamps have no time zone; name one with --parquet-time-zone");
+      throw createError(
+          physicalType == PhysicalType.INT96
+              ? "INT96 timestamps may be local or in UTC; pass --parquet-time-zone UTC if they are"
+                  + " in UTC, or save them as INT64"
+              : "its timestamps have no time zone; name one with --parquet-time-zone");
     }
     return row -> {
       LocalDateTime local = values.apply(row);
       List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
       if (offsets.size() != 1) {
         throw new IllegalArgumentException(
-            "%s occurs %d times in %s, because the clocks change; save the column in UTC".formatted(local, offsets.size(), zone));
+            "%s occurs %d times in %s, because the clocks change; save the column in UTC"
+                .formatted(local, offsets.size(), zone));
       }
       LocalDateTime utc = local.minusSeconds(offsets.getFirst().getTotalSeconds());
       return utc.toLocalDate() + " " + ISO_LOCAL_TIME.format(utc) + "Z";
@@ -129,7 +151,8 @@ final class ParquetColumn {
   /** Another spelling of the same value would be a second row. */
   private void checkNotTextKey(String description) {
     if (target.primaryKey() && target.type() == Kind.VARCHAR) {
-      throw createError(description + " has no single spelling as a VARCHAR key; save the column as strings");
+      throw createError(
+          description + " has no single spelling as a VARCHAR key; save the column as strings");
     }
   }
 
@@ -147,7 +170,8 @@ final class ParquetColumn {
       return BigDecimal.valueOf(getInteger(row), scale);
     }
     ByteBuffer bytes = getBytes(row);
-    return new BigDecimal(new BigInteger(reader.getBinaryValues(), bytes.position(), bytes.remaining()), scale);
+    return new BigDecimal(
+        new BigInteger(reader.getBinaryValues(), bytes.position(), bytes.remaining()), scale);
   }
 
   private Duration getDuration(int row, LogicalType.TimeUnit unit) {
@@ -161,7 +185,10 @@ final class ParquetColumn {
   private LocalDateTime getInt96Timestamp(int row) {
     ByteBuffer bytes = getBytes(row).order(ByteOrder.LITTLE_ENDIAN);
     long nanoOfDay = bytes.getLong();
-    return LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, bytes.getInt()).atStartOfDay().plusNanos(nanoOfDay);
+    return LocalDate.EPOCH
+        .with(JulianFields.JULIAN_DAY, bytes.getInt())
+        .atStartOfDay()
+        .plusNanos(nanoOfDay);
   }
 
   private String formatUuid(int row) {

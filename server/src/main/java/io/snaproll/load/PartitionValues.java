@@ -30,7 +30,10 @@ record PartitionValues(List<Value> values) {
     for (Path directory : file.toAbsolutePath().resolveSibling("").normalize()) {
       String[] parts = directory.toString().split("=", 2);
       if (parts.length == 2) {
-        table.findColumn(parts[0]).ifPresent(column -> values.put(column, new Value(column, decodeText(column, parts[1]))));
+        table
+            .findColumn(parts[0])
+            .ifPresent(
+                column -> values.put(column, new Value(column, decodeText(column, parts[1]))));
       }
     }
     return new PartitionValues(List.copyOf(values.values()));
@@ -40,7 +43,8 @@ record PartitionValues(List<Value> values) {
     String text = URLDecoder.decode(encoded.replace("+", "%2B"), UTF_8);
     if (Ascii.equalsIgnoreCase(encoded, "NULL") || text.contains("\uFFFD")) {
       throw new IllegalArgumentException(
-          "the directory %s=%s has no single meaning; name it with percent-encoded UTF-8, or with %s for NULL".formatted(column.name(), encoded, NULL_TEXT));
+          "the directory %s=%s has no single meaning; name it with percent-encoded UTF-8, or with %s for NULL"
+              .formatted(column.name(), encoded, NULL_TEXT));
     }
     return text.equals(NULL_TEXT) ? null : text;
   }
@@ -48,7 +52,12 @@ record PartitionValues(List<Value> values) {
   /** A column that the rows have themselves keeps their values. */
   PartitionValues excludeColumns(Collection<String> names) {
     return new PartitionValues(
-        values.stream().filter(value -> names.stream().noneMatch(name -> Ascii.equalsIgnoreCase(name, value.column.name()))).toList());
+        values.stream()
+            .filter(
+                value ->
+                    names.stream()
+                        .noneMatch(name -> Ascii.equalsIgnoreCase(name, value.column.name())))
+            .toList());
   }
 
   /** Writes each name, and {@code delimiter} after it. */
@@ -74,7 +83,8 @@ record PartitionValues(List<Value> values) {
     for (Value value : values) {
       boolean isUnquoted =
           switch (value.column.type()) {
-            case BOOLEAN, SMALLINT, INTEGER, BIGINT -> value.text != null && value.text.matches("true|false|-?[\\d.]+");
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT ->
+                value.text != null && value.text.matches("true|false|-?[\\d.]+");
             default -> false;
           };
       String literal = isUnquoted ? value.text : Json.MAPPER.writeValueAsString(value.text);

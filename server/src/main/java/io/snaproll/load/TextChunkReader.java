@@ -1,20 +1,19 @@
 package io.snaproll.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.Collection;
-import tools.jackson.core.JacksonException;
-import io.snaproll.common.Json;
+
 import io.snaproll.common.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import com.google.common.primitives.Bytes;
+import io.snaproll.common.Json;
 import io.snaproll.ingest.parse.CsvHeader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.Collection;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * Splits UTF-8 text between rows, and repeats a CSV header in each chunk. It parses no value: the
@@ -32,7 +31,12 @@ final class TextChunkReader implements ChunkReader {
   private int size;
   private long lineNumber;
 
-  TextChunkReader(Path file, InputStream utf8, boolean json, PartitionValues partition, LongSupplier storedBytes)
+  TextChunkReader(
+      Path file,
+      InputStream utf8,
+      boolean json,
+      PartitionValues partition,
+      LongSupplier storedBytes)
       throws IOException {
     this.file = file;
     this.storedBytes = storedBytes;

@@ -1,29 +1,39 @@
 package io.snaproll.schema;
 
-import java.util.stream.Stream;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What a writer needs to know about a table in order to convert values for it. */
 public record TableDescription(String name, List<Field> columns) {
   /** {@code scale} is the number of fraction digits of a DECIMAL, and otherwise 0. */
-  public record Field(String name, ColumnType.Kind type, int scale, boolean nullable, boolean primaryKey) {}
+  public record Field(
+      String name, ColumnType.Kind type, int scale, boolean nullable, boolean primaryKey) {}
 
-  private static final Field DELETED = new Field("_deleted", ColumnType.Kind.BOOLEAN, 0, true, false);
+  private static final Field DELETED =
+      new Field("_deleted", ColumnType.Kind.BOOLEAN, 0, true, false);
 
   public static TableDescription of(Table table) {
     List<Field> fields = new ArrayList<>();
     for (Column column : table.columns()) {
       boolean primaryKey = table.keyColumnIndexes().contains(fields.size());
-      fields.add(new Field(column.name(), column.type().kind(), column.type().scale(), column.nullable(), primaryKey));
+      fields.add(
+          new Field(
+              column.name(),
+              column.type().kind(),
+              column.type().scale(),
+              column.nullable(),
+              primaryKey));
     }
     return new TableDescription(table.name(), fields);
   }
 
   /** Matches {@code columnName} in any case, to a column or to {@code _deleted}. */
   public Optional<Field> findColumn(String columnName) {
-    return Stream.concat(columns.stream(), Stream.of(DELETED)).filter(field -> Ascii.equalsIgnoreCase(field.name, columnName)).findFirst();
+    return Stream.concat(columns.stream(), Stream.of(DELETED))
+        .filter(field -> Ascii.equalsIgnoreCase(field.name, columnName))
+        .findFirst();
   }
 }

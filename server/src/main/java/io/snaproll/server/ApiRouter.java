@@ -111,7 +111,13 @@ final class ApiRouter {
             rollupRoute,
             new Route(POST, QUERIES_PATH, QUERY, (request, _) -> queries.postQueries(request)),
             new Route(POST, SQL_PATH, QUERY, (request, _) -> sql.postSql(request)),
-            new Route(GET, "/v1/tables/*", WRITE_EVENTS, (_, name) -> TableEndpoint.describeTable(node.getCluster().lake().schema(), name).toFuture()),
+            new Route(
+                GET,
+                "/v1/tables/*",
+                WRITE_EVENTS,
+                (_, name) ->
+                    TableEndpoint.describeTable(node.getCluster().lake().schema(), name)
+                        .toFuture()),
             new Route(POST, "/v1/tables/*/events", WRITE_EVENTS, events::postTableEvents),
             new Route(POST, "/v1/events", WRITE_EVENTS, (request, _) -> events.postEvents(request)),
             new Route(GET, "/v1/loads/*", WRITE_EVENTS, events::getLoad),

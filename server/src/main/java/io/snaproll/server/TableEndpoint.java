@@ -13,13 +13,18 @@ final class TableEndpoint {
   private TableEndpoint() {}
 
   static ApiResponse describeTable(Schema schema, String tableName) {
-    return ApiResponse.ofJson(HttpResponseStatus.OK, TableDescription.of(getTable(schema, tableName)));
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK, TableDescription.of(getTable(schema, tableName)));
   }
 
   static Table getTable(Schema schema, String tableName) {
     return schema
         .findTable(tableName)
         .orElseThrow(
-            () -> new RequestException(ErrorCode.NOT_FOUND, "unknown table %s; the tables are %s".formatted(ValueText.quote(tableName), schema.tables())));
+            () ->
+                new RequestException(
+                    ErrorCode.NOT_FOUND,
+                    "unknown table %s; the tables are %s"
+                        .formatted(ValueText.quote(tableName), schema.tables())));
   }
 }

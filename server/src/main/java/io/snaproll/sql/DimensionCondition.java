@@ -41,7 +41,8 @@ record DimensionCondition(
           Operator.CAST,
           Operator.COALESCE,
           Operator.DATE_TRUNC,
-          Operator.NOW, Operator.CURRENT_TIMESTAMP,
+          Operator.NOW,
+          Operator.CURRENT_TIMESTAMP,
           Operator.CURRENT_DATE);
 
   /** Returns null unless {@code condition}, whose types are valid, restricts one dimension. */

@@ -9,7 +9,6 @@ import io.snaproll.sql.Expression.Slot;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -123,7 +122,8 @@ final class ExpressionCompiler {
           compileMatch(
               call,
               (text, pattern) ->
-TextPattern.matchesLike(TextPattern.foldCase(text), TextPattern.foldCase(pattern)));
+                  TextPattern.matchesLike(
+                      TextPattern.foldCase(text), TextPattern.foldCase(pattern)));
       case REGEX -> compileMatch(call, TextPattern::matchesRegex);
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO -> compileArithmetic(call);
       case CASE -> compileCase(operands);
@@ -161,8 +161,11 @@ TextPattern.matchesLike(TextPattern.foldCase(text), TextPattern.foldCase(pattern
     return compileToCommonType(expressions, type -> type.isInteger() ? SqlType.BIGINT : type);
   }
 
-  /** Compiles expressions to what {@code widener} makes of the narrowest type that holds them all. */
-  private List<Term> compileToCommonType(List<Expression> expressions, UnaryOperator<SqlType> widener) {
+  /**
+   * Compiles expressions to what {@code widener} makes of the narrowest type that holds them all.
+   */
+  private List<Term> compileToCommonType(
+      List<Expression> expressions, UnaryOperator<SqlType> widener) {
     List<@Nullable Term> typedTerms = new ArrayList<>();
     SqlType common = null;
     for (Expression expression : expressions) {
@@ -294,7 +297,8 @@ TextPattern.matchesLike(TextPattern.foldCase(text), TextPattern.foldCase(pattern
     Term second =
         first.type().isNumeric() && isUntyped(other)
             ? compileAs(other, first.type())
-            : compile(other, first.type() == SqlType.INTERVAL ? SqlType.TIMESTAMPTZ : SqlType.BIGINT);
+            : compile(
+                other, first.type() == SqlType.INTERVAL ? SqlType.TIMESTAMPTZ : SqlType.BIGINT);
     Term left = firstIndex == 0 ? first : second;
     Term right = firstIndex == 0 ? second : first;
     if (left.type().isNumeric() && right.type().isNumeric()) {
@@ -373,17 +377,22 @@ TextPattern.matchesLike(TextPattern.foldCase(text), TextPattern.foldCase(pattern
     Term first = (typedIndex == 0 ? typed : adapted).castTo(common);
     Term second = (typedIndex == 0 ? adapted : typed).castTo(common);
     return new Term(
-        common,
-        frame -> {
-          Object value = first.evaluate(frame);
-          Object other = second.evaluate(frame);
-          return value != null && other != null && Values.compare(value, other) == 0 ? null : value;
-        }).castTo(common == SqlType.NUMERIC ? common : typed.type());
+            common,
+            frame -> {
+              Object value = first.evaluate(frame);
+              Object other = second.evaluate(frame);
+              return value != null && other != null && Values.compare(value, other) == 0
+                  ? null
+                  : value;
+            })
+        .castTo(common == SqlType.NUMERIC ? common : typed.type());
   }
 
   private Term compileAbsoluteValue(Expression operand) {
     Term number = compileNumber(operand);
-    return number.map(SqlType.NUMERIC, value -> Numbers.toDecimal(value).abs()).castTo(number.type());
+    return number
+        .map(SqlType.NUMERIC, value -> Numbers.toDecimal(value).abs())
+        .castTo(number.type());
   }
 
   private Term compileRound(List<Expression> operands) {

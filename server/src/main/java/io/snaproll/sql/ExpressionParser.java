@@ -1,19 +1,19 @@
 package io.snaproll.sql;
 
-import java.math.BigDecimal;
-import com.google.common.collect.Iterables;
-import io.snaproll.sql.Expression.Call;
 import static io.snaproll.sql.Expression.createCall;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.snaproll.schema.ValueText;
+import io.snaproll.sql.Expression.Call;
 import io.snaproll.sql.Expression.Literal;
 import io.snaproll.sql.Expression.Name;
 import io.snaproll.sql.Expression.Parameter;
 import io.snaproll.sql.Token.Kind;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -221,7 +221,10 @@ final class ExpressionParser {
         return negateLiteral(number);
       }
       // A factor of the narrowest type leaves the type of the operand; a parameter may have none.
-      Literal factor = new Literal(operand instanceof Parameter ? SqlType.BIGINT : SqlType.SMALLINT, sign == Operator.ADD ? 1L : -1L);
+      Literal factor =
+          new Literal(
+              operand instanceof Parameter ? SqlType.BIGINT : SqlType.SMALLINT,
+              sign == Operator.ADD ? 1L : -1L);
       return createCall(Operator.MULTIPLY, factor, operand);
     }
     Expression expression = parsePrimary();
@@ -333,7 +336,9 @@ final class ExpressionParser {
     if (type == null || tokens.peek().is("(")) {
       throw SqlException.unsupported("type " + name + (type == null ? "" : " with a modifier"));
     }
-    if (type == SqlType.TIMESTAMP && !tokens.acceptAll("without", "time", "zone") && tokens.acceptAll("with", "time", "zone")) {
+    if (type == SqlType.TIMESTAMP
+        && !tokens.acceptAll("without", "time", "zone")
+        && tokens.acceptAll("with", "time", "zone")) {
       type = SqlType.TIMESTAMPTZ;
     }
     return new Literal(type, name.equals("varchar") ? name : type.getInternalName());
@@ -363,8 +368,12 @@ final class ExpressionParser {
   private static Literal negateLiteral(Number number) {
     BigDecimal negated = Numbers.toDecimal(number).negate();
     boolean isInteger =
-        number instanceof Long integer ? integer != Long.MIN_VALUE : negated.toString().equals(Long.toString(Long.MIN_VALUE));
-    return isInteger ? createIntegerLiteral(negated.longValueExact()) : new Literal(SqlType.NUMERIC, negated);
+        number instanceof Long integer
+            ? integer != Long.MIN_VALUE
+            : negated.toString().equals(Long.toString(Long.MIN_VALUE));
+    return isInteger
+        ? createIntegerLiteral(negated.longValueExact())
+        : new Literal(SqlType.NUMERIC, negated);
   }
 
   private static Literal createIntegerLiteral(long integer) {

@@ -46,9 +46,7 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
       aggregates.add(
           new Aggregate(
               call.operator(),
-              adds
-                  ? compiler.compileNumber(operand)
-                  : compiler.compileValue(operand)));
+              adds ? compiler.compileNumber(operand) : compiler.compileValue(operand)));
     }
     return new Grouping(keys.stream().map(compiler::compileValue).toList(), aggregates);
   }
@@ -117,7 +115,12 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
       count++;
       switch (aggregate.operator()) {
         case SUM, AVG ->
-            value = Numbers.apply(Operator.ADD, value == null ? BigDecimal.ZERO : value, operand, aggregate.type());
+            value =
+                Numbers.apply(
+                    Operator.ADD,
+                    value == null ? BigDecimal.ZERO : value,
+                    operand,
+                    aggregate.type());
         case MIN -> value = value == null || Values.compare(operand, value) < 0 ? operand : value;
         case MAX -> value = value == null || Values.compare(operand, value) > 0 ? operand : value;
         case COUNT_DISTINCT -> allowance.reserveValues(distinctValues.add(operand) ? 2 : 0);
@@ -129,7 +132,8 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
       return switch (aggregate.operator()) {
         case COUNT -> count;
         case COUNT_DISTINCT -> (long) distinctValues.size();
-        case AVG -> value == null ? null : Numbers.apply(Operator.DIVIDE, value, count, SqlType.NUMERIC);
+        case AVG ->
+            value == null ? null : Numbers.apply(Operator.DIVIDE, value, count, SqlType.NUMERIC);
         default -> value;
       };
     }

@@ -67,8 +67,7 @@ public final class Numbers {
           default ->
               isInteger
                   ? first.divide(second, 0, RoundingMode.DOWN)
-                  : first.divide(
-                      second, selectQuotientScale(first, second), RoundingMode.HALF_UP);
+                  : first.divide(second, selectQuotientScale(first, second), RoundingMode.HALF_UP);
         };
     return isInteger ? (Object) toInteger(result, resultType) : checkRange(result);
   }
@@ -82,7 +81,8 @@ public final class Numbers {
     if (getFirstGroup(dividend) <= getFirstGroup(divisor)) {
       exponent -= DIGIT_GROUP_LENGTH;
     }
-    return Math.max(MIN_QUOTIENT_DIGIT_COUNT - exponent, Math.max(dividend.scale(), divisor.scale()));
+    return Math.max(
+        MIN_QUOTIENT_DIGIT_COUNT - exponent, Math.max(dividend.scale(), divisor.scale()));
   }
 
   private static int findFirstGroupExponent(BigDecimal number) {

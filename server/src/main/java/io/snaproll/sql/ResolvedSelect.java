@@ -162,7 +162,11 @@ record ResolvedSelect(
         boolean needsSameCase = names.contains(name) || findColumn(name) >= 0;
         List<Expression> matches =
             IntStream.range(0, names.size())
-                .filter(i -> needsSameCase ? names.get(i).equals(name) : Ascii.equalsIgnoreCase(names.get(i), name))
+                .filter(
+                    i ->
+                        needsSameCase
+                            ? names.get(i).equals(name)
+                            : Ascii.equalsIgnoreCase(names.get(i), name))
                 .mapToObj(outputs::get)
                 .distinct()
                 .toList();

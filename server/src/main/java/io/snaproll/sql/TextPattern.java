@@ -50,7 +50,9 @@ final class TextPattern {
             + (matcher.group(4) == null ? "%" : ""));
   }
 
-  /** Maps each code point by itself, as ILIKE does; {@code toLowerCase} also reads its neighbors. */
+  /**
+   * Maps each code point by itself, as ILIKE does; {@code toLowerCase} also reads its neighbors.
+   */
   static String foldCase(String text) {
     int[] codePoints = text.codePoints().map(Character::toLowerCase).toArray();
     return new String(codePoints, 0, codePoints.length);

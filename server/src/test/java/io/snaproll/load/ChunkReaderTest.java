@@ -1,15 +1,13 @@
 package io.snaproll.load;
 
-import java.time.ZoneId;
-import java.util.stream.Stream;
-import io.snaproll.schema.TableDescription;
-import io.snaproll.schema.TableDescription.Field;
-import io.snaproll.schema.ColumnType.Kind;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.schema.ColumnType.Kind;
+import io.snaproll.schema.TableDescription;
+import io.snaproll.schema.TableDescription.Field;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,9 +15,11 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Properties;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,8 +28,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class ChunkReaderTest {
   private static final TableDescription TABLE =
-      new TableDescription("items", Stream.of("a b c d e f g h i k l m n o p placed".split(" "))
-          .map(name -> new Field(name, name.equals("d") ? Kind.DECIMAL : Kind.VARCHAR, name.equals("d") ? 2 : 0, true, false)).toList());
+      new TableDescription(
+          "items",
+          Stream.of("a b c d e f g h i k l m n o p placed".split(" "))
+              .map(
+                  name ->
+                      new Field(
+                          name,
+                          name.equals("d") ? Kind.DECIMAL : Kind.VARCHAR,
+                          name.equals("d") ? 2 : 0,
+                          true,
+                          false))
+              .toList());
 
   @TempDir Path directory;
 
@@ -82,8 +92,9 @@ final class ChunkReaderTest {
             codec);
     Chunk chunk = readFirstChunk(file, "Europe/Berlin");
     String row =
-        "9223372036854775807,4294967295,-0.05,19.99,true,2027-01-05,2027-01-05 09:15:00.000001Z,2027-07-05"
-            + " 08:15:00Z,2027-01-05 09:15:00.000000001Z,,\"\",,\"é\"\"\n"
+        "9223372036854775807,4294967295,-0.05,19.99,true,2027-01-05,2027-01-05"
+            + " 09:15:00.000001Z,2027-07-05 08:15:00Z,2027-01-05"
+            + " 09:15:00.000000001Z,,\"\",,\"é\"\"\n"
             + "\",\"ab\",00000000-0000-0000-0000-000000000001\n";
     assertThat(new String(chunk.body(), UTF_8)).endsWith("\"p\"\n" + row + row);
     assertThat(chunk.locator().apply(4)).isEqualTo(file + ": row 2");
@@ -100,7 +111,8 @@ final class ChunkReaderTest {
   }
 
   private static Chunk readFirstChunk(Path file, @Nullable String timeZone) throws IOException {
-    try (ChunkReader reader = ChunkReader.open(file, TABLE, timeZone == null ? null : ZoneId.of(timeZone))) {
+    try (ChunkReader reader =
+        ChunkReader.open(file, TABLE, timeZone == null ? null : ZoneId.of(timeZone))) {
       return requireNonNull(reader.readChunk());
     }
   }

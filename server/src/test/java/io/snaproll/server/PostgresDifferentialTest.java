@@ -36,8 +36,10 @@ class PostgresDifferentialTest {
       List.of(
           "SELECT <v>, <x> FROM shipments WHERE <b>",
           "SELECT SUM(<n>), AVG(<n>), COUNT(<v>) FROM shipments WHERE currency = 'USD' AND (<b>)",
-          "SELECT currency, 100 * SUM(<n>) / COUNT(*), COUNT(DISTINCT <v>) FROM shipments GROUP BY 1",
-          "SELECT <b>, <t>, currency, MIN(ROUND(<n>, 2)), MAX(<t>), MIN(<s>), MAX(size) / 2 FROM shipments GROUP BY 1, 2, 3 HAVING SUM(<n>) > 0",
+          "SELECT currency, 100 * SUM(<n>) / COUNT(*), COUNT(DISTINCT <v>) FROM shipments GROUP BY"
+              + " 1",
+          "SELECT <b>, <t>, currency, MIN(ROUND(<n>, 2)), MAX(<t>), MIN(<s>), MAX(size) / 2 FROM"
+              + " shipments GROUP BY 1, 2, 3 HAVING SUM(<n>) > 0",
           "SELECT DISTINCT <s>, ROUND(<n>, 0) FROM shipments");
 
   @TempDir private static Path lakeDirectory;
@@ -54,11 +56,19 @@ class PostgresDifferentialTest {
     connection = SqlNode.connect(node.port, TEXT_FORMAT);
     postgres = new ReferencePostgres(postgresDirectory);
     reference = postgres.connect(TEXT_FORMAT);
-    query(reference, "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS.replace("VARCHAR", "TEXT")));
-    query(reference, "INSERT INTO sales SELECT * FROM json_populate_recordset(NULL::sales, ?::json)", Json.MAPPER.writeValueAsString(node.getSales()));
+    query(
+        reference,
+        "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS.replace("VARCHAR", "TEXT")));
+    query(
+        reference,
+        "INSERT INTO sales SELECT * FROM json_populate_recordset(NULL::sales, ?::json)",
+        Json.MAPPER.writeValueAsString(node.getSales()));
     for (var view : SqlNode.SELECTS_BY_VIEW.entrySet()) {
       // The catalog declares every measure as numeric.
-      query(reference, "CREATE TABLE %s AS %s".formatted(view.getKey(), view.getValue().replace("COUNT(*)", "COUNT(*)::numeric")));
+      query(
+          reference,
+          "CREATE TABLE %s AS %s"
+              .formatted(view.getKey(), view.getValue().replace("COUNT(*)", "COUNT(*)::numeric")));
     }
   }
 
@@ -72,7 +82,8 @@ class PostgresDifferentialTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT ABS(-7) / 2, 1 / 3.0, 100000 / 3.0, 0.0001 / 3, 1 / 0.3333333333333333333333, 5 % 0.30",
+        "SELECT ABS(-7) / 2, 1 / 3.0, 100000 / 3.0, 0.0001 / 3, 1 / 0.3333333333333333333333, 5 %"
+            + " 0.30",
         "SELECT 100 * SUM(CASE WHEN gift THEN 1 ELSE 0 END) / COUNT(*) FROM shipments",
         "SELECT CASE WHEN seller_id = 1 THEN 9 ELSE seller_id END FROM revenue ORDER BY seller_id",
         "SELECT (CASE WHEN gift THEN 9 ELSE size END)::text FROM shipments ORDER BY size",
@@ -127,7 +138,14 @@ class PostgresDifferentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"2147483647 + 1", "ABS(-2147483648)", "32767::int2 * 2::int2", "-2147483648 / -1", "1 % 0"})
+  @ValueSource(
+      strings = {
+        "2147483647 + 1",
+        "ABS(-2147483648)",
+        "32767::int2 * 2::int2",
+        "-2147483648 / -1",
+        "1 % 0"
+      })
   void reportsTheSameDataExceptions(String expression) throws SQLException {
     assertThat(readResult(connection, "SELECT " + expression, List.of(), true))
         .isEqualTo(readResult(reference, "SELECT " + expression, List.of(), true))
@@ -135,7 +153,9 @@ class PostgresDifferentialTest {
   }
 
   /** Returns a line of names and types, and then the rows. */
-  private static List<String> readResult(Connection server, String sql, List<Object> parameters, boolean isOrdered) throws SQLException {
+  private static List<String> readResult(
+      Connection server, String sql, List<Object> parameters, boolean isOrdered)
+      throws SQLException {
     try (PreparedStatement statement = server.prepareStatement(sql)) {
       for (int i = 0; i < parameters.size(); i++) {
         statement.setObject(i + 1, parameters.get(i));

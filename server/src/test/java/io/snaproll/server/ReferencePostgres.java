@@ -26,8 +26,23 @@ final class ReferencePostgres {
       port = socket.getLocalPort();
     }
     Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-    runCommand("initdb", "-Ddata", "-Upostgres", "-Atrust", "-EUTF8", "--no-sync", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8");
-    runCommand("pg_ctl", "start", "-Ddata", "-lserver.log", "-o", "-F -h 127.0.0.1 -k '' -c jit=off -p " + port);
+    runCommand(
+        "initdb",
+        "-Ddata",
+        "-Upostgres",
+        "-Atrust",
+        "-EUTF8",
+        "--no-sync",
+        "--locale=C",
+        "--locale-provider=builtin",
+        "--builtin-locale=C.UTF-8");
+    runCommand(
+        "pg_ctl",
+        "start",
+        "-Ddata",
+        "-lserver.log",
+        "-o",
+        "-F -h 127.0.0.1 -k '' -c jit=off -p " + port);
   }
 
   static boolean isInstalled() {
@@ -58,7 +73,8 @@ final class ReferencePostgres {
       // PostgreSQL refuses to run as root.
       command.addAll(0, List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups"));
     }
-    Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as("%s", output).isZero();
   }

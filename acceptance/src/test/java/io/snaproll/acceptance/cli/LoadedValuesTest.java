@@ -46,8 +46,12 @@ class LoadedValuesTest {
       assertLoaded(cases.resolve("valid"));
 
       List<String> actual =
-          queryLake("SELECT id, hex(label), hex(coalesce(flag::text, whole::text, amount::text, day::text, epoch_us(moment)::text, note)) FROM items WHERE id < 'a'")
-              .stream().sorted().toList();
+          queryLake(
+                  "SELECT id, hex(label), hex(coalesce(flag::text, whole::text, amount::text,"
+                      + " day::text, epoch_us(moment)::text, note)) FROM items WHERE id < 'a'")
+              .stream()
+              .sorted()
+              .toList();
       assertThat(actual.size()).isEqualTo(expected.size()).isGreaterThan(50_000);
       for (int i = 0; i < expected.size(); i++) {
         assertThat(actual.get(i)).as("seed=%d", seed).isEqualTo(expected.get(i));
@@ -68,9 +72,14 @@ class LoadedValuesTest {
     Path partition = Files.createDirectories(directory.resolve("label=a%22b/WHOLE=7"));
     Files.writeString(partition.resolve("a.csv"), "id;v\r\ntext-1;1\r\n;\r\ntext-2;1");
     Files.writeString(partition.resolve("b.csv"), "id,v,Label\ntext-3,1,own\n");
-    Files.writeString(partition.resolve("c.json"), " {\"id\":\"text-4\",\"v\":1}\n\n{\"id\":\"text-5\",\"v\":1,\"whole\":null}\n");
+    Files.writeString(
+        partition.resolve("c.json"),
+        " {\"id\":\"text-4\",\"v\":1}\n\n{\"id\":\"text-5\",\"v\":1,\"whole\":null}\n");
     Files.writeString(partition.resolve("_SUCCESS"), "not rows");
-    queryDuckDb("COPY (SELECT 'text-2' AS id, 2::UINTEGER AS v, true AS _deleted) TO '%s'".formatted(partition.resolve("d.parquet")), "SELECT 1");
+    queryDuckDb(
+        "COPY (SELECT 'text-2' AS id, 2::UINTEGER AS v, true AS _deleted) TO '%s'"
+            .formatted(partition.resolve("d.parquet")),
+        "SELECT 1");
     assertLoaded(directory);
 
     assertThat(queryLake("SELECT id, label, whole FROM items WHERE id LIKE 'text%' ORDER BY 1"))
@@ -81,19 +90,27 @@ class LoadedValuesTest {
   void refusesTextThatHasTwoReadings() throws Exception {
     Path file = directory.resolve("a.tsv");
     String header = "id\tv\tnote\twhole\n";
-    assertRefused(Files.writeString(file, header + "a\t1\t\"Big\t5\nb\t1\tscreen 24\"\t7\n"), "line 2: a quoted field spans");
-    assertRefused(Files.writeString(file, "id|v|note\r\na|1|\"Big\r\n\r\nb|1|x\r\nc|1|24\"\r\n"), "line 2: a quoted field spans");
+    assertRefused(
+        Files.writeString(file, header + "a\t1\t\"Big\t5\nb\t1\tscreen 24\"\t7\n"),
+        "line 2: a quoted field spans");
+    assertRefused(
+        Files.writeString(file, "id|v|note\r\na|1|\"Big\r\n\r\nb|1|x\r\nc|1|24\"\r\n"),
+        "line 2: a quoted field spans");
     assertRefused(Files.writeString(file, header + "a\t1\t\"Big\" screen\t5\n"), "line 2: ");
     assertRefused(Files.writeString(file, header + "a\t1\t\\N\t5\n"), "may mean NULL");
 
     assertLoaded(Files.writeString(file, header + "quoted\t1\t\"two\nlines\"\t5\n"));
-    assertThat(queryLake("SELECT note FROM items WHERE id IN ('a', 'b', 'quoted')")).containsExactly("two\nlines");
+    assertThat(queryLake("SELECT note FROM items WHERE id IN ('a', 'b', 'quoted')"))
+        .containsExactly("two\nlines");
   }
 
   private static String writeParquetCases(Path outputDirectory, int seed) {
     assumeTrue(PYTHON != null, "PYICEBERG_PYTHON is not set");
-    Path script = Launcher.ROOT_DIRECTORY.resolve("acceptance/src/test/python/write_parquet_cases.py");
-    Launcher.Result result = Launcher.runToCompletion(new ProcessBuilder(PYTHON, script.toString(), outputDirectory.toString(), "" + seed));
+    Path script =
+        Launcher.ROOT_DIRECTORY.resolve("acceptance/src/test/python/write_parquet_cases.py");
+    Launcher.Result result =
+        Launcher.runToCompletion(
+            new ProcessBuilder(PYTHON, script.toString(), outputDirectory.toString(), "" + seed));
     assertThat(result.exitCode()).as("%s", result.standardError()).isZero();
     return result.standardOutput();
   }
@@ -110,10 +127,21 @@ class LoadedValuesTest {
   }
 
   private static Launcher.Result runLoad(Path path, String timeZone) {
-    return Launcher.runCommand("load", "--url", cluster.getClient(0).getUrl(), "--table", "items", "--parquet-time-zone", timeZone, path);
+    return Launcher.runCommand(
+        "load",
+        "--url",
+        cluster.getClient(0).getUrl(),
+        "--table",
+        "items",
+        "--parquet-time-zone",
+        timeZone,
+        path);
   }
 
   private static List<String> queryLake(String query) throws SQLException {
-    return queryDuckDb(Launcher.runCommand("duckdb-view", "--lake", cluster.getLakeDirectory(), "--table", "items").standardOutput(), query);
+    return queryDuckDb(
+        Launcher.runCommand("duckdb-view", "--lake", cluster.getLakeDirectory(), "--table", "items")
+            .standardOutput(),
+        query);
   }
 }

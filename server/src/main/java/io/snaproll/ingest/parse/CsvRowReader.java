@@ -98,7 +98,8 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
     }
     if (length == 2 && !quoted && text[offset] == '\\' && text[offset + 1] == 'N') {
       throw new IllegalArgumentException(
-          "field %d is \\N, which may mean NULL; write NULL as an empty field, or put the text in quotes".formatted(position + 1));
+          "field %d is \\N, which may mean NULL; write NULL as an empty field, or put the text in quotes"
+              .formatted(position + 1));
     }
     if (!rowBegun) {
       if (hasOnlySpaces(text, offset, length)) {
@@ -173,7 +174,8 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
       }
       if (lines.canBeRowsOf(fieldIndexes.size())) {
         throw new IllegalArgumentException(
-            "a quoted field spans lines that are also whole rows if its quotes are text; save the file with commas and quoted fields");
+            "a quoted field spans lines that are also whole rows if its quotes are text; save the"
+                + " file with commas and quoted fields");
       }
       builder.endRow();
     }

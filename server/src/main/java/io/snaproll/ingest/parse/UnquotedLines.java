@@ -34,7 +34,8 @@ final class UnquotedLines {
 
   /** Returns whether the record has several lines, each empty or with enough fields for a row. */
   boolean canBeRowsOf(int fieldCount) {
-    return minDelimiterCount < Integer.MAX_VALUE && Math.min(minDelimiterCount, delimiterCount) + 1 >= fieldCount;
+    return minDelimiterCount < Integer.MAX_VALUE
+        && Math.min(minDelimiterCount, delimiterCount) + 1 >= fieldCount;
   }
 
   private static boolean isLineBreak(char character) {
