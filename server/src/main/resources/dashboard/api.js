@@ -1,6 +1,6 @@
 /** The HTTP API. Every number in an answer becomes a BigInt, parsed from the JSON text. */
 
-import { getMinSnapshotId, getToken, raiseMinSnapshotId } from "./session.js";
+import { getClaims, getMinSnapshotId, getToken, raiseMinSnapshotId } from "./session.js";
 
 export const REVENUE_VIEW = "seller_daily_revenue";
 export const REFUND_VIEW = "seller_daily_refunds";
@@ -54,11 +54,17 @@ export class RefusalError extends Error {
     // Only a page that names an unknown view gets 404 with the index of a query.
     super(
       status === 404 && detail.startsWith("queries[")
-        ? `This lake lacks the marketplace views ${REVENUE_VIEW} and ${REFUND_VIEW}, so there are no figures to show.`
+        ? describeMissingViews()
         : `The request was refused with status ${status}: ${detail}`,
     );
     this.status = status;
   }
+}
+
+function describeMissingViews() {
+  return getClaims().role === "seller"
+    ? "The revenue figures are not granted to sellers. Ask the marketplace's operator for access."
+    : `This lake lacks the marketplace views ${REVENUE_VIEW} and ${REFUND_VIEW}, so there are no figures to show.`;
 }
 
 /** A request that got no complete response. */
@@ -126,10 +132,11 @@ export async function fetchTags(signal) {
  * @param {string} view
  * @param {QueryParameters} parameters
  * @param {bigint} snapshotId
+ * @param {AbortSignal} signal
  */
-export function fetchCsv(view, parameters, snapshotId) {
+export function fetchCsv(view, parameters, snapshotId, signal) {
   const query = formatQuery(view, { ...parameters, snapshot: String(snapshotId), format: "csv" });
-  return fetchBody(`v1/rollups/${query}`, null);
+  return fetchBody(`v1/rollups/${query}`, signal);
 }
 
 /**
@@ -144,7 +151,7 @@ async function fetchJson(path, signal, body) {
 
 /**
  * @param {string} path relative, so that a proxy may add a prefix
- * @param {AbortSignal | null} signal
+ * @param {AbortSignal} signal
  * @param {string} [body] makes it a POST request
  */
 async function fetchBody(path, signal, body) {

@@ -1,23 +1,36 @@
 /**
  * Polls the current route. At most one load is outstanding: a navigation aborts it, and a screen is
- * rendered from one load in one task, so the tiles never mix snapshots or routes.
+ * rendered from one load in one task, so the tiles never mix snapshots or routes. The previous route's
+ * tiles are hidden meanwhile, and a document never outlives its token.
  */
 
 import { RefusalError } from "./api.js";
 import { getElement, getElementOfType, setText } from "./dom.js";
+import { listenToDownloads } from "./download.js";
 import { financeView } from "./finance-view.js";
 import { readClocks, renderFreshness } from "./freshness.js";
 import { healthView } from "./health-view.js";
 import { listenToPickers, renderPickers } from "./pickers.js";
 import { revenueView } from "./revenue-view.js";
 import { formatRoute, readRoute } from "./route.js";
-import { getClaims, getToken, signOut, storeToken, takeSignOutReason } from "./session.js";
+import { getClaims, getToken, removeToken, storeToken, takeSignOutReason } from "./session.js";
 
 /** @import { Route, ViewName } from "./route.js" */
 
 /**
- * What a view has loaded, or the route with the defaults that the data suggests.
- * @typedef {{ snapshot: import("./api.js").Snapshot | null, render(): void } | { redirect: Route }} Screen
+ * What a view has loaded.
+ * @typedef {object} Screen
+ * @property {import("./api.js").Snapshot | null} snapshot
+ * @property {Record<string, import("./download.js").CsvExport>} [exportsByButtonId]
+ * @property {() => void} render
+ */
+
+/**
+ * The state of one navigation, which the next one aborts and replaces.
+ * @typedef {object} Selection
+ * @property {AbortController} controller
+ * @property {PromiseWithResolvers<void>} firstLoad resolved when a load has ended in any way
+ * @property {Screen | null} screen the one that is shown
  */
 
 /**
@@ -25,7 +38,8 @@ import { getClaims, getToken, signOut, storeToken, takeSignOutReason } from "./s
  * @property {string} sectionId
  * @property {number} refreshMillis the delay between one load and the next
  * @property {(route: Route) => string} formatTitle
- * @property {(route: Route, signal: AbortSignal) => Promise<Screen>} loadScreen
+ * @property {(route: Route, signal: AbortSignal) => Promise<Screen | { redirect: Route }>} loadScreen
+ *   redirects to the route with the defaults that the data suggests
  */
 
 /** @type {Record<ViewName, View>} */
@@ -37,17 +51,31 @@ const VIEWS = {
 };
 const AGE_REFRESH_MILLIS = 250;
 
-let polling = new AbortController();
+let selection = createSelection();
 /** @type {ViewName | null} */
 let renderedViewName = null;
 /** @type {import("./freshness.js").Freshness | null} */
 let freshness = null;
 /** @type {Error | null} */
 let failure = null;
+const listeners = new AbortController();
+const ageTimerId = setInterval(() => renderFreshness(freshness, failure), AGE_REFRESH_MILLIS);
+
+/** @returns {Selection} */
+function createSelection() {
+  return { controller: new AbortController(), firstLoad: Promise.withResolvers(), screen: null };
+}
 
 /** @param {"loading" | "reloading" | "ready" | "failed" | "signed-out"} state */
 function setState(state) {
   document.body.dataset.state = state;
+}
+
+/** @param {"loading" | "reloading" | "failed"} state */
+function hideScreen(state) {
+  selection.screen = null;
+  freshness = null;
+  setState(state);
 }
 
 /** @param {Error | null} error */
@@ -65,14 +93,18 @@ function navigateTo(url) {
 }
 
 function openRoute() {
-  polling.abort();
-  polling = new AbortController();
-  const route = readRoute();
-  const view = VIEWS[route.view];
-  freshness = null;
-  setFailure(null);
-  setState(route.view === renderedViewName ? "reloading" : "loading");
+  selection.controller.abort();
+  selection = createSelection();
   setText("download-status", "");
+  renderLoadingRoute(readRoute());
+  void pollSelection(selection);
+}
+
+/** @param {Route} route */
+function renderLoadingRoute(route) {
+  const view = VIEWS[route.view];
+  hideScreen(route.view === renderedViewName ? "reloading" : "loading");
+  setFailure(null);
   setText("title", view.formatTitle(route));
   document.title = `${view.formatTitle(route)} · snaproll`;
   getElement("sign-out").hidden = getToken() === null;
@@ -80,43 +112,41 @@ function openRoute() {
   for (const section of document.querySelectorAll("section")) {
     section.hidden = section.id !== view.sectionId;
   }
-  void pollRoute(route, polling.signal);
 }
 
-/**
- * @param {Route} route
- * @param {AbortSignal} signal
- */
-async function pollRoute(route, signal) {
+/** @param {Selection} polled */
+async function pollSelection({ controller: { signal }, firstLoad }) {
+  const { refreshMillis } = VIEWS[readRoute().view];
   while (!signal.aborted) {
     try {
-      await refreshScreen(route, signal);
+      await refreshScreen(signal);
     } catch (error) {
       if (!signal.aborted) {
         handleFailure(/** @type {Error} */ (error));
       }
     }
-    await new Promise((resolve) => setTimeout(resolve, VIEWS[route.view].refreshMillis));
+    firstLoad.resolve();
+    await new Promise((resolve) => setTimeout(resolve, refreshMillis));
     // A hidden tab gets no animation frame, so it sends no requests.
     await new Promise(requestAnimationFrame);
   }
 }
 
-/**
- * @param {Route} route
- * @param {AbortSignal} signal
- */
-async function refreshScreen(route, signal) {
+/** @param {AbortSignal} signal */
+async function refreshScreen(signal) {
+  const route = readRoute();
   const requestTime = readClocks();
   const screen = await VIEWS[route.view].loadScreen(route, signal);
   signal.throwIfAborted();
   if ("redirect" in screen) {
     history.replaceState(null, "", formatRoute(screen.redirect));
-    openRoute();
+    renderLoadingRoute(screen.redirect);
+    await refreshScreen(signal);
     return;
   }
   setState("ready");
   screen.render();
+  selection.screen = screen;
   renderedViewName = route.view;
   freshness = { snapshot: screen.snapshot, requestTime };
   setFailure(null);
@@ -130,17 +160,17 @@ function handleFailure(error) {
     requestToken(error);
     return;
   }
-  if (freshness === null) {
-    // The tiles belong to another route.
+  // The tiles belong to another route, or their view was revoked or dropped.
+  if (freshness === null || (error instanceof RefusalError && [403, 404].includes(error.status))) {
     renderedViewName = null;
-    setState("failed");
+    hideScreen("failed");
   }
   setFailure(error);
 }
 
 /** @param {RefusalError} refusal */
 function requestToken(refusal) {
-  polling.abort();
+  selection.controller.abort();
   if (getToken() !== null) {
     const isExpired = (getClaims().exp ?? Infinity) * 1000 <= Date.now();
     signOut(isExpired ? "The token has expired. Enter a new one." : refusal.message);
@@ -150,6 +180,25 @@ function requestToken(refusal) {
   document.title = "Sign in · snaproll";
   setText("sign-in-error", takeSignOutReason());
   getElement("token").focus();
+}
+
+/** @param {string} reason shown on the sign-in form */
+function signOut(reason) {
+  removeToken(reason);
+  clearDocument();
+  location.reload();
+}
+
+/**
+ * A document stays on the screen during a reload, and in the back/forward cache while the tab's
+ * token changes. After this call, only a reload makes it usable again.
+ */
+function clearDocument() {
+  selection.controller.abort();
+  listeners.abort();
+  clearInterval(ageTimerId);
+  document.title = "snaproll";
+  document.body.replaceChildren();
 }
 
 getElement("sign-in").addEventListener("submit", (event) => {
@@ -170,7 +219,13 @@ document.addEventListener("click", (event) => {
     navigateTo(event.target.href);
   }
 });
-addEventListener("popstate", openRoute);
-listenToPickers(navigateTo);
-setInterval(() => renderFreshness(freshness, failure), AGE_REFRESH_MILLIS);
+addEventListener("popstate", openRoute, { signal: listeners.signal });
+addEventListener("pagehide", clearDocument);
+addEventListener("pageshow", (event) => {
+  if (event.persisted) {
+    location.reload();
+  }
+});
+listenToPickers(navigateTo, () => selection.screen?.snapshot ?? null, listeners.signal);
+listenToDownloads(() => selection);
 openRoute();

@@ -1,35 +1,91 @@
+/**
+ * The CSV buttons. A click belongs to the current selection: it waits for that selection's screen,
+ * and the next navigation cancels it. A link could not carry the token, and would leave a truncated
+ * file after a failure.
+ */
+
 import { fetchCsv } from "./api.js";
-import { getElement, setText } from "./dom.js";
+import { setText } from "./dom.js";
+
+const MAX_SCOPE_LENGTH = 32;
 
 /**
- * Makes a button save the rows of `view` at the snapshot on the screen. A link could not carry the
- * token, and would leave a truncated file after a failure.
- * @param {string} buttonId
- * @param {string} view
- * @param {import("./api.js").QueryParameters} filter
- * @param {import("./api.js").Snapshot} snapshot
+ * @typedef {object} CsvExport
+ * @property {string} view
+ * @property {import("./api.js").QueryParameters} parameters
+ * @property {import("./api.js").Snapshot} snapshot
+ * @property {string | null} seller null for all, as are `currency` and `range`
+ * @property {string | null} currency
+ * @property {import("./route.js").DayRange | null} range
  */
-export function bindDownload(buttonId, view, filter, snapshot) {
-  const button = getElement(buttonId);
-  button.onclick = async () => {
-    if (button.ariaBusy) {
-      return;
+
+/** @import { Selection } from "./app.js" */
+
+/** @param {() => Selection} getSelection */
+export function listenToDownloads(getSelection) {
+  for (const button of document.querySelectorAll("button.download")) {
+    button.addEventListener("click", async () => {
+      if (!button.ariaBusy) {
+        button.ariaBusy = "true";
+        const status = await saveExport(button.id, getSelection());
+        button.ariaBusy = null;
+        if (button.isConnected) {
+          setText("download-status", status);
+        }
+      }
+    });
+  }
+}
+
+/**
+ * Returns the reason why no file was saved, or the empty string.
+ * @param {string} buttonId
+ * @param {Selection} selection
+ */
+async function saveExport(buttonId, selection) {
+  const { signal } = selection.controller;
+  let fileName = "The file";
+  try {
+    setText("download-status", "The download starts when the figures have loaded…", "muted");
+    await selection.firstLoad.promise;
+    signal.throwIfAborted();
+    const csvExport = selection.screen?.exportsByButtonId?.[buttonId];
+    if (!csvExport) {
+      throw new Error("This selection has no figures.");
     }
-    const fileName = `${view}-${snapshot.tag ?? `snapshot-${snapshot.id}`}.csv`;
-    button.ariaBusy = "true";
+    fileName = formatFileName(csvExport);
     setText("download-status", `Downloading ${fileName}…`, "muted");
-    try {
-      const link = document.createElement("a");
-      link.href = URL.createObjectURL(await fetchCsv(view, filter, snapshot.id));
-      link.download = fileName;
-      link.click();
-      URL.revokeObjectURL(link.href);
-      setText("download-status", "");
-    } catch (error) {
-      const { message } = /** @type {Error} */ (error);
-      setText("download-status", `${fileName} was not saved. ${message}`);
-    } finally {
-      button.ariaBusy = null;
-    }
-  };
+    const { view, parameters, snapshot } = csvExport;
+    const content = await fetchCsv(view, parameters, snapshot.id, signal);
+    signal.throwIfAborted();
+    const link = document.createElement("a");
+    link.href = URL.createObjectURL(content);
+    link.download = fileName;
+    link.click();
+    URL.revokeObjectURL(link.href);
+    return "";
+  } catch (error) {
+    const reason = signal.aborted ? "The selection changed." : /** @type {Error} */ (error).message;
+    return `${fileName} was not saved. ${reason}`;
+  }
+}
+
+/** @param {CsvExport} csvExport */
+function formatFileName({ view, seller, currency, range, snapshot }) {
+  const parts = [
+    view,
+    seller === null ? "all-sellers" : `seller-${truncateScope(seller)}`,
+    currency === null ? "all-currencies" : truncateScope(currency),
+    range === null ? "all-time" : `${range.from}-to-${range.to}`,
+    snapshot.tag === null ? `snapshot-${snapshot.id}` : `tag-${snapshot.tag}`,
+  ];
+  return `${parts.join("-").replace(/[^\p{L}\p{N}.,-]/gu, "_")}.csv`;
+}
+
+/**
+ * Keeps a file name within the 255 bytes that file systems allow.
+ * @param {string} text
+ */
+function truncateScope(text) {
+  return text.length > MAX_SCOPE_LENGTH ? `${text.slice(0, MAX_SCOPE_LENGTH)}...` : text;
 }

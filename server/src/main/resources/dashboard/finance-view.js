@@ -10,7 +10,6 @@ import {
   REVENUE_VIEW,
 } from "./api.js";
 import { getElement, renderTable, setText } from "./dom.js";
-import { bindDownload } from "./download.js";
 import { createMoneyFormatter, formatCount, formatDayRange, formatTime } from "./format.js";
 import { renderOptions } from "./pickers.js";
 import { formatRoute, getDayRange } from "./route.js";
@@ -28,20 +27,29 @@ export const financeView = {
   formatTitle: () => "Finance",
 
   async loadScreen(route, signal) {
-    const range = route.range === "all" ? null : getDayRange(route);
+    const [tags, status] = await Promise.all([fetchTags(signal), fetchStatus(signal)]);
+    const tag = tags.find(({ name }) => name === route.tag);
+    // A range that ended today would change a tag's totals at midnight.
+    const range = route.range === "all" ? null : getDayRange(route, tag?.committed_at);
     /** @type {QueryParameters} */
     const filter = range ? { "day.gte": range.from, "day.lte": range.to } : {};
     const queries = [REVENUE_VIEW, REFUND_VIEW].map((view) =>
       formatQuery(view, { ...filter, group_by: "currency" }),
     );
-    const [page, tags, status] = await Promise.all([
-      fetchPage(queries, route.tag, signal).catch(recoverFromInvalidQuery),
-      fetchTags(signal),
-      fetchStatus(signal),
-    ]);
+    const page = await fetchPage(queries, route.tag, signal).catch(recoverFromInvalidQuery);
     const hasFigures = !(page instanceof RefusalError);
+    if (hasFigures && route.tag !== null && page.snapshot.id !== tag?.snapshot_id) {
+      throw new Error(`tag=${route.tag} was created while it was loading.`);
+    }
+    const scope = { parameters: filter, seller: null, currency: null, range };
     return {
       snapshot: hasFigures ? page.snapshot : null,
+      exportsByButtonId: hasFigures
+        ? {
+            "download-revenue": { ...scope, view: REVENUE_VIEW, snapshot: page.snapshot },
+            "download-refunds": { ...scope, view: REFUND_VIEW, snapshot: page.snapshot },
+          }
+        : undefined,
       render() {
         getElement("finance-figures").hidden = !hasFigures;
         setText("finance-placeholder", hasFigures ? "" : page.message);
@@ -52,8 +60,6 @@ export const financeView = {
             `${days}. Refunds paid are by the day of payment in New York, the rest by the day of the order in UTC.`,
           );
           renderTotals(page.results[0], page.results[1]);
-          bindDownload("download-revenue", REVENUE_VIEW, filter, page.snapshot);
-          bindDownload("download-refunds", REFUND_VIEW, filter, page.snapshot);
         }
         renderTags(tags, route);
         renderVerification(status.last_verification);

@@ -10,20 +10,29 @@ import { getClaims } from "./session.js";
 const VIEW_NAMES = ["seller", "marketplace", "finance", "health"];
 const INPUT_NAMES = /** @type {const} */ (["seller", "from", "to"]);
 
-/** @param {(url: string) => void} navigate */
-export function listenToPickers(navigate) {
-  getElement("pickers").addEventListener("change", (event) => {
+/**
+ * @param {(url: string) => void} navigate
+ * @param {() => import("./api.js").Snapshot | null} getSnapshot returns the one on the screen
+ * @param {AbortSignal} signal removes the listener
+ */
+export function listenToPickers(navigate, getSnapshot, signal) {
+  getElement("pickers").addEventListener("change", handleChange, { signal });
+
+  /** @param {Event} event */
+  function handleChange(event) {
     const { id, value } = /** @type {HTMLInputElement | HTMLSelectElement} */ (event.target);
     const route = readRoute();
     if (id === "range" && value === "custom") {
-      const { from, to } = getRecentDays(Number(route.range) || 30);
+      const snapshot = getSnapshot();
+      const endTime = snapshot?.tag ? snapshot.committedAt : undefined;
+      const { from, to } = getRecentDays(Number(route.range) || 30, endTime);
       navigate(formatRoute({ ...route, range: value, from, to }));
     } else if (id === "seller") {
       navigate(formatRoute({ ...route, seller: value.trim() || null, currency: null }));
     } else {
       navigate(formatRoute({ ...route, [id]: id === "currency" ? value : value || null }));
     }
-  });
+  }
 }
 
 /** @param {Route} route */
@@ -52,7 +61,7 @@ export function renderPickers(route) {
       input.value = route[name] ?? "";
     }
   }
-  renderOptions("range", listRanges(route.view), route.range);
+  renderOptions("range", listRanges(route.view, route.tag), route.range);
   selectValue("currency", route.currency ?? "");
   selectValue("tag", route.tag ?? "");
 }

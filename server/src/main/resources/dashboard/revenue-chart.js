@@ -22,6 +22,8 @@ export function renderChart(days, rows, currency) {
   const formatMoney = createMoneyFormatter(currency);
   const formatTick = createMoneyFormatter(currency, {
     notation: "compact",
+    // The currency's own digits would round a tick of ¥1.5M to ¥2M.
+    maximumFractionDigits: 4,
     trailingZeroDisplay: "stripIfInteger",
   });
   const style = getComputedStyle(document.documentElement);

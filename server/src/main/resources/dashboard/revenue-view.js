@@ -1,8 +1,7 @@
 /** The seller view, and the marketplace view: the same tiles over all sellers, with a ranking. */
 
-import { fetchPage, formatQuery, REFUND_VIEW, REVENUE_VIEW } from "./api.js";
+import { fetchPage, formatQuery, REFUND_VIEW, RefusalError, REVENUE_VIEW } from "./api.js";
 import { getElement, renderTable, setText, setTotal } from "./dom.js";
-import { bindDownload } from "./download.js";
 import {
   createMoneyFormatter,
   formatCount,
@@ -25,11 +24,10 @@ export const revenueView = {
   sectionId: "revenue-section",
   refreshMillis: 1_000,
 
-  formatTitle({ view, seller }) {
-    if (view === "marketplace") {
-      return "Marketplace";
-    }
-    return `Seller ${seller ?? /^seller_id=(.*)/.exec(getClaims().filter ?? "")?.[1] ?? ""}`.trim();
+  formatTitle(route) {
+    return route.view === "marketplace"
+      ? "Marketplace"
+      : `Seller ${describeSeller(route) ?? ""}`.trim();
   },
 
   async loadScreen(route, signal) {
@@ -47,22 +45,25 @@ export const revenueView = {
     const lacksSeller =
       route.view === "seller" && route.seller === null && getClaims().role !== "seller";
 
-    const queries = [
+    const revenueQueries = [
       formatQuery(REVENUE_VIEW, { ...scope, group_by: "currency", order_by: "-order_count" }),
-      formatQuery(REFUND_VIEW, { ...scope, group_by: "currency" }),
     ];
+    const refundQueries = [formatQuery(REFUND_VIEW, { ...scope, group_by: "currency" })];
     if (route.currency !== null) {
-      queries.push(
+      revenueQueries.push(
         formatQuery(REVENUE_VIEW, { ...filter, group_by: "day" }),
         formatQuery(REVENUE_VIEW, { ...filter, ...previousDays, group_by: "currency" }),
+      );
+      refundQueries.push(
         formatQuery(REFUND_VIEW, { ...filter, group_by: "reason", order_by: "-refund_cents" }),
       );
       if (route.view === "marketplace" || lacksSeller) {
-        queries.push(formatQuery(REVENUE_VIEW, { ...filter, ...ranking }));
+        revenueQueries.push(formatQuery(REVENUE_VIEW, { ...filter, ...ranking }));
       }
     }
-    const { snapshot, results } = await fetchPage(queries, null, signal);
-    const [totals, refundTotals, days, previousTotals, reasons, topSellers = []] = results;
+    const { snapshot, results } = await fetchGrantedViews(revenueQueries, refundQueries, signal);
+    const [totals, days, previousTotals, topSellers = []] = results.slice(0, revenueQueries.length);
+    const [refundTotals = [], reasons] = results.slice(revenueQueries.length);
     const currencies = [...new Set([...totals, ...refundTotals].map((row) => row.currency))];
 
     if (route.currency === null && currencies.length > 0) {
@@ -71,13 +72,17 @@ export const revenueView = {
     if (lacksSeller && topSellers.length > 0) {
       return { redirect: { ...route, seller: String(topSellers[0].seller_id) } };
     }
+    const { currency } = route;
+    const isEmpty = currency === null || lacksSeller || !currencies.includes(currency);
+    const parameters = { ...filter, group_by: "day,currency" };
+    const seller = describeSeller(route);
+    const csvExport = { view: REVENUE_VIEW, parameters, snapshot, seller, currency, range };
     return {
       snapshot,
+      exportsByButtonId: isEmpty ? undefined : { "download-chart": csvExport },
       render() {
-        const { currency } = route;
         const options = currencies.toSorted().map((code) => [code, code]);
         renderOptions("currency", options, currency ?? "");
-        const isEmpty = currency === null || lacksSeller || !currencies.includes(currency);
         const inCurrency = currency === null ? "" : ` in ${currency}`;
         getElement("revenue-tiles").hidden = isEmpty;
         setText(
@@ -91,17 +96,36 @@ export const revenueView = {
           renderTopSellers(topSellers, total?.net_cents ?? 0n, route, currency);
           renderReasons(reasons, currency);
           renderCurrencies(totals, route);
-          bindDownload(
-            "download-chart",
-            REVENUE_VIEW,
-            { ...filter, group_by: "day,currency" },
-            snapshot,
-          );
         }
       },
     };
   },
 };
+
+/**
+ * Returns the selected seller's id or the token's filter, or null for all sellers.
+ * @param {Route} route
+ */
+function describeSeller(route) {
+  return route.seller ?? getClaims().filter?.replace(/^seller_id=/, "") ?? null;
+}
+
+/**
+ * Omits `refundQueries` for a seller that has no grant for their view.
+ * @param {string[]} revenueQueries
+ * @param {string[]} refundQueries
+ * @param {AbortSignal} signal
+ */
+async function fetchGrantedViews(revenueQueries, refundQueries, signal) {
+  try {
+    return await fetchPage([...revenueQueries, ...refundQueries], null, signal);
+  } catch (error) {
+    if (error instanceof RefusalError && error.status === 404 && getClaims().role === "seller") {
+      return fetchPage(revenueQueries, null, signal);
+    }
+    throw error;
+  }
+}
 
 /**
  * @param {Row | undefined} total
@@ -181,10 +205,14 @@ function renderTopSellers(rows, totalNetCents, route, currency) {
 }
 
 /**
- * @param {Row[]} rows
+ * @param {Row[] | undefined} rows undefined if the view is not granted
  * @param {string} currency
  */
 function renderReasons(rows, currency) {
+  if (rows === undefined) {
+    renderTable("reason-table", [], "Not available to sellers");
+    return;
+  }
   const formatMoney = createMoneyFormatter(currency);
   const totalCents = rows.reduce((sum, row) => sum + row.refund_cents, 0n);
   const cells = rows.map((row) => [

@@ -38,9 +38,13 @@ export function listAllowedViews() {
 /**
  * Returns the value and label of each range of `view`.
  * @param {ViewName} view
+ * @param {string | null} tag
  */
-export function listRanges(view) {
-  const ranges = ["7", "30", "90", "365"].map((count) => [count, `Last ${count} days`]);
+export function listRanges(view, tag) {
+  const ranges = ["7", "30", "90", "365"].map((count) => [
+    count,
+    tag === null ? `Last ${count} days` : `${count} days to tag`,
+  ]);
   return [...ranges, ...(view === "finance" ? [["all", "All time"]] : []), ["custom", "Custom"]];
 }
 
@@ -49,13 +53,14 @@ export function readRoute() {
   const parameters = new URLSearchParams(location.search);
   const views = listAllowedViews();
   const view = views.find((name) => name === parameters.get("view")) ?? views[0];
-  const range = listRanges(view).find(([value]) => value === parameters.get("range"))?.[0];
+  const tag = view === "finance" ? parameters.get("tag") : null;
+  const range = listRanges(view, tag).find(([value]) => value === parameters.get("range"))?.[0];
   return {
     view,
     // The node applies a seller's filter.
     seller: view === "seller" && getClaims().role !== "seller" ? parameters.get("seller") : null,
     currency: parameters.get("currency"),
-    tag: view === "finance" ? parameters.get("tag") : null,
+    tag,
     range: range ?? DEFAULT_RANGE,
     from: range === "custom" ? parameters.get("from") : null,
     to: range === "custom" ? parameters.get("to") : null,
@@ -74,23 +79,25 @@ export function formatRoute(route) {
 }
 
 /**
- * Returns the last `dayCount` days, including today in UTC.
+ * Returns the last `dayCount` days, including the day of `endTime` in UTC.
  * @param {number} dayCount
+ * @param {string} [endTime] a timestamp; the default is now
  * @returns {DayRange}
  */
-export function getRecentDays(dayCount) {
-  const today = new Date().toISOString().slice(0, 10);
-  return { from: addDays(today, 1 - dayCount), to: today, dayCount };
+export function getRecentDays(dayCount, endTime) {
+  const to = new Date(endTime ?? Date.now()).toISOString().slice(0, 10);
+  return { from: addDays(to, 1 - dayCount), to, dayCount };
 }
 
 /**
  * Returns the days of a route whose range is not "all".
  * @param {Route} route
+ * @param {string} [endTime] as for `getRecentDays`
  * @returns {DayRange}
  */
-export function getDayRange(route) {
+export function getDayRange(route, endTime) {
   if (route.range !== "custom") {
-    return getRecentDays(Number(route.range));
+    return getRecentDays(Number(route.range), endTime);
   }
   const from = checkDay("from", route.from ?? "");
   const to = checkDay("to", route.to ?? "");

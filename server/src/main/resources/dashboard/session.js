@@ -35,13 +35,11 @@ export function storeToken(token) {
 }
 
 /**
- * Forgets the token and reloads the page, which leaves no figure in the document.
  * @param {string} reason shown on the sign-in form
  */
-export function signOut(reason) {
+export function removeToken(reason) {
   sessionStorage.removeItem(TOKEN_KEY);
   sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
-  location.reload();
 }
 
 export function takeSignOutReason() {

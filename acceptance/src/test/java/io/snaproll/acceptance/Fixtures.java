@@ -105,6 +105,16 @@ public final class Fixtures {
     return createToken(secretFile, "--role=seller", "--filter=seller_id=" + sellerId);
   }
 
+  /** Applies {@code ddl}, which has no quotes, and returns the schema's new version. */
+  public static int changeSchema(ApiClient admin, String ddl) {
+    String body = formatJson("{'base_version':%d,'ddl':'%s'}", fetchSchemaVersion(admin), ddl);
+    return admin.sendWithRetries("POST", "/v1/schema", body).getField("version").intValue();
+  }
+
+  public static int fetchSchemaVersion(ApiClient admin) {
+    return admin.getPath("/v1/schema").getField("version").intValue();
+  }
+
   public static long commitOrders(ApiClient client, String... lines) {
     return client.postEvents(ORDERS_PATH, String.join("", lines)).getSnapshotId();
   }

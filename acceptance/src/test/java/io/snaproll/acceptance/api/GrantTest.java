@@ -10,6 +10,7 @@ import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.snaproll.acceptance.Fixtures;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
@@ -262,16 +263,9 @@ class GrantTest {
 
   /** Returns once the seller's node has the change. */
   private static void changeSchema(String ddl) {
-    int baseVersion = fetchSchemaVersion(admin);
-    admin
-        .sendWithRetries(
-            "POST", "/v1/schema", formatJson("{'base_version':%d,'ddl':'%s'}", baseVersion, ddl))
-        .requireStatus(200);
+    int version = Fixtures.changeSchema(admin, ddl);
     waitUntil(
-        "both nodes have " + ddl, () -> fetchSchemaVersion(cluster.getClient(1)) > baseVersion);
-  }
-
-  private static int fetchSchemaVersion(ApiClient client) {
-    return client.getPath("/v1/schema").getField("version").intValue();
+        "both nodes have " + ddl,
+        () -> Fixtures.fetchSchemaVersion(cluster.getClient(1)) == version);
   }
 }

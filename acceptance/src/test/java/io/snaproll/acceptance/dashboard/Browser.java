@@ -3,6 +3,7 @@ package io.snaproll.acceptance.dashboard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.google.common.collect.Iterables;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.File;
@@ -28,6 +29,8 @@ import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium that reaches only 127.0.0.1. Used by one thread. */
 final class Browser implements AutoCloseable {
+  record Download(String fileName, String content) {}
+
   private final Path directory;
   private final ChromeDriver driver;
 
@@ -44,6 +47,7 @@ final class Browser implements AutoCloseable {
         "--headless",
         "--disable-gpu",
         "--disable-quic",
+        "--enable-features=BackForwardCache",
         "--no-first-run",
         "--disable-background-networking",
         "--disable-breakpad",
@@ -88,6 +92,10 @@ final class Browser implements AutoCloseable {
     driver.get(url);
   }
 
+  void goBack() {
+    driver.navigate().back();
+  }
+
   String getUrl() {
     return driver.getCurrentUrl();
   }
@@ -117,7 +125,7 @@ final class Browser implements AutoCloseable {
             runScript(
                 """
                 return [...document.querySelectorAll(arguments[0])]
-                  .filter((element) => element.checkVisibility())
+                  .filter((element) => element.checkVisibility({visibilityProperty: true}))
                   .map((element) => element.innerText.replace(/\\s+/g, " ").trim());
                 """,
                 selector);
@@ -152,10 +160,18 @@ final class Browser implements AutoCloseable {
     }
   }
 
-  String readDownload(String fileName) throws IOException {
-    Path file = directory.resolve(fileName);
-    Waiting.waitUntil(file + " is downloaded", () -> file.toFile().length() > 0);
-    return Files.readString(file);
+  /** Waits for the only downloaded file, and deletes it. */
+  Download takeDownload() throws IOException {
+    Waiting.waitUntil("a file is downloaded", () -> !listDownloads().isEmpty());
+    Path file = Iterables.getOnlyElement(listDownloads()).toPath();
+    Download download = new Download(file.getFileName().toString(), Files.readString(file));
+    Files.delete(file);
+    return download;
+  }
+
+  private List<File> listDownloads() {
+    return List.of(
+        directory.toFile().listFiles(file -> file.getName().endsWith(".csv") && file.length() > 0));
   }
 
   void saveScreenshot(String name) throws IOException {

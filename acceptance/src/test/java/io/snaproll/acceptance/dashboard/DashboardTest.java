@@ -3,6 +3,7 @@ package io.snaproll.acceptance.dashboard;
 import static io.snaproll.acceptance.Fixtures.NOON;
 import static io.snaproll.acceptance.Fixtures.allocateSellerId;
 import static io.snaproll.acceptance.Fixtures.commitOrders;
+import static io.snaproll.acceptance.Fixtures.createToken;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.formatRefund;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
@@ -20,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -62,7 +62,7 @@ class DashboardTest {
             .addNode("merge")
             .startCluster();
     admin = cluster.getClient(0);
-    analystToken = createToken("--role=analyst");
+    analystToken = createToken(secretFile, "--role=analyst");
   }
 
   @BeforeEach
@@ -285,7 +285,7 @@ class DashboardTest {
     long rivalId = allocateSellerId();
     commitOrders(admin, formatOrder("rival", 1, rivalId, 99_999));
     commitOrder("USD", 4_200);
-    String token = createToken("--role=seller", "--filter=seller_id=" + sellerId);
+    String token = createToken(secretFile, "--role=seller", "--filter=seller_id=" + sellerId);
     browser.openUrl(admin.getUrl() + "/?view=finance&seller=" + rivalId + JANUARY);
     browser.signIn("not a token");
     browser.waitUntilTextContains("#sign-in-error", "This is not a token");
@@ -311,9 +311,9 @@ class DashboardTest {
   @Test
   void asksForANewTokenAfterExpiryAndShowsAWriterOnlyHealth() {
     commitOrder("USD", 100);
-    String writerToken = createToken("--role=writer");
+    String writerToken = createToken(secretFile, "--role=writer");
     browser.openUrl(admin.getUrl() + sellerPath);
-    browser.signIn(createToken("--role=analyst", "--ttl=5s"));
+    browser.signIn(createToken(secretFile, "--role=analyst", "--ttl=5s"));
     browser.waitUntilTextContains("#sign-in-error", "The token has expired");
     assertThat((String) browser.runScript("return document.body.textContent")).doesNotContain("$1");
 
@@ -339,7 +339,7 @@ class DashboardTest {
     browser.waitUntilTextContains("#finance-table", "SEK 1 SEK 10.00");
     assertThat(browser.readText("#freshness")).startsWith("Tag close Snapshot " + taggedId);
     browser.findElement("#download-revenue").click();
-    assertThat(browser.readDownload("seller_daily_revenue-close.csv"))
+    assertThat(browser.takeDownload().content())
         .contains(sellerId + ",2027-01-05,SEK,1,1000,0,1000")
         .isEqualTo(admin.queryRollup("seller_daily_revenue?tag=close&format=csv").body());
 
@@ -404,13 +404,5 @@ class DashboardTest {
 
   private static String formatDollars(JsonNode cents) {
     return String.format(Locale.US, "$%,.2f", BigDecimal.valueOf(cents.longValue(), 2));
-  }
-
-  private static String createToken(String... options) {
-    List<Object> arguments = new ArrayList<>(List.of("token", "--secret-file", secretFile));
-    arguments.addAll(List.of(options));
-    Launcher.Result result = Launcher.runCommand(arguments.toArray());
-    assertThat(result.exitCode()).as("%s", result).isZero();
-    return result.standardOutput().strip();
   }
 }

@@ -9,6 +9,7 @@ import io.snaproll.acceptance.harness.Response;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
 /**
@@ -24,6 +25,7 @@ final class PageProxy implements AutoCloseable {
   private final HttpServer server;
   private final ApiClient upstream;
   private volatile Interceptor interceptor = PASS_THROUGH;
+  private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
   PageProxy(ApiClient upstream) throws IOException {
     this.upstream = upstream;
@@ -41,11 +43,23 @@ final class PageProxy implements AutoCloseable {
     this.interceptor = interceptor;
   }
 
+  /** Delays every response of the API until {@link #resumeResponses}. */
+  void pauseResponses() {
+    resumption = new CompletableFuture<>();
+  }
+
+  void resumeResponses() {
+    resumption.complete(null);
+  }
+
   private void forwardRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().toString();
       String requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       Response response = upstream.sendWithRetries(exchange.getRequestMethod(), path, requestBody);
+      if (path.startsWith("/v1/")) {
+        resumption.join();
+      }
       if (path.equals("/v1/queries")) {
         response = interceptor.apply(requestBody, response);
       }
@@ -60,6 +74,7 @@ final class PageProxy implements AutoCloseable {
 
   @Override
   public void close() {
+    resumeResponses();
     server.stop(0);
   }
 }
