@@ -1,5 +1,6 @@
 package io.snaproll.cli;
 
+import io.snaproll.lake.UnsupportedFeatureLevelException;
 import io.snaproll.schema.SchemaException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -109,7 +110,10 @@ public final class Main {
       // The message of such an exception may be just a path.
       case FileSystemException _ ->
           err.printf("error: %s (%s)%n", failure.getMessage(), failure.getClass().getSimpleName());
-      case IOException _, IllegalArgumentException _, SchemaException _ ->
+      case IOException _,
+          IllegalArgumentException _,
+          SchemaException _,
+          UnsupportedFeatureLevelException _ ->
           err.println("error: " + failure.getMessage());
       default -> failure.printStackTrace(err);
     }

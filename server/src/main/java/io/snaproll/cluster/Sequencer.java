@@ -5,6 +5,7 @@ import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
+import io.snaproll.lake.LogRules;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Proposal;
 import io.snaproll.lake.Snapshot;
@@ -128,6 +129,9 @@ final class Sequencer {
     Snapshot latest = follower.getState().getLatest();
     long commitTimeMillis = Math.max(latest.commitTimeMillis(), environment.currentTimeMillis());
     List<Proposal> all = new ArrayList<>();
+    if (!follower.getState().getRules().equals(LogRules.CURRENT)) {
+      all.add(createProposal(new Command.SetRules(LogRules.CURRENT)));
+    }
     for (Command command : dailyTags.listCommands(follower.getState(), commitTimeMillis)) {
       all.add(createProposal(command));
     }

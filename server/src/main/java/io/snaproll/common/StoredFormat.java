@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
@@ -11,6 +13,20 @@ import java.util.zip.CRC32C;
  * its version, the payload, and a CRC-32C of both.
  */
 public record StoredFormat(String name, int version) {
+  private static final int MAX_HEADER_BYTES = 64;
+  private static final Pattern HEADER = Pattern.compile("snaproll (\\S+) (\\d{1,9})\n");
+
+  /** Returns the format {@code name} in the version that {@code object} has. */
+  public static StoredFormat detect(String name, String key, byte[] object)
+      throws CorruptDataException {
+    int length = Math.min(verifyChecksum(key, object), MAX_HEADER_BYTES);
+    Matcher header = HEADER.matcher(new String(object, 0, length, US_ASCII));
+    if (!header.lookingAt() || !header.group(1).equals(name)) {
+      throw new CorruptDataException(key + " is not in format " + name);
+    }
+    return new StoredFormat(name, Integer.parseInt(header.group(2)));
+  }
+
   public byte[] wrap(byte[] payload) {
     byte[] header = encodeHeader();
     ByteBuffer buffer = ByteBuffer.allocate(header.length + payload.length + Integer.BYTES);
@@ -20,10 +36,7 @@ public record StoredFormat(String name, int version) {
 
   /** Returns the payload of {@code object}; {@code key} names the object in an error. */
   public byte[] unwrap(String key, byte[] object) throws CorruptDataException {
-    int end = object.length - Integer.BYTES;
-    if (end < 0 || ByteBuffer.wrap(object).getInt(end) != computeChecksum(object, end)) {
-      throw new CorruptDataException(key + " failed its checksum");
-    }
+    int end = verifyChecksum(key, object);
     byte[] header = encodeHeader();
     if (end < header.length || !Arrays.equals(header, 0, header.length, object, 0, header.length)) {
       throw new CorruptDataException(
@@ -31,6 +44,15 @@ public record StoredFormat(String name, int version) {
               .formatted(key, name, version));
     }
     return Arrays.copyOfRange(object, header.length, end);
+  }
+
+  /** Returns the offset of the checksum. */
+  private static int verifyChecksum(String key, byte[] object) throws CorruptDataException {
+    int end = object.length - Integer.BYTES;
+    if (end < 0 || ByteBuffer.wrap(object).getInt(end) != computeChecksum(object, end)) {
+      throw new CorruptDataException(key + " failed its checksum");
+    }
+    return end;
   }
 
   private byte[] encodeHeader() {

@@ -3,14 +3,19 @@ package io.snaproll.lake;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.snaproll.access.Principal;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.View;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link LakeState}. The type and field names are part of the lake format. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Command.CommitEvents.class, name = "commit_events"),
+  @JsonSubTypes.Type(value = Command.SetRules.class, name = "set_rules"),
   @JsonSubTypes.Type(value = Command.ClaimLeadership.class, name = "claim_leadership"),
   @JsonSubTypes.Type(value = Command.AddMember.class, name = "add_member"),
   @JsonSubTypes.Type(value = Command.RemoveMember.class, name = "remove_member"),
@@ -50,6 +55,9 @@ public sealed interface Command {
   /** A request that came with an idempotency key, as digests of the key and of its content. */
   record KeyedRequest(int requestIndex, long keyDigestHigh, long keyDigestLow, long bodyDigest) {}
 
+  /** Replaces the rules for the commands that follow, in this entry too. */
+  record SetRules(LogRules rules) implements Command {}
+
   record ClaimLeadership(Member member) implements Command {}
 
   /** Adds a member, replacing any other with the same node id. */
@@ -88,9 +96,27 @@ public sealed interface Command {
   /** Replaces the last {@link Verification}. */
   record RecordVerification(long snapshotId, long differenceCount) implements Command {}
 
-  /** Applies {@code definition} if the schema is at {@code baseVersion}, for which it compiles. */
-  record ChangeSchema(int baseVersion, SchemaDefinition definition, int backfillStepCount)
-      implements Command {}
+  /**
+   * Applies {@code definition} if the schema is at {@code baseVersion}, for which it compiles.
+   * {@code views} is null in an entry of feature level 1.
+   */
+  record ChangeSchema(
+      int baseVersion,
+      SchemaDefinition definition,
+      int backfillStepCount,
+      @Nullable ViewChanges views)
+      implements Command {
+    public static ChangeSchema create(
+        Schema base, SchemaDefinition definition, int backfillStepCount) {
+      ViewChanges views =
+          ViewChanges.compare(listViewNames(base), listViewNames(definition.compileChange(base)));
+      return new ChangeSchema(base.version(), definition, backfillStepCount, views);
+    }
+
+    private static Map<Integer, String> listViewNames(Schema schema) {
+      return schema.views().stream().collect(Collectors.toMap(View::id, View::name));
+    }
+  }
 
   /** Takes a step of a {@link Backfill} in this snapshot, if that step is the next one. */
   record AdvanceBackfill(int viewId, int stepIndex) implements Command {}

@@ -1,8 +1,6 @@
 package io.snaproll.lake;
 
 import io.snaproll.common.CorruptDataException;
-import io.snaproll.common.Json;
-import io.snaproll.common.StoredFormat;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,8 +19,8 @@ public final class CommitLog {
   static final String ENTRY_PREFIX = "log/";
   private static final String MANIFEST_PREFIX = "manifests/";
   private static final String BOUNDARY_PREFIX = "boundary/";
-  private static final StoredFormat ENTRY_FORMAT = new StoredFormat("log-entry", 1);
-  private static final StoredFormat MANIFEST_FORMAT = new StoredFormat("manifest", 1);
+  private static final String ENTRY_FORMAT = "log-entry";
+  private static final String MANIFEST_FORMAT = "manifest";
   private static final int READ_BATCH_SIZE = 256;
 
   /** Spare manifests, with the entries after them, let a reader skip a corrupt one. */
@@ -46,7 +44,8 @@ public final class CommitLog {
    * caller learns the log's content by reading it; the entry may turn out to be there.
    */
   public boolean tryAppend(LogEntry entry) throws IOException {
-    return store.putIfAbsent(getEntryKey(entry.snapshotId()), Json.encode(ENTRY_FORMAT, entry))
+    return store.putIfAbsent(
+            getEntryKey(entry.snapshotId()), FeatureLevel.encode(ENTRY_FORMAT, entry))
         && readBoundary() < entry.snapshotId();
   }
 
@@ -55,7 +54,7 @@ public final class CommitLog {
     List<LogEntry> entries = new ArrayList<>();
     for (byte[] object : store.getDurableSeries(i -> getEntryKey(firstSnapshotId + i), maxCount)) {
       String key = getEntryKey(firstSnapshotId + entries.size());
-      entries.add(Json.decode(ENTRY_FORMAT, key, object, LogEntry.class));
+      entries.add(FeatureLevel.decode(ENTRY_FORMAT, key, object, LogEntry.class));
     }
     return readBoundary() < firstSnapshotId
         ? new Entries(entries, entries.size() < maxCount)
@@ -71,7 +70,7 @@ public final class CommitLog {
       if (object != null) {
         try {
           return new LakeState(
-              config, catalog, Json.decode(MANIFEST_FORMAT, key, object, Manifest.class));
+              config, catalog, FeatureLevel.decode(MANIFEST_FORMAT, key, object, Manifest.class));
         } catch (CorruptDataException e) {
           corruption = e;
         }
@@ -109,7 +108,7 @@ public final class CommitLog {
   public void writeManifest(Manifest manifest) throws IOException {
     store.put(
         MANIFEST_PREFIX + SnapshotKeys.format(manifest.snapshotId()),
-        Json.encode(MANIFEST_FORMAT, manifest));
+        FeatureLevel.encode(MANIFEST_FORMAT, manifest));
   }
 
   /**

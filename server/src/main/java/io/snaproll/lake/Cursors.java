@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * of file loads are kept: a load without one starts at its first row, which has the same result.
  */
 final class Cursors {
-  static final int MAX_LOAD_COUNT = 1_000;
-
   /** From the least to the most recently moved. */
   private final SequencedMap<String, String> positionsByName;
 
@@ -40,13 +38,13 @@ final class Cursors {
     return null;
   }
 
-  void move(CursorUpdate update) {
+  void move(CursorUpdate update, int maxLoadCount) {
     if (positionsByName.putLast(update.name(), update.position()) == null) {
       List<String> loadNames =
           positionsByName.keySet().stream()
               .filter(name -> name.startsWith(CursorUpdate.LOAD_PREFIX))
               .toList();
-      if (loadNames.size() > MAX_LOAD_COUNT) {
+      if (loadNames.size() > maxLoadCount) {
         positionsByName.remove(loadNames.getFirst());
       }
     }

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The pins, or the tags, of a {@link LakeState}, whose lock guards them. */
 final class Holds {
-  static final int MAX_COUNT = 10_000;
-
   private final String kind;
   private final Map<String, Hold> holdsByName = new TreeMap<>();
 
@@ -38,16 +36,19 @@ final class Holds {
     return null;
   }
 
-  Outcome put(Hold hold) {
+  Outcome put(Hold hold, LogRules rules) {
     if (!holdsByName.containsKey(hold.name())) {
-      if (holdsByName.size() >= MAX_COUNT) {
+      if (holdsByName.size() >= rules.maxHoldCount()) {
         return new Outcome.Refused(
-            ErrorCode.OVERLOADED, "the lake has its limit of " + MAX_COUNT + " " + kind + "s");
+            ErrorCode.OVERLOADED,
+            "the lake has its limit of " + rules.maxHoldCount() + " " + kind + "s");
       }
       String excess =
           hold.owner() == null
               ? null
-              : PinLimits.findExcess(hold.owner(), hold.snapshotId(), holdsByName.values());
+              : rules
+                  .getPinLimits(hold.owner().role())
+                  .findExcess(hold.owner(), hold.snapshotId(), holdsByName.values());
       if (excess != null) {
         return new Outcome.Refused(ErrorCode.OVERLOADED, excess);
       }

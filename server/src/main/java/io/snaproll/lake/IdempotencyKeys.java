@@ -3,7 +3,6 @@ package io.snaproll.lake;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Command.KeyedRequest;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -17,9 +16,6 @@ import java.util.stream.Stream;
  * also kept in encoded chunks, so that taking a manifest does not hold the lock for long.
  */
 final class IdempotencyKeys {
-  /** One minute more than the documented 15, for a retry that is slow to reach the log. */
-  private static final long LIFETIME_MILLIS = Duration.ofMinutes(16).toMillis();
-
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** The oldest chunk may begin with expired keys, which the next entry expires again. */
@@ -32,10 +28,8 @@ final class IdempotencyKeys {
   private final SequencedMap<Key, Commit> commits = new LinkedHashMap<>();
   private final Deque<Chunk> chunks = new ArrayDeque<>();
   private final ByteWriter openChunk = new ByteWriter();
-  private final int maxCount;
 
-  IdempotencyKeys(List<byte[]> encodedChunks, int maxCount) {
-    this.maxCount = maxCount;
+  IdempotencyKeys(List<byte[]> encodedChunks) {
     for (byte[] encoded : encodedChunks) {
       ByteReader reader = new ByteReader(encoded);
       while (reader.hasRemaining()) {
@@ -47,7 +41,7 @@ final class IdempotencyKeys {
   }
 
   /** Returns whether the new keys among {@code requests} stay within the limit. */
-  boolean hasCapacityFor(List<KeyedRequest> requests) {
+  boolean hasCapacityFor(List<KeyedRequest> requests, int maxCount) {
     long newCount =
         requests.stream().filter(request -> !commits.containsKey(toKey(request))).count();
     return commits.size() + newCount <= maxCount;
@@ -71,14 +65,14 @@ final class IdempotencyKeys {
         : Outcome.EventsCommitted.KEY_CONFLICT;
   }
 
-  void expire(long logTimeMillis) {
+  void expire(long logTimeMillis, long lifetimeMillis) {
     Iterator<Commit> oldestFirst = commits.values().iterator();
     while (oldestFirst.hasNext()
-        && oldestFirst.next().logTimeMillis() + LIFETIME_MILLIS < logTimeMillis) {
+        && oldestFirst.next().logTimeMillis() + lifetimeMillis < logTimeMillis) {
       oldestFirst.remove();
     }
     while (!chunks.isEmpty()
-        && chunks.getFirst().lastLogTimeMillis() + LIFETIME_MILLIS < logTimeMillis) {
+        && chunks.getFirst().lastLogTimeMillis() + lifetimeMillis < logTimeMillis) {
       chunks.removeFirst();
     }
   }

@@ -1,7 +1,5 @@
 package io.snaproll.lake;
 
-import io.snaproll.common.Json;
-import io.snaproll.common.StoredFormat;
 import io.snaproll.schema.Schema;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
@@ -9,7 +7,7 @@ import java.io.IOException;
 /** An initialized lake: its store, its settings and its compiled schemas. Snapshot 0 is empty. */
 public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) {
   private static final String CONFIG_KEY = "config";
-  private static final StoredFormat CONFIG_FORMAT = new StoredFormat("lake-config", 1);
+  private static final String CONFIG_FORMAT = "lake-config";
 
   /** {@code initialSchema} is the compiled schema of {@code config}. */
   public Lake(ObjectStore store, LakeConfig config, Schema initialSchema) {
@@ -25,7 +23,7 @@ public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) 
   public static Lake create(ObjectStore store, LakeConfig config) throws IOException {
     Schema schema = config.schema().compile();
     if (!store.list(CommitLog.ENTRY_PREFIX).isEmpty()
-        || !store.putIfAbsent(CONFIG_KEY, Json.encode(CONFIG_FORMAT, config))) {
+        || !store.putIfAbsent(CONFIG_KEY, FeatureLevel.encode(CONFIG_FORMAT, config))) {
       throw new IOException(store.locate("") + " already holds a lake");
     }
     return new Lake(store, config, schema);
@@ -40,7 +38,7 @@ public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) 
     if (object == null) {
       throw new IOException(store.locate("") + " holds no lake; create one with `snaproll init`");
     }
-    LakeConfig config = Json.decode(CONFIG_FORMAT, CONFIG_KEY, object, LakeConfig.class);
+    LakeConfig config = FeatureLevel.decode(CONFIG_FORMAT, CONFIG_KEY, object, LakeConfig.class);
     return new Lake(store, config, config.schema().compile());
   }
 }

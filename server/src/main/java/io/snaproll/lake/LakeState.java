@@ -18,14 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine of the commit log. Applying an entry is deterministic, so every node derives
- * the same state and the same outcome of each proposal; these rules are part of the lake format.
- * One thread applies entries and any thread reads.
+ * the same state and the same outcome of each proposal; a change of these rules needs a new {@link
+ * FeatureLevel}. One thread applies entries and any thread reads.
  */
 public final class LakeState {
   private static final long MAX_WRITE_ALLOWANCE_MILLIS = 1_000;
-
-  /** Takes about 700 MB of heap, and allows 4,100 requests with a key a second. */
-  private static final int MAX_IDEMPOTENCY_KEY_COUNT = 4_000_000;
 
   private final LakeConfig config;
   private final NavigableMap<Long, Snapshot> snapshots = new TreeMap<>();
@@ -36,6 +33,7 @@ public final class LakeState {
   private final Holds pins;
   private final Holds tags;
   private final SchemaChanges schemaChanges;
+  private volatile LogRules rules;
   private volatile OrphanBoundary orphanBoundary;
   private volatile long oldestRetainedSnapshotId;
   private volatile Snapshot latest;
@@ -45,11 +43,12 @@ public final class LakeState {
 
   public LakeState(LakeConfig config, SchemaCatalog catalog, Manifest manifest) {
     this.config = config;
-    schemaChanges = new SchemaChanges(catalog, config.bucketCount(), manifest.schemaHistory());
+    rules = manifest.rules();
+    schemaChanges = new SchemaChanges(catalog, config, manifest);
     manifest.snapshots().forEach(snapshot -> snapshots.put(snapshot.id(), snapshot));
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
-    idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys(), MAX_IDEMPOTENCY_KEY_COUNT);
+    idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors());
     pins = new Holds("pin", manifest.pins());
     tags = new Holds("tag", manifest.tags());
@@ -63,6 +62,7 @@ public final class LakeState {
 
   public synchronized Manifest toManifest() {
     return new Manifest(
+        rules,
         List.copyOf(snapshots.values()),
         packs.listPacks(),
         packs.listReplacedFiles(),
@@ -77,6 +77,10 @@ public final class LakeState {
         cursors.copyPositions(),
         new LinkedHashMap<>(appliedProposals),
         idempotencyKeys.encode());
+  }
+
+  public LogRules getRules() {
+    return rules;
   }
 
   public Snapshot getLatest() {
@@ -220,7 +224,7 @@ public final class LakeState {
       oldestRetainedSnapshotId = snapshots.higherKey(oldestRetainedSnapshotId);
     }
     pins.expire(logTimeMillis);
-    idempotencyKeys.expire(logTimeMillis);
+    idempotencyKeys.expire(logTimeMillis, rules.idempotencyKeyLifetimeMillis());
   }
 
   private long getOldestSnapshotExpiryLogTime() {
@@ -233,6 +237,11 @@ public final class LakeState {
   private Outcome execute(Command command, LogEntry entry, List<CommittedFile> files) {
     return switch (command) {
       case Command.CommitEvents events -> commitEvents(events, entry, files);
+      case Command.SetRules(LogRules newRules) -> {
+        FeatureLevel.requireSupported(newRules.featureLevel());
+        rules = newRules;
+        yield new Outcome.Applied();
+      }
       case Command.ClaimLeadership(Member member) -> {
         leader = member;
         yield new Outcome.Applied();
@@ -274,7 +283,8 @@ public final class LakeState {
           packs.mergePacks(pack, entry.snapshotId(), getGraceEndLogTime(entry));
       case Command.RaiseOrphanBoundary(long snapshotId) -> raiseOrphanBoundary(snapshotId, entry);
       case Command.RecordVerification report -> recordVerification(report, entry);
-      case Command.ChangeSchema change -> schemaChanges.change(change, entry.snapshotId());
+      case Command.ChangeSchema change ->
+          schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());
       case Command.AdvanceBackfill step -> schemaChanges.advance(step, entry.snapshotId());
       case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
     };
@@ -286,17 +296,17 @@ public final class LakeState {
       return new Outcome.Refused(
           ErrorCode.UNAVAILABLE, "a view was created after the events were validated; retry");
     }
-    if (!idempotencyKeys.hasCapacityFor(events.keyedRequests())) {
+    if (!idempotencyKeys.hasCapacityFor(events.keyedRequests(), rules.maxIdempotencyKeyCount())) {
       return new Outcome.Refused(
           ErrorCode.OVERLOADED,
           "the lake has its limit of %d recent idempotency keys; send fewer, larger requests"
-              .formatted(MAX_IDEMPOTENCY_KEY_COUNT));
+              .formatted(rules.maxIdempotencyKeyCount()));
     }
     Outcome.Refused conflict = cursors.findConflict(events.cursorUpdates());
     if (conflict != null) {
       return conflict;
     }
-    events.cursorUpdates().forEach(cursors::move);
+    events.cursorUpdates().forEach(update -> cursors.move(update, rules.maxLoadCursorCount()));
     long[] snapshotIds = new long[events.requestCount()];
     Arrays.fill(snapshotIds, entry.snapshotId());
     List<Integer> rejectedIndexes = new ArrayList<>();
@@ -349,7 +359,8 @@ public final class LakeState {
             existing == null ? entry.snapshotId() : existing.createSnapshotId(),
             ttlMillis == null ? Long.MAX_VALUE : entry.logTimeMillis() + ttlMillis,
             ttlMillis == null ? Long.MAX_VALUE : entry.commitTimeMillis() + ttlMillis,
-            owner));
+            owner),
+        rules);
   }
 
   private Outcome raiseOrphanBoundary(long snapshotId, LogEntry entry) {

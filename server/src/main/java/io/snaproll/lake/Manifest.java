@@ -2,17 +2,20 @@ package io.snaproll.lake;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable copy of a {@link LakeState}; stored, it replaces the log entries up to its snapshot.
  *
+ * @param rules absent from a manifest of feature level 1
  * @param snapshots consecutive and never empty: every snapshot that is retained or not yet packed.
  *     Those up to the last pack's end still list their replaced files, which must not be read.
  * @param cursors the position of each cursor, from the least to the most recently moved
  * @param appliedProposals the base snapshot id of each proposal id that could be sent again
  */
 public record Manifest(
+    LogRules rules,
     List<Snapshot> snapshots,
     List<Pack> packs,
     List<ReplacedFiles> replacedFiles,
@@ -28,9 +31,14 @@ public record Manifest(
     Map<Long, Long> appliedProposals,
     List<byte[]> idempotencyKeys) {
 
+  public Manifest {
+    rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
+  }
+
   static Manifest createInitial(LakeConfig config) {
     Snapshot empty = new Snapshot(0, config.createTimeMillis(), 0, 0, List.of());
     return new Manifest(
+        LogRules.INITIAL,
         List.of(empty),
         List.of(),
         List.of(),

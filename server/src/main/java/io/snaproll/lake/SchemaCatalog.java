@@ -59,7 +59,7 @@ public final class SchemaCatalog {
   }
 
   /** Returns the last version of {@code history}. */
-  synchronized Schema compile(SchemaHistory history) {
+  private Schema compile(SchemaHistory history) {
     while (compiledSchemas.size() <= history.changes().size()) {
       Schema base = compiledSchemas.getLast();
       compiledSchemas.add(history.changes().get(base.version()).definition().compileChange(base));

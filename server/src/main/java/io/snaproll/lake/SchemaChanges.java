@@ -1,25 +1,31 @@
 package io.snaproll.lake;
 
+import com.google.common.collect.Sets;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.schema.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The rules of a {@link LakeState} for its {@link SchemaHistory}. The state's lock guards it. */
+/**
+ * The rules of a {@link LakeState} for its {@link SchemaHistory}. No outcome depends on the schema
+ * compiler: the catalog only receives the history. The state's lock guards it.
+ */
 final class SchemaChanges {
-  /** Every manifest holds all changes, and every node compiles them when it starts. */
-  private static final int MAX_CHANGE_COUNT = 1_000;
-
   private final SchemaCatalog catalog;
-  private final int bucketCount;
+  private final LakeConfig config;
   private SchemaHistory history;
 
-  SchemaChanges(SchemaCatalog catalog, int bucketCount, SchemaHistory history) {
+  SchemaChanges(SchemaCatalog catalog, LakeConfig config, Manifest manifest) {
     this.catalog = catalog;
-    this.bucketCount = bucketCount;
-    this.history = history;
+    this.config = config;
+    history = manifest.schemaHistory();
+    if (manifest.rules().featureLevel() == 1 && !history.backfills().isEmpty()) {
+      Set<Integer> viewIds = listLevel1ViewNames(history).keySet();
+      history = history.dropViews(Sets.difference(history.backfills().keySet(), viewIds));
+    }
     publish();
   }
 
@@ -31,8 +37,7 @@ final class SchemaChanges {
     catalog.publish(history);
   }
 
-  /** The proposer compiled the change for its base version, so compiling cannot fail here. */
-  Outcome change(Command.ChangeSchema command, long entryId) {
+  Outcome change(Command.ChangeSchema command, long entryId, int maxChangeCount) {
     int version = history.changes().size();
     if (command.baseVersion() != version) {
       boolean isRepeat =
@@ -50,27 +55,29 @@ final class SchemaChanges {
               "base_version=%d is not the schema's version, which is %d"
                   .formatted(command.baseVersion(), version));
     }
-    if (version >= MAX_CHANGE_COUNT) {
+    if (version >= maxChangeCount) {
       return new Outcome.Refused(
           ErrorCode.UNPROCESSABLE,
-          "the lake has its limit of " + MAX_CHANGE_COUNT + " schema changes");
+          "the lake has its limit of " + maxChangeCount + " schema changes");
     }
-    int firstNewViewId = catalog.compile(history).nextViewId();
-    history = history.addChange(command.definition(), entryId);
-    for (View view : catalog.compile(history).views()) {
-      if (view.id() >= firstNewViewId) {
-        Backfill backfill =
-            new Backfill(
-                view.id(),
-                view.name(),
-                version + 1,
-                command.backfillStepCount(),
-                List.of(),
-                List.of(),
-                Backfill.NOT_READY,
-                null);
-        history = history.putBackfill(backfill, entryId);
-      }
+    SchemaHistory changed = history.addChange(command.definition(), entryId);
+    ViewChanges views =
+        command.views() != null
+            ? command.views()
+            : ViewChanges.compare(listLevel1ViewNames(history), listLevel1ViewNames(changed));
+    history = changed.dropViews(views.droppedIds());
+    for (Map.Entry<Integer, String> view : views.createdNamesById().entrySet()) {
+      Backfill backfill =
+          new Backfill(
+              view.getKey(),
+              view.getValue(),
+              version + 1,
+              command.backfillStepCount(),
+              List.of(),
+              List.of(),
+              Backfill.NOT_READY,
+              null);
+      history = history.putBackfill(backfill, entryId);
     }
     return new Outcome.Applied();
   }
@@ -94,10 +101,12 @@ final class SchemaChanges {
       history =
           history
               .addChange(new SchemaDefinition(ddl, Map.of()), entryId)
+              .dropViews(List.of(backfill.viewId()))
               .putBackfill(backfill.fail(command.failure()), entryId);
     } else if (backfill != null) {
       history =
-          history.putBackfill(backfill.confirm(command.bucketId(), bucketCount, entryId), entryId);
+          history.putBackfill(
+              backfill.confirm(command.bucketId(), config.bucketCount(), entryId), entryId);
     }
     return new Outcome.Applied();
   }
@@ -115,11 +124,15 @@ final class SchemaChanges {
     return true;
   }
 
+  private Map<Integer, String> listLevel1ViewNames(SchemaHistory source) {
+    List<String> scripts = new ArrayList<>(List.of(config.schema().ddl()));
+    source.changes().forEach(change -> scripts.add(change.definition().ddl()));
+    return Level1Ddl.listViewNames(scripts);
+  }
+
   private @Nullable Backfill findActiveBackfill(int viewId) {
     Backfill backfill = history.backfills().get(viewId);
-    return backfill == null
-            || backfill.isReady()
-            || catalog.compile(history).findView(viewId).isEmpty()
+    return backfill == null || backfill.isReady() || history.droppedViewIds().contains(viewId)
         ? null
         : backfill;
   }

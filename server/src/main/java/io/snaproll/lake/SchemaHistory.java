@@ -2,9 +2,13 @@ package io.snaproll.lake;
 
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.View;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -14,10 +18,18 @@ import java.util.stream.Stream;
  * @param snapshotId the last entry that modified it
  * @param changes the change at index i leads from version i to version i + 1
  * @param backfills by view id, for each view that a change created
+ * @param droppedViewIds those of {@code backfills}, ascending; absent at feature level 1
  */
 public record SchemaHistory(
-    long snapshotId, List<Change> changes, Map<Integer, Backfill> backfills) {
-  static final SchemaHistory EMPTY = new SchemaHistory(0, List.of(), Map.of());
+    long snapshotId,
+    List<Change> changes,
+    Map<Integer, Backfill> backfills,
+    List<Integer> droppedViewIds) {
+  static final SchemaHistory EMPTY = new SchemaHistory(0, List.of(), Map.of(), List.of());
+
+  public SchemaHistory {
+    droppedViewIds = Objects.requireNonNullElse(droppedViewIds, List.of());
+  }
 
   /** A change that is in effect from {@code snapshotId} on. */
   public record Change(long snapshotId, SchemaDefinition definition) {}
@@ -52,12 +64,21 @@ public record SchemaHistory(
   SchemaHistory addChange(SchemaDefinition definition, long entryId) {
     Change change = new Change(entryId, definition);
     return new SchemaHistory(
-        entryId, Stream.concat(changes.stream(), Stream.of(change)).toList(), backfills);
+        entryId,
+        Stream.concat(changes.stream(), Stream.of(change)).toList(),
+        backfills,
+        droppedViewIds);
+  }
+
+  SchemaHistory dropViews(Collection<Integer> viewIds) {
+    Set<Integer> allIds = new TreeSet<>(droppedViewIds);
+    viewIds.stream().filter(backfills::containsKey).forEach(allIds::add);
+    return new SchemaHistory(snapshotId, changes, backfills, List.copyOf(allIds));
   }
 
   SchemaHistory putBackfill(Backfill backfill, long entryId) {
     Map<Integer, Backfill> updated = new TreeMap<>(backfills);
     updated.put(backfill.viewId(), backfill);
-    return new SchemaHistory(entryId, changes, updated);
+    return new SchemaHistory(entryId, changes, updated, droppedViewIds);
   }
 }

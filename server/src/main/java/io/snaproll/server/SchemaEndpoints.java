@@ -105,7 +105,9 @@ final class SchemaEndpoints {
     CompletableFuture<Outcome> decided = new CompletableFuture<>();
     cluster
         .proposer()
-        .propose(new Command.ChangeSchema(baseVersion, definition, stepCount), decided::complete);
+        .propose(
+            Command.ChangeSchema.create(schemas.get(baseVersion), definition, stepCount),
+            decided::complete);
     return decided.thenApplyAsync(
         outcome ->
             switch (outcome) {

@@ -182,7 +182,7 @@ final class SnapshotEndpoints {
   }
 
   private static long readTtlMillis(ApiRequest request, JsonNode body) {
-    Duration maxTtl = PinLimits.of(request.caller().role()).maxTtl();
+    Duration maxTtl = PinLimits.getMaxTtl(request.caller().role());
     Long ttlSeconds = ApiRequest.readInteger(body, "ttl_seconds", 1, maxTtl.toSeconds());
     return Duration.ofSeconds(ttlSeconds == null ? DEFAULT_TTL_SECONDS : ttlSeconds).toMillis();
   }

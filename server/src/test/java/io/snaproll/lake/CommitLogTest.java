@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.StoredFormat;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
@@ -12,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommitLogTest {
   private ObjectStore store;
@@ -63,6 +67,54 @@ class CommitLogTest {
     flipBit(store.list("log/").getLast());
 
     assertThatExceptionOfType(CorruptDataException.class).isThrownBy(log::loadLatestState);
+  }
+
+  @Test
+  void decidesByTheLimitsInTheLogAlsoAfterAManifest() throws IOException {
+    LogRules rules = new LogRules(FeatureLevel.CURRENT, 0, 0, 0, 0, 1, List.of());
+    log.tryAppend(createCommandEntry(1, new Command.SetRules(rules)));
+    log.tryAppend(createCommandEntry(2, new Command.CreateTag("first", null)));
+    log.writeManifest(log.loadLatestState().toManifest());
+
+    assertThat(
+            log.loadManifestState()
+                .apply(createCommandEntry(3, new Command.CreateTag("second", null))))
+        .containsValue(
+            new Outcome.Refused(ErrorCode.OVERLOADED, "the lake has its limit of 1 tags"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "config,lake-config",
+    "log/0000000000000001,log-entry",
+    "manifests/0000000000000001,manifest"
+  })
+  void refusesAnObjectOfALaterFeatureLevel(String key, String formatName) throws IOException {
+    int featureLevel = FeatureLevel.CURRENT + 1;
+    store.put(key, new StoredFormat(formatName, featureLevel).wrap(new byte[1]));
+
+    assertThatExceptionOfType(UnsupportedFeatureLevelException.class)
+        .isThrownBy(() -> new CommitLog(Lake.open(store)).loadLatestState())
+        .withMessageContaining("feature_level=" + featureLevel);
+  }
+
+  @Test
+  void appliesNothingOfAPushedEntryOfALaterFeatureLevel() throws IOException {
+    LogRules rules = new LogRules(FeatureLevel.CURRENT + 1, 1, 1, 1, 1, 1, List.of());
+    List<Proposal> proposals =
+        List.of(
+            new Proposal(1, 0, new Command.SetRules(rules)),
+            new Proposal(2, 0, new Command.CreateTag("tag", null)));
+    LakeState state = log.loadLatestState();
+
+    assertThatExceptionOfType(UnsupportedFeatureLevelException.class)
+        .isThrownBy(() -> state.apply(new LogEntry(1, 0, 0, proposals)));
+    assertThat(state.getLatest().id()).isZero();
+    assertThat(state.findTag("tag")).isNull();
+  }
+
+  private static LogEntry createCommandEntry(long snapshotId, Command command) {
+    return new LogEntry(snapshotId, 0, 0, List.of(new Proposal(snapshotId, 0, command)));
   }
 
   private void appendAndExpire() throws IOException {

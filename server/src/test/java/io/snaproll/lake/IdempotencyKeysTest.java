@@ -15,7 +15,7 @@ class IdempotencyKeysTest {
   @Test
   void equalsAModelAcrossReloadsAndStaysBounded() {
     Random random = new Random(1);
-    IdempotencyKeys keys = new IdempotencyKeys(List.of(), Integer.MAX_VALUE);
+    IdempotencyKeys keys = new IdempotencyKeys(List.of());
     Map<Long, LogEntry> entriesByKey = new HashMap<>();
     for (long id = 1; id <= 100_000; id++) {
       LogEntry entry = new LogEntry(id, 0, id * 100, List.of());
@@ -27,12 +27,12 @@ class IdempotencyKeysTest {
         entriesByKey.put(key, entry);
       }
 
-      keys.expire(entry.logTimeMillis());
+      keys.expire(entry.logTimeMillis(), LogRules.INITIAL.idempotencyKeyLifetimeMillis());
       assertThat(keys.add(createRequest(key), entry)).isEqualTo(isNew);
       assertThat(keys.getSnapshotId(createRequest(key)))
           .isEqualTo(entriesByKey.get(key).snapshotId());
       if (random.nextInt(3_000) == 0) {
-        keys = new IdempotencyKeys(keys.encode(), Integer.MAX_VALUE);
+        keys = new IdempotencyKeys(keys.encode());
       }
     }
     assertThat(keys.encode()).hasSizeBetween(2, 5);
@@ -40,13 +40,13 @@ class IdempotencyKeysTest {
 
   @Test
   void takesOnlyKnownKeysAtTheLimit() {
-    IdempotencyKeys keys = new IdempotencyKeys(List.of(), 1);
+    IdempotencyKeys keys = new IdempotencyKeys(List.of());
     keys.add(createRequest(1), new LogEntry(1, 0, 0, List.of()));
 
-    assertThat(keys.hasCapacityFor(List.of(createRequest(1)))).isTrue();
-    assertThat(keys.hasCapacityFor(List.of(createRequest(1), createRequest(2)))).isFalse();
-    keys.expire(LIFETIME_MILLIS + 1);
-    assertThat(keys.hasCapacityFor(List.of(createRequest(2)))).isTrue();
+    assertThat(keys.hasCapacityFor(List.of(createRequest(1)), 1)).isTrue();
+    assertThat(keys.hasCapacityFor(List.of(createRequest(1), createRequest(2)), 1)).isFalse();
+    keys.expire(LIFETIME_MILLIS + 1, LogRules.INITIAL.idempotencyKeyLifetimeMillis());
+    assertThat(keys.hasCapacityFor(List.of(createRequest(2)), 1)).isTrue();
   }
 
   private static KeyedRequest createRequest(long key) {

@@ -235,7 +235,7 @@ class LakeStateTest {
   @Test
   void forgetsOnlyTheLeastRecentlyMovedLoad() {
     moveCursors(new CursorUpdate("other", null, "1"));
-    for (int i = 0; i < Cursors.MAX_LOAD_COUNT; i++) {
+    for (int i = 0; i < LogRules.INITIAL.maxLoadCursorCount(); i++) {
       moveCursors(new CursorUpdate("load/" + i, null, "1"));
     }
     moveCursors(new CursorUpdate("load/0", "1", "2"));

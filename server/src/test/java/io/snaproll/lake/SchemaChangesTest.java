@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
 
 class SchemaChangesTest {
   private static final String VIEW_DDL =
@@ -32,18 +33,23 @@ class SchemaChangesTest {
   private final SchemaCatalog catalog = new SchemaCatalog(CONFIG.schema().compile());
   private final LakeState state = new LakeState(CONFIG, catalog, Manifest.createInitial(CONFIG));
   private final Command createView =
-      new Command.ChangeSchema(0, new SchemaDefinition(VIEW_DDL, Map.of()), 2);
+      Command.ChangeSchema.create(
+          CONFIG.schema().compile(), new SchemaDefinition(VIEW_DDL, Map.of()), 2);
   private long nextProposalId;
 
   @Test
   void appliesARepeatedChangeOnceAndRefusesAnotherOfTheSameBase() {
     apply(createView);
     apply(
-        new Command.ChangeSchema(
-            1, new SchemaDefinition("DROP MATERIALIZED VIEW counts", Map.of()), 1));
+        Command.ChangeSchema.create(
+            catalog.getVersions().getLatest(),
+            new SchemaDefinition("DROP MATERIALIZED VIEW counts", Map.of()),
+            1));
     assertThat(apply(createView)).isEqualTo(new Outcome.Applied());
     assertThat(
-            apply(new Command.ChangeSchema(0, new SchemaDefinition(VIEW_DDL + ";", Map.of()), 1)))
+            apply(
+                Command.ChangeSchema.create(
+                    CONFIG.schema().compile(), new SchemaDefinition(VIEW_DDL + ";", Map.of()), 1)))
         .isEqualTo(
             new Outcome.Refused(
                 ErrorCode.CONFLICT, "base_version=0 is not the schema's version, which is 2"));
@@ -91,6 +97,49 @@ class SchemaChangesTest {
     assertThat(catalog.getVersions().history().backfills().values())
         .extracting(Backfill::failure)
         .containsExactly("overflow");
+  }
+
+  @Test
+  void takesTheViewsFromTheCommandAndNotFromItsDdl() {
+    ViewChanges views = new ViewChanges(Map.of(7, "recorded"), List.of());
+    apply(new Command.ChangeSchema(0, new SchemaDefinition(VIEW_DDL, Map.of()), 1, views));
+    apply(new Command.AdvanceBackfill(7, 0));
+
+    assertThat(state.toManifest().schemaHistory().backfills().values())
+        .singleElement()
+        .matches(backfill -> backfill.viewName().equals("recorded") && backfill.hasAllSteps());
+  }
+
+  @Test
+  void recoversTheViewsOfLevel1EntriesAndManifests() {
+    String ddl =
+        """
+        -- it's; CREATE MATERIALIZED VIEW in_comment
+        create/* ; */materialized view"First"AS SELECT id, COUNT(*) AS n FROM t
+          WHERE 'a''; DROP MATERIALIZED VIEW first; --' <> '"' GROUP BY 1;
+        %s; DROP MATERIALIZED VIEW "COUNTS"; %1$s
+        """
+            .formatted(VIEW_DDL);
+    apply(new Command.ChangeSchema(0, new SchemaDefinition(ddl, Map.of()), 1, null));
+    assertThat(state.toManifest().schemaHistory().backfills().values())
+        .extracting(backfill -> backfill.viewId() + backfill.viewName())
+        .containsExactly("0First", "2counts");
+    assertThat(catalog.getVersions().getLatest().views())
+        .extracting(view -> view.id() + view.name())
+        .containsExactly("0First", "2counts");
+
+    SchemaDefinition drop = new SchemaDefinition("DROP MATERIALIZED VIEW first", Map.of());
+    apply(new Command.ChangeSchema(1, drop, 1, null), new Command.AdvanceBackfill(0, 0));
+    SchemaHistory history = state.toManifest().schemaHistory();
+    assertThat(history.droppedViewIds()).containsExactly(0);
+    assertThat(history.hasStep(2)).isFalse();
+
+    ObjectNode json = Json.MAPPER.valueToTree(state.toManifest());
+    json.remove("rules");
+    json.withObjectProperty("schema_history").remove("dropped_view_ids");
+    Manifest level1 = Json.MAPPER.treeToValue(json, Manifest.class);
+    assertThat(new LakeState(CONFIG, catalog, level1).toManifest().schemaHistory())
+        .isEqualTo(history);
   }
 
   private static Command createEvents(int schemaVersion) {

@@ -100,6 +100,6 @@ class SqlSchemaChangeTest {
     Schema base = node.getCluster().lake().schema();
     commit(
         node.getCluster(),
-        new Command.ChangeSchema(base.version(), SchemaDefinition.capture(base, ddl), 3));
+        Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 3));
   }
 }

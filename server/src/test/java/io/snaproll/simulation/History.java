@@ -7,6 +7,7 @@ import io.snaproll.common.StoredFormat;
 import io.snaproll.datafile.EventReader;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
@@ -31,7 +32,8 @@ import java.util.Set;
  * store, and is the reference for every check of a node or a client.
  */
 final class History implements Storage.Listener {
-  private static final StoredFormat ENTRY_FORMAT = new StoredFormat("log-entry", 1);
+  private static final StoredFormat ENTRY_FORMAT =
+      new StoredFormat("log-entry", FeatureLevel.CURRENT);
 
   /** Receives the events of each new snapshot, by table and then in event order. */
   interface CommitListener {

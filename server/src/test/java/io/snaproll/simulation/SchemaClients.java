@@ -43,10 +43,8 @@ final class SchemaClients {
   void sendChange() {
     Schema base = simulation.history.getSchemas().getLatest();
     Command change =
-        new Command.ChangeSchema(
-            base.version(),
-            SchemaDefinition.capture(base, drawDdl(base)),
-            scheduler.random().nextInt(1, 9));
+        Command.ChangeSchema.create(
+            base, SchemaDefinition.capture(base, drawDdl(base)), scheduler.random().nextInt(1, 9));
     send(change);
     if (scheduler.drawChance(0.2)) {
       scheduler.schedule(scheduler.drawDuration(100, 3 * Scheduler.SECOND), () -> send(change));

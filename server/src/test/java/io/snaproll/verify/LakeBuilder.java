@@ -80,7 +80,7 @@ public final class LakeBuilder {
 
   public long commitChange(String ddl) throws IOException {
     SchemaDefinition definition = SchemaDefinition.capture(lake.schema(), ddl);
-    return commit(List.of(new Command.ChangeSchema(lake.schema().version(), definition, 1)));
+    return commit(List.of(Command.ChangeSchema.create(lake.schema(), definition, 1)));
   }
 
   /** Appends one log entry and returns its snapshot id. */

@@ -1,0 +1,59 @@
+package io.snaproll.lake;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.snaproll.access.AccessRole;
+import java.util.List;
+
+/**
+ * The {@link FeatureLevel} of a lake, and the limits that decide the outcomes of proposals. A state
+ * takes them from the log, where each leader records those of its release, so a node never decides
+ * by a limit that only it has. The field names are part of the lake format.
+ *
+ * @param maxSchemaChangeCount every manifest holds all changes
+ * @param maxIdempotencyKeyCount a key takes about 175 bytes of heap
+ * @param idempotencyKeyLifetimeMillis a minute more than documented, for a retry that is slow
+ * @param maxHoldCount of the pins, and of the tags
+ * @param pinLimits a role that is not listed has no pins
+ */
+public record LogRules(
+    int featureLevel,
+    int maxSchemaChangeCount,
+    int maxIdempotencyKeyCount,
+    long idempotencyKeyLifetimeMillis,
+    int maxLoadCursorCount,
+    int maxHoldCount,
+    List<PinLimits> pinLimits) {
+
+  /** In effect until the log sets others. These are release 1's, and must never change. */
+  static final LogRules INITIAL =
+      new LogRules(
+          1,
+          1_000,
+          4_000_000,
+          MINUTES.toMillis(16),
+          1_000,
+          10_000,
+          List.of(
+              new PinLimits(AccessRole.ADMIN, 1_000, 3_000, 1_000),
+              new PinLimits(AccessRole.ANALYST, 32, 3_000, 128),
+              new PinLimits(AccessRole.SELLER, 4, 3_000, 64)));
+
+  /** What this release records when it leads. A limit can change without a new feature level. */
+  public static final LogRules CURRENT =
+      new LogRules(
+          FeatureLevel.CURRENT,
+          INITIAL.maxSchemaChangeCount,
+          INITIAL.maxIdempotencyKeyCount,
+          INITIAL.idempotencyKeyLifetimeMillis,
+          INITIAL.maxLoadCursorCount,
+          INITIAL.maxHoldCount,
+          INITIAL.pinLimits);
+
+  PinLimits getPinLimits(AccessRole role) {
+    return pinLimits.stream()
+        .filter(limits -> limits.role() == role)
+        .findFirst()
+        .orElse(new PinLimits(role, 0, 0, 0));
+  }
+}
