@@ -80,10 +80,10 @@ public final class ChangeReader {
 
   /** Fills {@code addends}, whose length is the view's accumulator count. */
   public void readAddends(long[] addends) {
-    addends[0] = 1;
     for (int i = 1; i < addends.length; i++) {
       addends[i] = reader.readSigned();
     }
+    addends[0] = reader.position() < recordEnd ? reader.readSigned() : 1;
   }
 
   void copyRecord(ByteWriter target) {

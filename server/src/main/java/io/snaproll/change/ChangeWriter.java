@@ -1,63 +1,215 @@
 package io.snaproll.change;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.View;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
-/** Builds a change array in the format that {@link Changes} describes. One thread owns it. */
+/**
+ * Sums the contributions of rows by group, and encodes the sums in the format that {@link Changes}
+ * describes, in the order of their first contribution. The output and {@link #estimateSizeBytes}
+ * depend on the sequence of calls alone. One thread owns it.
+ */
 public final class ChangeWriter {
+  private static final Hasher64 KEY_HASHER = Hashing.komihash5_0();
+  private static final int TYPICAL_KEY_BYTES = 12;
+  private static final int TYPICAL_ENTRY_LENGTH = 8;
+  private static final int TYPICAL_RECORD_BYTES = 28;
+
+  // The fields of an entry. Entries start at 1, so that 0 marks a free slot.
+  private static final int HEADER_AND_SHARD_ID = 0;
+  private static final int KEY_OFFSET_AND_LENGTH = 1;
+  private static final int HASH_AND_SUM_COUNT = 2;
+  private static final int TIME = 3;
+  private static final int SUMS = 4;
+
   private final int shardCount;
-  private final ByteWriter changes = new ByteWriter();
-  private final ByteWriter record = new ByteWriter();
   private final ByteWriter seriesKey = new ByteWriter();
+  private final ByteWriter seriesKeys;
+  private long[] entries;
+  private int entriesEnd = 1;
+  private int entryCount;
+
+  /** The newest entry of each group, with linear probing. */
+  private int[] slots;
 
   public ChangeWriter(int shardCount) {
-    this.shardCount = shardCount;
+    this(shardCount, 1);
   }
 
-  /** Appends the addition of a row's contribution to its group, or its retraction. */
-  public void append(View view, Contribution contribution, boolean retraction) {
+  public ChangeWriter(int shardCount, int expectedGroupCount) {
+    this.shardCount = shardCount;
+    seriesKeys = new ByteWriter(expectedGroupCount * TYPICAL_KEY_BYTES);
+    entries = new long[1 + expectedGroupCount * TYPICAL_ENTRY_LENGTH];
+    slots = new int[4 * Integer.highestOneBit(expectedGroupCount + 1)];
+  }
+
+  /**
+   * Adds a row's contribution to its group, or subtracts it for a retraction. Returns the size of
+   * the contribution in bytes.
+   */
+  public int append(View view, Contribution contribution, boolean retraction) {
     int timeIndex = view.timeDimensionIndex();
     seriesKey.clear();
-    for (int i = 0; i < view.dimensions().size(); i++) {
+    for (int i = 0; i < contribution.dimensionCount(); i++) {
       if (i != timeIndex) {
-        getDimension(view, contribution, i).write(seriesKey);
+        DimensionValue.write(contribution, i, seriesKey);
       }
     }
     boolean hasTime = timeIndex >= 0 && !contribution.isNull(timeIndex);
-    record.clear();
-    record.writeUnsigned(
-        getDimension(view, contribution, view.shardDimensionIndex()).computeShardId(shardCount));
-    record.writeUnsigned(
-        ((long) view.id() << Changes.FLAG_BITS)
+    long time = hasTime ? contribution.getLong(timeIndex) : Changes.NULL_TIME;
+    int header =
+        (view.id() << Changes.FLAG_BITS)
             | (hasTime ? Changes.HAS_TIME_FLAG : 0)
-            | (retraction ? Changes.RETRACTION_FLAG : 0));
-    record.writeUnsigned(seriesKey.size());
-    record.writeRaw(seriesKey.array(), 0, seriesKey.size());
-    if (hasTime) {
-      record.writeSigned(contribution.getLong(timeIndex));
+            | (retraction ? Changes.RETRACTION_FLAG : 0);
+    long keyHash = KEY_HASHER.hashBytesToLong(seriesKey.array(), 0, seriesKey.size());
+    int hash = (int) HashCommon.mix(HashCommon.mix(keyHash + time) + view.id());
+    int slotIndex = findSlotIndex(hash, view.id(), time);
+    long[] addends = contribution.accumulators();
+    if (slots[slotIndex] == 0 || !tryAdd(slots[slotIndex], header, addends)) {
+      int shardId =
+          DimensionValue.computeShardId(contribution, view.shardDimensionIndex(), shardCount);
+      slots[slotIndex] = addEntry(pack(header, shardId), hash, time, addends);
+      if (++entryCount > slots.length / 2) {
+        growSlots();
+      }
     }
-    long[] accumulators = contribution.accumulators();
-    for (int i = 1; i < accumulators.length; i++) {
-      record.writeSigned(accumulators[i]);
-    }
-    changes.writeUnsigned(record.size());
-    changes.writeRaw(record.array(), 0, record.size());
+    return seriesKey.size() + addends.length * Long.BYTES;
   }
 
-  /** Returns the records appended since the previous call; the array is empty if there are none. */
+  /**
+   * Estimates the heap that the sums occupy, which exceeds their encoding in all but rare cases.
+   */
+  public long estimateSizeBytes() {
+    return seriesKeys.size() + (long) entriesEnd * Long.BYTES;
+  }
+
+  /** Returns and forgets the sums. A group whose sums are all zero gets no record. */
   public byte[] finish() {
-    byte[] result = changes.toByteArray();
-    changes.clear();
-    return result;
+    ByteWriter changes =
+        new ByteWriter(seriesKeys.size() + entryCount * (TYPICAL_RECORD_BYTES - TYPICAL_KEY_BYTES));
+    ByteWriter record = new ByteWriter();
+    for (int entry = 1, end; entry < entriesEnd; entry = end) {
+      end = entry + SUMS + getLow(entry + HASH_AND_SUM_COUNT);
+      if (!isZero(entry + SUMS, end)) {
+        record.clear();
+        writeRecord(entry, end, record);
+        changes.writeUnsigned(record.size());
+        changes.writeRaw(record.array(), 0, record.size());
+      }
+    }
+    seriesKeys.clear();
+    if (entryCount > 0) {
+      Arrays.fill(slots, 0);
+    }
+    entriesEnd = 1;
+    entryCount = 0;
+    return changes.toByteArray();
   }
 
-  private static DimensionValue getDimension(View view, Contribution contribution, int index) {
-    if (contribution.isNull(index)) {
-      return DimensionValue.NULL;
+  /** Returns the slot of the group of {@link #seriesKey}, or the free slot that it would take. */
+  private int findSlotIndex(int hash, int viewId, long time) {
+    for (int index = hash & (slots.length - 1); ; index = (index + 1) & (slots.length - 1)) {
+      int entry = slots[index];
+      if (entry == 0
+          || (getHigh(entry + HASH_AND_SUM_COUNT) == hash
+              && getHigh(entry + HEADER_AND_SHARD_ID) >>> Changes.FLAG_BITS == viewId
+              && entries[entry + TIME] == time
+              && hasSeriesKey(entry))) {
+        return index;
+      }
     }
-    return view.dimensions().get(index).type().isVarchar()
-        ? DimensionValue.ofText(contribution.getBytes(index))
-        : DimensionValue.ofNumber(contribution.getLong(index));
+  }
+
+  private boolean hasSeriesKey(int entry) {
+    int offset = getHigh(entry + KEY_OFFSET_AND_LENGTH);
+    int end = offset + getLow(entry + KEY_OFFSET_AND_LENGTH);
+    return Arrays.equals(seriesKeys.array(), offset, end, seriesKey.array(), 0, seriesKey.size());
+  }
+
+  /** Returns false, and changes nothing, if a sum would overflow. */
+  private boolean tryAdd(int entry, int header, long[] addends) {
+    long sign = header == getHigh(entry + HEADER_AND_SHARD_ID) ? 1 : -1;
+    long overflowBits = 0;
+    for (int i = 0; i < addends.length; i++) {
+      long sum = entries[entry + SUMS + i];
+      long result = sum + sign * addends[i];
+      overflowBits |= (sum ^ result) & ((sign > 0 ? result : sum) ^ addends[i]);
+    }
+    for (int i = 0; i < addends.length && overflowBits >= 0; i++) {
+      entries[entry + SUMS + i] += sign * addends[i];
+    }
+    return overflowBits >= 0;
+  }
+
+  private int addEntry(long headerAndShardId, int hash, long time, long[] addends) {
+    int entry = entriesEnd;
+    entriesEnd += SUMS + addends.length;
+    entries = LongArrays.grow(entries, entriesEnd);
+    entries[entry + HEADER_AND_SHARD_ID] = headerAndShardId;
+    entries[entry + KEY_OFFSET_AND_LENGTH] = pack(seriesKeys.size(), seriesKey.size());
+    entries[entry + HASH_AND_SUM_COUNT] = pack(hash, addends.length);
+    entries[entry + TIME] = time;
+    System.arraycopy(addends, 0, entries, entry + SUMS, addends.length);
+    seriesKeys.writeRaw(seriesKey.array(), 0, seriesKey.size());
+    return entry;
+  }
+
+  private void growSlots() {
+    int[] oldSlots = slots;
+    slots = new int[oldSlots.length * 2];
+    for (int entry : oldSlots) {
+      if (entry != 0) {
+        int index = getHigh(entry + HASH_AND_SUM_COUNT) & (slots.length - 1);
+        while (slots[index] != 0) {
+          index = (index + 1) & (slots.length - 1);
+        }
+        slots[index] = entry;
+      }
+    }
+  }
+
+  private void writeRecord(int entry, int end, ByteWriter record) {
+    int header = getHigh(entry + HEADER_AND_SHARD_ID);
+    int keyLength = getLow(entry + KEY_OFFSET_AND_LENGTH);
+    record.writeUnsigned(getLow(entry + HEADER_AND_SHARD_ID));
+    record.writeUnsigned(header);
+    record.writeUnsigned(keyLength);
+    record.writeRaw(seriesKeys.array(), getHigh(entry + KEY_OFFSET_AND_LENGTH), keyLength);
+    if ((header & Changes.HAS_TIME_FLAG) != 0) {
+      record.writeSigned(entries[entry + TIME]);
+    }
+    for (int index = entry + SUMS + 1; index < end; index++) {
+      record.writeSigned(entries[index]);
+    }
+    if (entries[entry + SUMS] != 1) {
+      record.writeSigned(entries[entry + SUMS]);
+    }
+  }
+
+  private boolean isZero(int fromIndex, int toIndex) {
+    for (int index = fromIndex; index < toIndex; index++) {
+      if (entries[index] != 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int getHigh(int index) {
+    return (int) (entries[index] >>> Integer.SIZE);
+  }
+
+  private int getLow(int index) {
+    return (int) entries[index];
+  }
+
+  /** {@code low} is not negative. */
+  private static long pack(int high, int low) {
+    return ((long) high << Integer.SIZE) | low;
   }
 }

@@ -5,14 +5,16 @@ import java.util.BitSet;
 
 /**
  * Operations on change arrays. A change array is a sequence of independent records, so the
- * concatenation of two is a change array too. A record is, in variable-length integers:
+ * concatenation of two is a change array too. A record adds to the sums of one group, or subtracts
+ * from them. It is, in variable-length integers:
  *
  * <ol>
  *   <li>the length of the rest of the record, and the shard id;
  *   <li>the view id and the flags; the sign is a flag because Long.MIN_VALUE has no negation;
  *   <li>the series key: its length, then each {@link DimensionValue} but the time dimension's;
  *   <li>the time, unless it is NULL or the view has no time dimension;
- *   <li>each accumulator's addend but the row count's, which is 1.
+ *   <li>each accumulator's addend but the row count's;
+ *   <li>the row count's addend, unless it is 1.
  * </ol>
  */
 public final class Changes {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.schema.Contribution;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,20 @@ public final class DimensionValue implements Comparable<DimensionValue> {
   }
 
   public void write(ByteWriter writer) {
+    write(isNull, number, text, writer);
+  }
+
+  /** Writes a dimension of {@code contribution}, without allocating. */
+  static void write(Contribution contribution, int index, ByteWriter writer) {
+    write(
+        contribution.isNull(index),
+        contribution.getLong(index),
+        findText(contribution, index),
+        writer);
+  }
+
+  private static void write(
+      boolean isNull, long number, byte @Nullable [] text, ByteWriter writer) {
     if (isNull) {
       writer.writeByte(NULL_TAG);
     } else if (text == null) {
@@ -78,9 +93,25 @@ public final class DimensionValue implements Comparable<DimensionValue> {
     return (int) Math.unsignedMultiplyHigh(computeShardHash(), shardCount);
   }
 
+  /** Returns the shard of a dimension of {@code contribution}, without allocating. */
+  static int computeShardId(Contribution contribution, int index, int shardCount) {
+    long hash = computeShardHash(contribution.getLong(index), findText(contribution, index));
+    return (int) Math.unsignedMultiplyHigh(hash, shardCount);
+  }
+
   /** Returns the hash of which each shard has one contiguous range. */
   public long computeShardHash() {
+    return computeShardHash(number, text);
+  }
+
+  private static long computeShardHash(long number, byte @Nullable [] text) {
     return text == null ? SHARD_HASHER.hashLongToLong(number) : SHARD_HASHER.hashBytesToLong(text);
+  }
+
+  private static byte @Nullable [] findText(Contribution contribution, int index) {
+    return contribution.isVarchar(index) && !contribution.isNull(index)
+        ? contribution.getBytes(index)
+        : null;
   }
 
   @Override

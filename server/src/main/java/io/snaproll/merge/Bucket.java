@@ -110,12 +110,13 @@ final class Bucket {
   }
 
   /**
-   * Rewinds to before {@code snapshotId}, unless this replica has or will produce its changes, or
-   * the lake has them. The caller repeats a request that arrives at a bad time.
+   * Rewinds to before {@code position}, unless this replica has or will produce its changes, or the
+   * lake has them. The caller repeats a request that arrives at a bad time.
    */
-  void regenerate(long snapshotId) {
+  void regenerate(ChangePosition position) {
+    long snapshotId = position.snapshotId();
     BucketReplica checked = replica;
-    if (checked == null || checkingGap || checked.tail().getFirstSnapshotId() <= snapshotId) {
+    if (checked == null || checkingGap || !position.isBefore(checked.tail().getStart())) {
       return;
     }
     checkingGap = true;
@@ -123,7 +124,7 @@ final class Bucket {
         context.restoreExecutor(),
         context.coordinator(),
         () -> {
-          boolean isMissing = new ChangeLog(cluster.lake(), bucketId).read(snapshotId) == null;
+          boolean isMissing = new ChangeLog(cluster.lake(), bucketId).read(position) == null;
           return () -> {
             checkingGap = false;
             if (isMissing && !checked.isStopped()) {

@@ -1,7 +1,6 @@
 package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
-import io.snaproll.merge.ChangeRange.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * subscription's executor owns it.
  */
 final class BucketBuffer {
-  private static final long SUBSCRIPTION_BUFFER_BYTES = 48L << 20;
   private static final long LAKE_READ_DELAY_MILLIS = 500;
 
   private final ChangeSubscription.Context context;
@@ -21,11 +19,11 @@ final class BucketBuffer {
   private final Runnable lakeReadListener;
   private final ChangeLog changeLog;
   private final long maxSizeBytes;
-  private final Deque<Frame> frames = new ArrayDeque<>();
+  private final Deque<ChangeChunk> chunks = new ArrayDeque<>();
   private long sizeBytes;
-  private long nextSnapshotId;
-  private long trimmedSnapshotId;
-  private long missingSnapshotId;
+  private ChangePosition end;
+  private ChangePosition latestTailStart;
+  private @Nullable ChangePosition missingPosition;
   private long nextLakeReadMillis;
   private boolean readingLake;
 
@@ -39,84 +37,91 @@ final class BucketBuffer {
     this.lakeReadListener = lakeReadListener;
     cluster = context.cluster();
     changeLog = new ChangeLog(cluster.lake(), bucketId);
-    maxSizeBytes = SUBSCRIPTION_BUFFER_BYTES / cluster.lake().config().bucketCount();
-    nextSnapshotId = firstSnapshotId;
+    maxSizeBytes =
+        BufferLimits.of(cluster.environment(), cluster.lake().config()).subscriptionBytes();
+    end = ChangePosition.startOf(firstSnapshotId);
+    latestTailStart = end;
     delayLakeRead();
   }
 
-  /** Returns the first snapshot that has not arrived. */
-  long getNextSnapshotId() {
-    return nextSnapshotId;
+  /** Returns the position of the first change that has not arrived. */
+  ChangePosition getEnd() {
+    return end;
   }
 
   boolean isFull() {
     return sizeBytes >= maxSizeBytes;
   }
 
-  /** Returns whether some replica has dropped the next snapshot from its tail. */
+  /** Returns whether some replica has dropped the next changes from its tail. */
   boolean needsLake() {
-    return nextSnapshotId <= trimmedSnapshotId;
+    return end.isBefore(latestTailStart);
   }
 
   boolean hasGap() {
-    return missingSnapshotId == nextSnapshotId;
+    return end.equals(missingPosition);
   }
 
-  /** Removes the changes of the oldest unreturned snapshot; returns null if it has none. */
-  byte @Nullable [] take(long snapshotId) {
-    if (frames.isEmpty() || frames.getFirst().snapshotId() != snapshotId) {
-      return null;
-    }
-    Frame frame = frames.removeFirst();
-    sizeBytes -= frame.estimateSizeBytes();
-    return frame.changes();
+  /** Returns whether the oldest chunk is of {@code snapshotId} and has {@code endsSnapshot}. */
+  boolean hasChunk(long snapshotId, boolean endsSnapshot) {
+    ChangeChunk chunk = chunks.peekFirst();
+    return chunk != null
+        && chunk.position().snapshotId() == snapshotId
+        && chunk.endsSnapshot() == endsSnapshot;
+  }
+
+  /** Removes the oldest chunk and returns its changes. */
+  byte[] takeChunk() {
+    ChangeChunk chunk = chunks.removeFirst();
+    sizeBytes -= chunk.estimateSizeBytes();
+    return chunk.changes();
   }
 
   /** Appends the new part of {@code range}, if that continues the buffer. */
   void add(ChangeRange range) {
-    if (range.firstSnapshotId() > nextSnapshotId
-        || range.lastSnapshotId() < nextSnapshotId
-        || isFull()) {
+    if (isFull() || !range.continues(end)) {
       return;
     }
-    for (Frame frame : range.frames()) {
-      if (frame.snapshotId() >= nextSnapshotId) {
-        frames.addLast(frame);
-        sizeBytes += frame.estimateSizeBytes();
+    for (ChangeChunk chunk : range.chunks()) {
+      if (!chunk.position().isBefore(end)) {
+        chunks.addLast(chunk);
+        sizeBytes += chunk.estimateSizeBytes();
       }
     }
-    nextSnapshotId = range.lastSnapshotId() + 1;
+    end = range.end();
     delayLakeRead();
   }
 
-  /** Records that a replica's tail starts after {@code snapshotId}. */
-  void recordTrim(long snapshotId) {
-    if (!needsLake() && snapshotId >= nextSnapshotId) {
+  /** Records that a replica's tail starts at {@code tailStart}. */
+  void recordTrim(ChangePosition tailStart) {
+    if (!needsLake() && end.isBefore(tailStart)) {
       nextLakeReadMillis = Long.MIN_VALUE;
     }
-    trimmedSnapshotId = Math.max(trimmedSnapshotId, snapshotId);
+    if (latestTailStart.isBefore(tailStart)) {
+      latestTailStart = tailStart;
+    }
   }
 
   void readLakeIfDue() {
-    if (!needsLake() && nextSnapshotId > cluster.state().getLatest().id()) {
+    if (!needsLake() && end.snapshotId() > cluster.state().getLatest().id()) {
       delayLakeRead();
     } else if (!readingLake
         && !isFull()
         && cluster.environment().monotonicMillis() >= nextLakeReadMillis) {
-      readLake(nextSnapshotId, needsLake());
+      readLake(end, needsLake());
     }
   }
 
-  /** A miss proves a gap only if the snapshot had been trimmed before the listing began. */
-  private void readLake(long snapshotId, boolean wasTrimmed) {
+  /** A miss proves a gap only if the position had been trimmed before the listing began. */
+  private void readLake(ChangePosition position, boolean wasTrimmed) {
     readingLake = true;
     IoTask.submit(
         context.readExecutor(),
         context.executor(),
         () -> {
-          ChangeRange range = changeLog.read(snapshotId);
+          ChangeRange range = changeLog.read(position);
           if (range == null) {
-            return () -> handleMiss(snapshotId, wasTrimmed);
+            return () -> handleMiss(position, wasTrimmed);
           }
           ChangeRange retained =
               range.retainShards(context.shardIds(), cluster.lake().config().shardCount());
@@ -134,11 +139,11 @@ final class BucketBuffer {
         });
   }
 
-  private void handleMiss(long snapshotId, boolean wasTrimmed) {
+  private void handleMiss(ChangePosition position, boolean wasTrimmed) {
     readingLake = false;
     delayLakeRead();
     if (wasTrimmed) {
-      missingSnapshotId = snapshotId;
+      missingPosition = position;
       lakeReadListener.run();
     }
   }

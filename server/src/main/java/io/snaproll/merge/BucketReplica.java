@@ -16,14 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An open index with its overlay and tail. A flush writes the change log segment before the rows,
- * so a replay from any index state regenerates every change that is not durable. The coordinator
- * thread owns it and runs at most one merge, flush, large compaction and checkpoint at a time.
+ * so a replay from any index state regenerates every change that is not durable. During an
+ * unfinished merge it writes only the segment. The coordinator thread owns it and runs at most one
+ * merge, flush, large compaction and checkpoint at a time.
  */
 final class BucketReplica {
-  /** Bounds a bucket's overlay, its sealed overlay and the durable part of its tail, each. */
-  static final long MAX_BUFFER_BYTES = 8L << 20;
-
-  private static final long NODE_BUFFER_BYTES = 96L << 20;
   private static final long FLUSH_INTERVAL_MILLIS = 5_000;
 
   /** Bounds the runs that a lookup probes while compaction lags: at this many, flushes wait. */
@@ -36,6 +33,7 @@ final class BucketReplica {
   private final int bucketId;
   private final KeyIndex index;
   private final BucketMerger merger;
+  private final BucketEntries entries;
   private final ChangeLog changeLog;
   private final ChangeTail tail;
   private final long bufferBytes;
@@ -43,7 +41,8 @@ final class BucketReplica {
   /** Whoever clears it ends the task: its thread, or a stop while it waits behind other buckets. */
   private final AtomicBoolean isLargeCompactionQueued = new AtomicBoolean();
 
-  private long durableSnapshotId;
+  private ChangePosition durableEnd;
+  private BucketMerger.@Nullable Merge unfinishedMerge;
   private long unsealedChangeBytes;
   private long nextFlushMillis;
   private long nextCheckpointMillis;
@@ -64,10 +63,10 @@ final class BucketReplica {
     Cluster cluster = context.cluster();
     merger = new BucketMerger(cluster.lake(), bucketId, index, context.staleEventCount());
     changeLog = new ChangeLog(cluster.lake(), bucketId);
-    durableSnapshotId = index.getSnapshotId();
-    tail = new ChangeTail(bucketId, durableSnapshotId);
-    bufferBytes =
-        Math.min(MAX_BUFFER_BYTES, NODE_BUFFER_BYTES / cluster.lake().config().bucketCount());
+    entries = merger.getEntries();
+    tail = new ChangeTail(bucketId, index.getSnapshotId());
+    durableEnd = tail.getStart();
+    bufferBytes = BufferLimits.of(cluster.environment(), cluster.lake().config()).replicaBytes();
     nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
     nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
     // An index loads its filters when it compacts.
@@ -85,7 +84,12 @@ final class BucketReplica {
 
   /** Returns whether merging must wait for a flush. Not valid during a merge. */
   boolean isFull() {
-    return merger.getOverlayBytes() + unsealedChangeBytes >= bufferBytes;
+    return countFlushableBytes() >= bufferBytes;
+  }
+
+  /** Returns whether the last merge has yielded, and needs {@link #resumeMerge}. */
+  boolean hasUnfinishedMerge() {
+    return unfinishedMerge != null;
   }
 
   boolean isFlushing() {
@@ -131,30 +135,42 @@ final class BucketReplica {
     merging = true;
     int firstIndex = Math.toIntExact(getSnapshotId() + 1 - snapshots.getFirst().snapshotId());
     List<SnapshotEvents> unmerged = snapshots.subList(firstIndex, snapshots.size());
-    return () -> {
-      try {
-        ChangeRange range = merger.merge(unmerged);
-        List<Command.ReportBackfill> reports = merger.listBackfillReports(range.lastSnapshotId());
-        return () -> {
-          merging = false;
-          reports.forEach(this::propose);
-          diskBound = merger.getDiskReadCount() > 0;
-          tail.append(range, context.getNowMillis());
-          unsealedChangeBytes += range.estimateSizeBytes();
-        };
-      } catch (IOException e) {
-        return () -> {
-          merging = false;
-          fail(e);
-        };
-      }
-    };
+    return () -> runMerge(merger.beginMerge(unmerged));
+  }
+
+  /** Like {@link #beginMerge}, for the merge that has yielded. */
+  Supplier<Runnable> resumeMerge() {
+    merging = true;
+    BucketMerger.Merge merge = requireNonNull(unfinishedMerge);
+    return () -> runMerge(merge);
+  }
+
+  private Runnable runMerge(BucketMerger.Merge merge) {
+    try {
+      long diskReadCount = entries.getDiskReadCount();
+      ChangeRange range = merge.resume();
+      List<Command.ReportBackfill> reports =
+          merger.listBackfillReports(range.end().snapshotId() - 1);
+      return () -> {
+        merging = false;
+        unfinishedMerge = merge.isFinished() ? null : merge;
+        reports.forEach(this::propose);
+        diskBound = entries.getDiskReadCount() > diskReadCount;
+        tail.append(range, context.getNowMillis());
+        unsealedChangeBytes += range.estimateSizeBytes();
+      };
+    } catch (IOException e) {
+      return () -> {
+        merging = false;
+        fail(e);
+      };
+    }
   }
 
   /** Starts the flush and the checkpoint that are due. */
   void maintain() {
     long nowMillis = context.getNowMillis();
-    tail.trim(durableSnapshotId, bufferBytes, nowMillis);
+    tail.trim(durableEnd, bufferBytes, nowMillis);
     if (!merging
         && !flushing
         && pendingCompactionCount < MAX_PENDING_COMPACTION_COUNT
@@ -162,9 +178,13 @@ final class BucketReplica {
       flushing = true;
       nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
       unsealedChangeBytes = 0;
-      merger.sealOverlay(context.cluster().state().getLatest());
-      writeSegment(
-          requireNonNull(tail.read(durableSnapshotId + 1, Long.MAX_VALUE, Long.MAX_VALUE)));
+      ChangeRange range = requireNonNull(tail.read(durableEnd, Long.MAX_VALUE));
+      if (hasUnfinishedMerge()) {
+        writeSegment(range, () -> flushing = false);
+      } else {
+        entries.sealOverlay(context.cluster().state().getLatest(), 2 * bufferBytes);
+        writeSegment(range, () -> writeIndex(range.end().snapshotId() - 1));
+      }
     }
     if (!checkpointing && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
@@ -198,14 +218,19 @@ final class BucketReplica {
     return Math.min(FLUSH_INTERVAL_MILLIS, context.checkpointIntervalMillis());
   }
 
+  private long countFlushableBytes() {
+    return unsealedChangeBytes
+        + (hasUnfinishedMerge() ? 0 : entries.getOverlay().estimateSizeBytes());
+  }
+
   private boolean isFlushDue(long nowMillis) {
     boolean hasWork =
-        merger.getOverlayBytes() + unsealedChangeBytes > 0
-            || getSnapshotId() - durableSnapshotId >= MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT;
+        countFlushableBytes() > 0
+            || getSnapshotId() + 1 - durableEnd.snapshotId() >= MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT;
     return isFull() || (hasWork && nowMillis >= nextFlushMillis);
   }
 
-  private void writeSegment(ChangeRange range) {
+  private void writeSegment(ChangeRange range, Runnable onDurable) {
     if (stopped) {
       flushing = false;
       return;
@@ -215,21 +240,23 @@ final class BucketReplica {
         context.coordinator(),
         () -> {
           changeLog.write(range);
-          return () -> writeIndex(range.lastSnapshotId());
+          return () -> {
+            durableEnd = range.end();
+            onDurable.run();
+          };
         },
         failure -> {
           context.failureLog().report("write the change log of bucket " + bucketId, failure);
-          context.scheduleRetry(() -> writeSegment(range));
+          context.scheduleRetry(() -> writeSegment(range, onDurable));
         });
   }
 
   private void writeIndex(long snapshotId) {
-    durableSnapshotId = snapshotId;
     IoTask.submit(
         context.flushExecutor(),
         context.coordinator(),
         () -> {
-          merger.writeSealedOverlay(snapshotId);
+          entries.writeSealedOverlay(snapshotId);
           return () -> {
             flushing = false;
             startCompaction();

@@ -2,7 +2,7 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
-import io.snaproll.merge.ChangeMessages.ChangesFetched;
+import io.snaproll.merge.ChangeMessages.ChunksFetched;
 import io.snaproll.runtime.FailureLog;
 import java.util.BitSet;
 import java.util.List;
@@ -15,16 +15,30 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeFeed {
   private static final int READ_THREAD_COUNT = 12;
 
-  /** The changes of consecutive snapshots, each complete and returned exactly once. */
+  /**
+   * At most one chunk of each bucket, all of one snapshot. The arrays may hold records of other
+   * shards too.
+   */
+  public record Chunks(List<byte[]> changes, boolean endsSnapshot) {
+    public long countBytes() {
+      long byteCount = 0;
+      for (byte[] array : changes) {
+        byteCount += array.length;
+      }
+      return byteCount;
+    }
+  }
+
+  /** The changes of consecutive snapshots, each returned exactly once. */
   public interface Subscription {
     /**
-     * Returns the non-empty change arrays of the next snapshot and advances, or returns null if
-     * some bucket's have not arrived. The arrays may hold records of other shards too.
+     * Returns the next chunks and advances, or returns null if they have not arrived. A snapshot
+     * takes one call unless some bucket has several chunks for it.
      */
-    @Nullable List<byte[]> poll();
+    @Nullable Chunks poll();
 
     /** Returns whether {@link #poll} would succeed. */
-    boolean hasNextSnapshot();
+    boolean canPoll();
 
     /**
      * Returns whether some bucket's next changes have left a replica's memory and are not in the
@@ -45,7 +59,7 @@ public final class ChangeFeed {
   public ChangeFeed(Cluster cluster) {
     this.cluster = cluster;
     readExecutor = cluster.environment().createExecutor("change-read", READ_THREAD_COUNT);
-    cluster.transport().register(ChangesFetched.class, Runnable::run, this::route);
+    cluster.transport().register(ChunksFetched.class, Runnable::run, this::route);
   }
 
   /**
@@ -75,7 +89,7 @@ public final class ChangeFeed {
     return subscription;
   }
 
-  private void route(Member sender, ChangesFetched reply) {
+  private void route(Member sender, ChunksFetched reply) {
     ChangeSubscription subscription = subscriptionsById.get(reply.subscriptionId());
     if (subscription != null) {
       subscription.deliver(sender, reply);

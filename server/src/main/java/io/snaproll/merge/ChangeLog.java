@@ -7,12 +7,13 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SnapshotKeys;
-import io.snaproll.merge.ChangeRange.Frame;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,21 +21,30 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One bucket's durable changes: compressed segments named {@code
- * changelog/<bucket>/<last>-<first>}. Each replica writes its own, so segments overlap; they agree,
- * because merging is deterministic. One thread at a time uses an instance; every method blocks.
+ * changelog/<bucket>/<last>.<extra>-<first>.<skipped>}. A segment has the snapshots from {@code
+ * first} to {@code last}, without {@code skipped} chunks of the first and with {@code extra} chunks
+ * of the next. Each replica writes its own, so segments overlap; they agree, because merging is
+ * deterministic. One thread at a time uses an instance; every method blocks.
  */
 public final class ChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
-  private static final StoredFormat FORMAT = new StoredFormat("change-log", 1);
-  private static final Pattern SEGMENT_KEY = Pattern.compile("changelog/\\d+/\\d{16}-\\d{16}");
+  private static final StoredFormat FORMAT = new StoredFormat("change-log", 2);
+  private static final Pattern SEGMENT_KEY =
+      Pattern.compile(
+          "changelog/\\d+/(?<last>\\d{16})(\\.(?<extra>\\d{1,9}))?"
+              + "-(?<first>\\d{16})(\\.(?<skipped>\\d{1,9}))?");
   private static final int COMPRESSION_LEVEL = 1;
 
-  private record Segment(String key, long firstSnapshotId, long lastSnapshotId) {}
+  /** The key of a legacy segment, of format version 1, has no chunk counts. */
+  private record Segment(String key, ChangePosition start, ChangePosition end, boolean isLegacy) {}
 
   private final Lake lake;
   private final int bucketId;
   private final String prefix;
   private List<Segment> listedSegments = List.of();
+
+  /** Kept while it is within a snapshot, which no other source can complete. */
+  private @Nullable LegacySegmentReader legacyReader;
 
   ChangeLog(Lake lake, int bucketId) {
     this.lake = lake;
@@ -45,7 +55,7 @@ public final class ChangeLog {
   /** Returns the keys of the segments that end at or before {@code snapshotId}. */
   public static List<String> listExpiredKeys(Lake lake, long snapshotId) throws IOException {
     return listSegments(lake, "changelog/").stream()
-        .filter(segment -> segment.lastSnapshotId() <= snapshotId)
+        .filter(segment -> !ChangePosition.startOf(snapshotId + 1).isBefore(segment.end()))
         .map(Segment::key)
         .toList();
   }
@@ -53,38 +63,55 @@ public final class ChangeLog {
   void write(ChangeRange range) throws IOException {
     String key =
         prefix
-            + SnapshotKeys.format(range.lastSnapshotId())
+            + formatBound(range.end().snapshotId() - 1, range.end().chunkIndex())
             + "-"
-            + SnapshotKeys.format(range.firstSnapshotId());
+            + formatBound(range.start().snapshotId(), range.start().chunkIndex());
     ByteWriter writer = new ByteWriter(Math.toIntExact(range.estimateSizeBytes()));
     writer.writeBytes(encodeIdentity(key));
-    for (Frame frame : range.frames()) {
-      writer.writeUnsigned(frame.snapshotId() - range.firstSnapshotId());
-      writer.writeBytes(frame.changes());
+    for (ChangeChunk chunk : range.chunks()) {
+      writer.writeUnsigned(chunk.position().snapshotId() - range.start().snapshotId());
+      writer.writeUnsigned(chunk.position().chunkIndex());
+      writer.writeByte(chunk.endsSnapshot() ? 1 : 0);
+      writer.writeBytes(chunk.changes());
     }
     lake.store().put(key, FORMAT.wrap(Zstd.compress(writer.toByteArray(), COMPRESSION_LEVEL)));
   }
 
   /**
-   * Reads a segment that includes {@code snapshotId}, deleting the damaged ones that it meets.
+   * Reads a range that continues at {@code position}, deleting the damaged segments that it meets.
    * Returns null only if a listing made during this call has no valid one.
    */
-  @Nullable ChangeRange read(long snapshotId) throws IOException {
-    ChangeRange range = readListed(snapshotId);
+  @Nullable ChangeRange read(ChangePosition position) throws IOException {
+    LegacySegmentReader unfinished = legacyReader;
+    legacyReader = null;
+    if (unfinished != null && unfinished.getPosition().equals(position)) {
+      return readLegacy(unfinished);
+    }
+    ChangeRange range = readListed(position);
     if (range == null) {
       listedSegments = listSegments(lake, prefix);
-      range = readListed(snapshotId);
+      range = readListed(position);
     }
     return range;
   }
 
-  private @Nullable ChangeRange readListed(long snapshotId) throws IOException {
+  private @Nullable ChangeRange readListed(ChangePosition position) throws IOException {
     for (Segment segment : listedSegments.reversed()) {
-      if (segment.firstSnapshotId() <= snapshotId && snapshotId <= segment.lastSnapshotId()) {
+      if (!position.isBefore(segment.start())
+          && position.isBefore(segment.end())
+          && (!segment.isLegacy() || position.chunkIndex() == 0)) {
         byte[] object = lake.store().get(segment.key());
         try {
           if (object != null) {
-            return decode(segment, object);
+            return segment.isLegacy()
+                ? readLegacy(
+                    new LegacySegmentReader(
+                        segment.key(),
+                        object,
+                        encodeIdentity(segment.key()),
+                        position,
+                        segment.end()))
+                : decode(segment, object);
           }
         } catch (CorruptDataException e) {
           LOG.atWarn().addKeyValue("error", e.getMessage()).log("Deleting a change log segment");
@@ -95,16 +122,24 @@ public final class ChangeLog {
     return null;
   }
 
+  private ChangeRange readLegacy(LegacySegmentReader reader) throws IOException {
+    ChangeRange range = reader.readRange(bucketId);
+    legacyReader = range.end().chunkIndex() == 0 ? null : reader;
+    return range;
+  }
+
   private ChangeRange decode(Segment segment, byte[] object) throws CorruptDataException {
     ByteReader reader = new ByteReader(Zstd.decompress(FORMAT.unwrap(segment.key(), object)));
     if (!Arrays.equals(reader.readBytes(), encodeIdentity(segment.key()))) {
       throw new CorruptDataException(segment.key() + " was written for another key or lake");
     }
-    List<Frame> frames = new ArrayList<>();
+    List<ChangeChunk> chunks = new ArrayList<>();
     while (reader.hasRemaining()) {
-      frames.add(new Frame(segment.firstSnapshotId() + reader.readUnsigned(), reader.readBytes()));
+      long snapshotId = segment.start().snapshotId() + reader.readUnsigned();
+      ChangePosition position = new ChangePosition(snapshotId, reader.readUnsignedInt());
+      chunks.add(new ChangeChunk(position, reader.readByte() != 0, reader.readBytes()));
     }
-    return new ChangeRange(bucketId, segment.firstSnapshotId(), segment.lastSnapshotId(), frames);
+    return new ChangeRange(bucketId, segment.start(), segment.end(), chunks);
   }
 
   private byte[] encodeIdentity(String key) {
@@ -113,13 +148,23 @@ public final class ChangeLog {
 
   private static List<Segment> listSegments(Lake lake, String prefix) throws IOException {
     return lake.store().list(prefix).stream()
-        .filter(SEGMENT_KEY.asMatchPredicate())
-        .map(
-            key ->
-                new Segment(
-                    key,
-                    Long.parseLong(key.substring(key.lastIndexOf('-') + 1)),
-                    SnapshotKeys.parse(key)))
+        .map(SEGMENT_KEY::matcher)
+        .filter(Matcher::matches)
+        .map(ChangeLog::parseSegment)
         .toList();
+  }
+
+  private static Segment parseSegment(Matcher key) {
+    int skippedCount = Integer.parseInt(Objects.requireNonNullElse(key.group("skipped"), "0"));
+    int extraCount = Integer.parseInt(Objects.requireNonNullElse(key.group("extra"), "0"));
+    return new Segment(
+        key.group(),
+        new ChangePosition(Long.parseLong(key.group("first")), skippedCount),
+        new ChangePosition(Long.parseLong(key.group("last")) + 1, extraCount),
+        key.group("extra") == null);
+  }
+
+  private static String formatBound(long snapshotId, int chunkCount) {
+    return SnapshotKeys.format(snapshotId) + "." + chunkCount;
   }
 }

@@ -1,40 +1,42 @@
 package io.snaproll.merge;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.snaproll.cluster.Message;
 import java.util.List;
 
-/** The stream from a merge node to a subscription. Arrays are indexed by bucket id. */
+/**
+ * The stream from a merge node to a subscription. A node drops a message whose name it does not
+ * know, so these names differ from release 1's, whose changes had no chunks.
+ */
 final class ChangeMessages {
-  /** The next snapshot id of a bucket whose buffer is full, or that another node supplies. */
-  static final long NOT_REQUESTED = Long.MAX_VALUE;
-
   private ChangeMessages() {}
 
   /**
-   * Replaces the subscription's earlier fetch. The merge node replies each time it has news, until
-   * a reply ends the fetch.
-   *
-   * @param shardIds the words of a BitSet
    * @param readsLake whether the subscription already knows that a tail starts too late for it
    */
-  record FetchChanges(
-      long subscriptionId,
-      long requestId,
-      long[] shardIds,
-      long[] nextSnapshotIds,
-      boolean[] readsLake)
-      implements Message {}
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record BucketRequest(int bucketId, ChangePosition position, boolean readsLake) {}
+
+  /** A tail that starts after the requested position. */
+  record TrimmedTail(int bucketId, ChangePosition start) {}
 
   /**
-   * Continues where the previous reply to the same fetch ended.
+   * Replaces the subscription's earlier fetch. The merge node replies each time it has new chunks,
+   * until a reply ends the fetch.
    *
-   * @param trimmedSnapshotIds the last snapshot before the tail; 0 for a bucket that the node lacks
+   * @param shardIds the words of a BitSet
    */
-  record ChangesFetched(
+  record FetchChunks(
+      long subscriptionId, long requestId, long[] shardIds, List<BucketRequest> buckets)
+      implements Message {}
+
+  /** Continues where the previous reply to the same fetch ended. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record ChunksFetched(
       long subscriptionId,
       long requestId,
       List<ChangeRange> ranges,
-      long[] trimmedSnapshotIds,
+      List<TrimmedTail> trimmedTails,
       boolean endsFetch)
       implements Message {
     @Override
@@ -43,5 +45,5 @@ final class ChangeMessages {
     }
   }
 
-  record RegenerateChanges(int bucketId, long snapshotId) implements Message {}
+  record RegenerateChunks(int bucketId, ChangePosition position) implements Message {}
 }

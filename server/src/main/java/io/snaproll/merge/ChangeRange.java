@@ -1,43 +1,43 @@
 package io.snaproll.merge;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.snaproll.change.Changes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/**
- * All changes of one bucket from {@code firstSnapshotId} to {@code lastSnapshotId}, inclusive. The
- * frames ascend; a snapshot in the range that has no frame has no changes.
- */
-record ChangeRange(int bucketId, long firstSnapshotId, long lastSnapshotId, List<Frame> frames) {
-  /** The non-empty change array of one bucket and snapshot. */
-  record Frame(long snapshotId, byte[] changes) {
-    private static final int OVERHEAD_BYTES = 96;
-
-    long estimateSizeBytes() {
-      return (long) OVERHEAD_BYTES + changes.length;
-    }
-  }
-
+/** All chunks of one bucket from {@code start} to before {@code end}, in order. */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+record ChangeRange(
+    int bucketId, ChangePosition start, ChangePosition end, List<ChangeChunk> chunks) {
   long estimateSizeBytes() {
     long sizeBytes = 0;
-    for (Frame frame : frames) {
-      sizeBytes += frame.estimateSizeBytes();
+    for (ChangeChunk chunk : chunks) {
+      sizeBytes += chunk.estimateSizeBytes();
     }
     return sizeBytes;
+  }
+
+  /**
+   * Returns whether a reader at {@code position} can go on with this range. Within a snapshot that
+   * takes a chunk of exactly its index, because {@link LegacySegmentReader} cuts other chunks.
+   */
+  boolean continues(ChangePosition position) {
+    return position.chunkIndex() == 0
+        ? !position.isBefore(start) && position.isBefore(end)
+        : chunks.stream().anyMatch(chunk -> chunk.position().equals(position));
   }
 
   ChangeRange retainShards(BitSet shardIds, int shardCount) {
     if (shardIds.nextClearBit(0) >= shardCount) {
       return this;
     }
-    List<Frame> retained = new ArrayList<>();
-    for (Frame frame : frames) {
-      byte[] changes = Changes.retainShards(frame.changes(), shardIds);
-      if (changes.length > 0) {
-        retained.add(new Frame(frame.snapshotId(), changes));
-      }
+    List<ChangeChunk> retained = new ArrayList<>();
+    for (ChangeChunk chunk : chunks) {
+      byte[] changes = Changes.retainShards(chunk.changes(), shardIds);
+      retained.add(new ChangeChunk(chunk.position(), chunk.endsSnapshot(), changes));
     }
-    return new ChangeRange(bucketId, firstSnapshotId, lastSnapshotId, retained);
+    retained.removeIf(ChangeChunk::canBeOmitted);
+    return new ChangeRange(bucketId, start, end, retained);
   }
 }

@@ -2,8 +2,10 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
-import io.snaproll.merge.ChangeMessages.ChangesFetched;
-import io.snaproll.merge.ChangeMessages.FetchChanges;
+import io.snaproll.merge.ChangeMessages.BucketRequest;
+import io.snaproll.merge.ChangeMessages.ChunksFetched;
+import io.snaproll.merge.ChangeMessages.FetchChunks;
+import io.snaproll.merge.ChangeMessages.TrimmedTail;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -26,21 +28,19 @@ final class ChangeServer {
 
   private static final long MAX_FETCH_BYTES = 1L << 20;
 
-  /** A larger frame is trimmed from its tail once it is durable, and is read from the lake. */
-  private static final long MAX_FRAME_BYTES = BucketReplica.MAX_BUFFER_BYTES;
-
   private static final class PendingFetch {
     final Member sender;
-    final FetchChanges request;
+    final FetchChunks request;
     final long receiveMillis;
-    final long[] nextSnapshotIds;
+    final ChangePosition[] positions;
     long sentBytes;
 
-    PendingFetch(Member sender, FetchChanges request, long receiveMillis) {
+    PendingFetch(Member sender, FetchChunks request, long receiveMillis) {
       this.sender = sender;
       this.request = request;
       this.receiveMillis = receiveMillis;
-      nextSnapshotIds = request.nextSnapshotIds().clone();
+      positions =
+          request.buckets().stream().map(BucketRequest::position).toArray(ChangePosition[]::new);
     }
   }
 
@@ -57,12 +57,12 @@ final class ChangeServer {
     sendExecutor = cluster.environment().createExecutor("change-send", 1);
   }
 
-  void receive(Member sender, FetchChanges request) {
+  void receive(Member sender, FetchChunks request) {
     PendingFetch previous = fetchesBySubscriptionId.get(request.subscriptionId());
     if (previous == null || previous.request.requestId() < request.requestId()) {
       PendingFetch fetch =
           new PendingFetch(sender, request, cluster.environment().monotonicMillis());
-      if (sendNews(fetch, fetch.receiveMillis)) {
+      if (sendNewChunks(fetch, fetch.receiveMillis)) {
         fetchesBySubscriptionId.remove(request.subscriptionId());
       } else {
         fetchesBySubscriptionId.put(request.subscriptionId(), fetch);
@@ -77,31 +77,31 @@ final class ChangeServer {
         .removeIf(
             fetch ->
                 nowMillis - fetch.receiveMillis > FETCH_EXPIRY_MILLIS
-                    || sendNews(fetch, nowMillis));
+                    || sendNewChunks(fetch, nowMillis));
   }
 
   /** Sends what the tails have gained for {@code fetch}, and returns whether that ended it. */
-  private boolean sendNews(PendingFetch fetch, long nowMillis) {
-    FetchChanges request = fetch.request;
+  private boolean sendNewChunks(PendingFetch fetch, long nowMillis) {
+    FetchChunks request = fetch.request;
     List<ChangeRange> ranges = new ArrayList<>();
-    long[] trimmedSnapshotIds = new long[buckets.size()];
+    List<TrimmedTail> trimmedTails = new ArrayList<>();
     long replyBytes = 0;
     boolean mustRedirect = false;
-    for (int bucketId = 0; bucketId < buckets.size(); bucketId++) {
-      ChangeTail tail = buckets.get(bucketId).findTail();
+    for (int i = 0; i < fetch.positions.length; i++) {
+      BucketRequest bucket = request.buckets().get(i);
+      ChangeTail tail = buckets.get(bucket.bucketId()).findTail();
       if (tail == null) {
         continue;
       }
-      long nextSnapshotId = fetch.nextSnapshotIds[bucketId];
-      trimmedSnapshotIds[bucketId] = tail.getFirstSnapshotId() - 1;
-      mustRedirect |= nextSnapshotId < tail.getFirstSnapshotId() && !request.readsLake()[bucketId];
-      if (nextSnapshotId <= tail.getLastSnapshotId() && replyBytes < TARGET_REPLY_BYTES) {
-        ChangeRange range =
-            tail.read(nextSnapshotId, TARGET_REPLY_BYTES / buckets.size(), MAX_FRAME_BYTES);
+      if (fetch.positions[i].isBefore(tail.getStart())) {
+        trimmedTails.add(new TrimmedTail(bucket.bucketId(), tail.getStart()));
+        mustRedirect |= !bucket.readsLake();
+      } else if (replyBytes < TARGET_REPLY_BYTES) {
+        ChangeRange range = tail.read(fetch.positions[i], TARGET_REPLY_BYTES / buckets.size());
         if (range != null) {
           ranges.add(range);
           replyBytes += range.estimateSizeBytes();
-          fetch.nextSnapshotIds[bucketId] = range.lastSnapshotId() + 1;
+          fetch.positions[i] = range.end();
         }
       }
     }
@@ -121,13 +121,9 @@ final class ChangeServer {
     executor.execute(
         () -> {
           ranges.replaceAll(range -> range.retainShards(shardIds, shardCount));
-          ChangesFetched reply =
-              new ChangesFetched(
-                  request.subscriptionId(),
-                  request.requestId(),
-                  ranges,
-                  trimmedSnapshotIds,
-                  endsFetch);
+          ChunksFetched reply =
+              new ChunksFetched(
+                  request.subscriptionId(), request.requestId(), ranges, trimmedTails, endsFetch);
           cluster.transport().send(fetch.sender, reply);
         });
     return endsFetch;

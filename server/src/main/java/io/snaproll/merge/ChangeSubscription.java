@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
-import io.snaproll.merge.ChangeMessages.ChangesFetched;
-import io.snaproll.merge.ChangeMessages.FetchChanges;
-import io.snaproll.merge.ChangeMessages.RegenerateChanges;
+import io.snaproll.merge.ChangeMessages.BucketRequest;
+import io.snaproll.merge.ChangeMessages.ChunksFetched;
+import io.snaproll.merge.ChangeMessages.FetchChunks;
+import io.snaproll.merge.ChangeMessages.RegenerateChunks;
+import io.snaproll.merge.ChangeMessages.TrimmedTail;
 import io.snaproll.runtime.FailureLog;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
@@ -64,33 +66,30 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   @Override
-  public @Nullable List<byte[]> poll() {
-    if (!hasNextSnapshot()) {
+  public ChangeFeed.@Nullable Chunks poll() {
+    boolean endsSnapshot = !hasIntermediateChunk();
+    if (endsSnapshot && !isSnapshotComplete()) {
       return null;
     }
-    List<byte[]> changeArrays = new ArrayList<>();
+    List<byte[]> changeArrays = new ArrayList<>(buffers.size());
     for (BucketBuffer buffer : buffers) {
-      boolean wasFull = buffer.isFull();
-      byte[] changes = buffer.take(nextSnapshotId);
-      if (changes != null) {
-        changeArrays.add(changes);
-      }
-      if (wasFull && !buffer.isFull()) {
-        refetchTrigger.fire();
+      if (buffer.hasChunk(nextSnapshotId, endsSnapshot)) {
+        boolean wasFull = buffer.isFull();
+        changeArrays.add(buffer.takeChunk());
+        if (wasFull && !buffer.isFull()) {
+          refetchTrigger.fire();
+        }
       }
     }
-    nextSnapshotId++;
-    return changeArrays;
+    if (endsSnapshot) {
+      nextSnapshotId++;
+    }
+    return new ChangeFeed.Chunks(changeArrays, endsSnapshot);
   }
 
   @Override
-  public boolean hasNextSnapshot() {
-    for (BucketBuffer buffer : buffers) {
-      if (buffer.getNextSnapshotId() <= nextSnapshotId) {
-        return false;
-      }
-    }
-    return true;
+  public boolean canPoll() {
+    return isSnapshotComplete() || hasIntermediateChunk();
   }
 
   @Override
@@ -102,7 +101,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   public void requestRegeneration() {
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
       if (buffers.get(bucketId).hasGap()) {
-        requestRegeneration(bucketId, buffers.get(bucketId).getNextSnapshotId());
+        requestRegeneration(bucketId, buffers.get(bucketId).getEnd());
       }
     }
   }
@@ -122,23 +121,42 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   /** Accepts a reply from any thread. */
-  void deliver(Member sender, ChangesFetched reply) {
+  void deliver(Member sender, ChunksFetched reply) {
     context.executor().execute(() -> receive(sender, reply));
   }
 
+  private boolean isSnapshotComplete() {
+    for (BucketBuffer buffer : buffers) {
+      if (buffer.getEnd().snapshotId() <= nextSnapshotId) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean hasIntermediateChunk() {
+    for (BucketBuffer buffer : buffers) {
+      if (buffer.hasChunk(nextSnapshotId, false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Picks the last live owner, because the first one writes the index checkpoints. */
-  private void requestRegeneration(int bucketId, long snapshotId) {
+  private void requestRegeneration(int bucketId, ChangePosition position) {
+    long snapshotId = position.snapshotId();
     List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);
     boolean isReplaying =
         owners.stream()
             .map(owner -> cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId))
             .anyMatch(mergedSnapshotId -> mergedSnapshotId >= 0 && mergedSnapshotId < snapshotId);
     if (!owners.isEmpty() && !isReplaying) {
-      cluster.transport().send(owners.getLast(), new RegenerateChanges(bucketId, snapshotId));
+      cluster.transport().send(owners.getLast(), new RegenerateChunks(bucketId, position));
     }
   }
 
-  private void receive(Member sender, ChangesFetched reply) {
+  private void receive(Member sender, ChunksFetched reply) {
     if (closed) {
       return;
     }
@@ -147,17 +165,17 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       BucketBuffer buffer = buffers.get(range.bucketId());
       buffer.add(range);
       // The buffer is full, or an earlier reply was lost.
-      endsFetch |= buffer.getNextSnapshotId() <= range.lastSnapshotId();
+      endsFetch |= buffer.getEnd().isBefore(range.end());
     }
-    for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
-      buffers.get(bucketId).recordTrim(reply.trimmedSnapshotIds()[bucketId]);
+    for (TrimmedTail tail : reply.trimmedTails()) {
+      buffers.get(tail.bucketId()).recordTrim(tail.start());
     }
     PendingFetch pending = pendingFetches.get(sender);
     if (endsFetch && pending != null && pending.requestId() == reply.requestId()) {
       pendingFetches.remove(sender);
       requestChanges();
     }
-    if (hasNextSnapshot()) {
+    if (canPoll()) {
       listener.run();
     }
   }
@@ -195,25 +213,19 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   private long[] listRequestedSnapshotIds() {
     return buffers.stream()
-        .mapToLong(
-            buffer -> buffer.isFull() ? ChangeMessages.NOT_REQUESTED : buffer.getNextSnapshotId())
+        .mapToLong(buffer -> buffer.isFull() ? Long.MAX_VALUE : buffer.getEnd().snapshotId())
         .toArray();
   }
 
-  private FetchChanges createFetch(BitSet bucketIds) {
-    long[] nextSnapshotIds = listRequestedSnapshotIds();
-    boolean[] readsLake = new boolean[buffers.size()];
+  private FetchChunks createFetch(BitSet bucketIds) {
+    List<BucketRequest> requests = new ArrayList<>();
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
-      readsLake[bucketId] = buffers.get(bucketId).needsLake();
-      if (!bucketIds.get(bucketId)) {
-        nextSnapshotIds[bucketId] = ChangeMessages.NOT_REQUESTED;
+      BucketBuffer buffer = buffers.get(bucketId);
+      if (bucketIds.get(bucketId) && !buffer.isFull()) {
+        requests.add(new BucketRequest(bucketId, buffer.getEnd(), buffer.needsLake()));
       }
     }
-    return new FetchChanges(
-        context.subscriptionId(),
-        lastRequestId,
-        context.shardIds().toLongArray(),
-        nextSnapshotIds,
-        readsLake);
+    return new FetchChunks(
+        context.subscriptionId(), lastRequestId, context.shardIds().toLongArray(), requests);
   }
 }

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
-import io.snaproll.merge.ChangeRange.Frame;
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,83 +9,78 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica's recent changes, in memory. Everything before {@link #getFirstSnapshotId} has been
- * written to the change log. The coordinator thread owns it.
+ * One replica's recent changes, in memory. Everything before {@link #getStart} has been written to
+ * the change log. The coordinator thread owns it.
  */
 final class ChangeTail {
   private static final long RETENTION_MILLIS = 15_000;
 
-  private record TimedFrame(Frame frame, long appendMillis) {}
+  private record TimedChunk(ChangeChunk chunk, long appendMillis) {}
 
   private final int bucketId;
-  private final Deque<TimedFrame> frames = new ArrayDeque<>();
-  private long firstSnapshotId;
-  private long lastSnapshotId;
+  private final Deque<TimedChunk> chunks = new ArrayDeque<>();
+  private ChangePosition start;
+  private ChangePosition end;
   private long sizeBytes;
 
   /** Creates an empty tail that continues after {@code snapshotId}. */
   ChangeTail(int bucketId, long snapshotId) {
     this.bucketId = bucketId;
-    firstSnapshotId = snapshotId + 1;
-    lastSnapshotId = snapshotId;
+    start = ChangePosition.startOf(snapshotId + 1);
+    end = start;
   }
 
-  long getFirstSnapshotId() {
-    return firstSnapshotId;
+  ChangePosition getStart() {
+    return start;
   }
 
+  /** Returns the last snapshot that is complete. */
   long getLastSnapshotId() {
-    return lastSnapshotId;
+    return end.snapshotId() - 1;
   }
 
   void append(ChangeRange range, long nowMillis) {
-    range.frames().forEach(frame -> frames.addLast(new TimedFrame(frame, nowMillis)));
+    checkState(range.start().equals(end), "a range at %s does not continue %s", range.start(), end);
+    range.chunks().forEach(chunk -> chunks.addLast(new TimedChunk(chunk, nowMillis)));
     sizeBytes += range.estimateSizeBytes();
-    lastSnapshotId = range.lastSnapshotId();
+    end = range.end();
   }
 
-  /** Drops frames up to {@code durableSnapshotId} that are old or exceed {@code maxSizeBytes}. */
-  void trim(long durableSnapshotId, long maxSizeBytes, long nowMillis) {
-    while (!frames.isEmpty() && frames.getFirst().frame().snapshotId() <= durableSnapshotId) {
-      TimedFrame oldest = frames.getFirst();
-      if (sizeBytes <= maxSizeBytes && nowMillis - oldest.appendMillis() < RETENTION_MILLIS) {
-        return;
-      }
-      frames.removeFirst();
-      sizeBytes -= oldest.frame().estimateSizeBytes();
-      firstSnapshotId = oldest.frame().snapshotId() + 1;
+  /** Drops chunks before {@code durableEnd} that are old or exceed {@code maxSizeBytes}. */
+  void trim(ChangePosition durableEnd, long maxSizeBytes, long nowMillis) {
+    while (!chunks.isEmpty()
+        && (sizeBytes > maxSizeBytes
+            || nowMillis - chunks.getFirst().appendMillis() >= RETENTION_MILLIS)
+        && chunks.getFirst().chunk().position().isBefore(durableEnd)) {
+      ChangeChunk oldest = chunks.removeFirst().chunk();
+      sizeBytes -= oldest.estimateSizeBytes();
+      start = oldest.position().advance(oldest.endsSnapshot());
     }
   }
 
   /**
-   * Returns the changes from {@code fromSnapshotId}, or null if the tail does not include it. The
-   * range ends once it has {@code targetBytes}, and before a frame above {@code maxFrameBytes}.
+   * Returns the changes from {@code from}, or null if the tail does not continue there. The range
+   * ends once it has {@code targetBytes}, which is positive.
    */
-  @Nullable ChangeRange read(long fromSnapshotId, long targetBytes, long maxFrameBytes) {
-    if (fromSnapshotId < firstSnapshotId) {
+  @Nullable ChangeRange read(ChangePosition from, long targetBytes) {
+    if (from.isBefore(start) || !from.isBefore(end)) {
       return null;
     }
-    // Nearly every read is for the last frame.
-    Deque<Frame> requested = new ArrayDeque<>();
-    for (TimedFrame timed : frames.reversed()) {
-      if (timed.frame().snapshotId() < fromSnapshotId) {
+    // Nearly every read is for the last chunk.
+    Deque<ChangeChunk> remaining = new ArrayDeque<>();
+    for (TimedChunk timed : chunks.reversed()) {
+      if (timed.chunk().position().isBefore(from)) {
         break;
       }
-      requested.addFirst(timed.frame());
+      remaining.addFirst(timed.chunk());
     }
-    List<Frame> selected = new ArrayList<>();
-    long selectedBytes = 0;
-    long toSnapshotId = lastSnapshotId;
-    for (Frame frame : requested) {
-      if (selectedBytes >= targetBytes || frame.changes().length > maxFrameBytes) {
-        toSnapshotId = frame.snapshotId() - 1;
-        break;
-      }
-      selected.add(frame);
-      selectedBytes += frame.estimateSizeBytes();
+    List<ChangeChunk> selected = new ArrayList<>();
+    for (long bytes = 0; bytes < targetBytes && !remaining.isEmpty(); ) {
+      selected.add(remaining.removeFirst());
+      bytes += selected.getLast().estimateSizeBytes();
     }
-    return toSnapshotId < fromSnapshotId
-        ? null
-        : new ChangeRange(bucketId, fromSnapshotId, toSnapshotId, selected);
+    ChangePosition to = remaining.isEmpty() ? end : remaining.getFirst().position();
+    ChangeRange range = new ChangeRange(bucketId, from, to, selected);
+    return range.continues(from) ? range : null;
   }
 }

@@ -24,13 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventPrefetcher {
   private static final int MAX_RUNNING_READ_COUNT = 32;
-  private static final long MAX_BUFFERED_BYTES = 48L << 20;
-  private static final long BATCH_BYTES = 16L << 20;
+  private static final int BATCHES_PER_BUFFER = 3;
   private static final long ESTIMATED_ROW_BYTES = 256;
 
   private final MergeContext context;
   private final Cluster cluster;
   private final int bucketCount;
+  private final long maxBufferedBytes;
+  private final long targetBatchBytes;
   private final Map<Long, SnapshotEvents> buffered = new HashMap<>();
   private EventReader packReader;
   private long nextTakeSnapshotId;
@@ -44,6 +45,9 @@ final class EventPrefetcher {
     this.context = context;
     cluster = context.cluster();
     bucketCount = cluster.lake().config().bucketCount();
+    maxBufferedBytes =
+        BufferLimits.of(cluster.environment(), cluster.lake().config()).prefetchBytes();
+    targetBatchBytes = maxBufferedBytes / BATCHES_PER_BUFFER;
     packReader = createReader();
     nextTakeSnapshotId = firstSnapshotId;
     nextReadSnapshotId = firstSnapshotId;
@@ -67,7 +71,7 @@ final class EventPrefetcher {
     long takenBytes = 0;
     SchemaHistory history = cluster.lake().catalog().getVersions().history();
     boolean hasStep = false;
-    while (takenBytes < BATCH_BYTES && !hasStep && buffered.containsKey(nextTakeSnapshotId)) {
+    while (takenBytes < targetBatchBytes && !hasStep && buffered.containsKey(nextTakeSnapshotId)) {
       hasStep = history.hasStep(nextTakeSnapshotId);
       SnapshotEvents events = buffered.remove(nextTakeSnapshotId);
       taken.add(events);
@@ -82,7 +86,7 @@ final class EventPrefetcher {
     LakeState state = cluster.state();
     while (!readingPack
         && runningReadCount < MAX_RUNNING_READ_COUNT
-        && bufferedBytes < MAX_BUFFERED_BYTES
+        && bufferedBytes < maxBufferedBytes
         && nextReadSnapshotId <= state.getLatest().id()) {
       // In this order: a snapshot leaves the state only after it has been packed.
       Snapshot snapshot = state.findSnapshot(nextReadSnapshotId);
@@ -116,7 +120,9 @@ final class EventPrefetcher {
         () -> {
           List<SnapshotEvents> batch = new ArrayList<>();
           long batchBytes = 0;
-          for (long id = firstSnapshotId; id <= lastSnapshotId && batchBytes < BATCH_BYTES; id++) {
+          for (long id = firstSnapshotId;
+              id <= lastSnapshotId && batchBytes < targetBatchBytes;
+              id++) {
             batch.add(read(reader, id));
             batchBytes += batch.getLast().sizeBytes();
           }

@@ -55,6 +55,9 @@ final class MergePipeline {
       return false;
     }
     replicas.removeIf(BucketReplica::isStopped);
+    if (hasUnfinishedMerge()) {
+      return false;
+    }
     long snapshotId = prefetcher.getTakenSnapshotId();
     if (!live && context.isCaughtUp(snapshotId)) {
       live = true;
@@ -92,11 +95,15 @@ final class MergePipeline {
     MergeContext.Workers workers =
         live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
     if (runningTaskCount == 0 && replicas.stream().noneMatch(BucketReplica::isFull)) {
-      skipMergedSnapshots();
-      prefetcher.startReads(workers.readExecutor());
-      List<SnapshotEvents> snapshots = prefetcher.take();
-      if (!snapshots.isEmpty()) {
-        startMerge(snapshots, workers.mergeExecutor());
+      if (hasUnfinishedMerge()) {
+        resumeMerges(workers.mergeExecutor());
+      } else {
+        skipMergedSnapshots();
+        prefetcher.startReads(workers.readExecutor());
+        List<SnapshotEvents> snapshots = prefetcher.take();
+        if (!snapshots.isEmpty()) {
+          startMerge(snapshots, workers.mergeExecutor());
+        }
       }
     }
     prefetcher.startReads(workers.readExecutor());
@@ -113,6 +120,23 @@ final class MergePipeline {
     return live
         ? other.live && distance == 0
         : distance <= Math.max(MIN_JOIN_DISTANCE, context.getLatestSnapshotId() - snapshotId);
+  }
+
+  private boolean hasUnfinishedMerge() {
+    for (BucketReplica replica : replicas) {
+      if (replica.hasUnfinishedMerge()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void resumeMerges(Executor workerExecutor) {
+    for (BucketReplica replica : replicas) {
+      if (replica.hasUnfinishedMerge()) {
+        startTask(List.of(replica.resumeMerge()), List.of(), workerExecutor);
+      }
+    }
   }
 
   private void skipMergedSnapshots() {
@@ -140,18 +164,20 @@ final class MergePipeline {
       taskCount = Math.clamp(rowCount / MIN_ROWS_PER_DISK_BOUND_TASK, 1, merges.size());
     }
     Executor executor = live && taskCount == 1 ? Runnable::run : workerExecutor;
-    boolean prefetchesRows = rowCount <= MAX_PREFETCH_ROW_COUNT;
     for (var task : Lists.partition(merges, Math.ceilDiv(merges.size(), taskCount))) {
-      runningTaskCount++;
-      executor.execute(
-          () -> {
-            if (prefetchesRows) {
-              snapshots.forEach(SnapshotEvents::prefetchRows);
-            }
-            List<Runnable> results = task.stream().map(Supplier::get).toList();
-            context.coordinator().execute(() -> finishTask(results));
-          });
+      startTask(task, rowCount <= MAX_PREFETCH_ROW_COUNT ? snapshots : List.of(), executor);
     }
+  }
+
+  private void startTask(
+      List<Supplier<Runnable>> merges, List<SnapshotEvents> prefetched, Executor executor) {
+    runningTaskCount++;
+    executor.execute(
+        () -> {
+          prefetched.forEach(SnapshotEvents::prefetchRows);
+          List<Runnable> results = merges.stream().map(Supplier::get).toList();
+          context.coordinator().execute(() -> finishTask(results));
+        });
   }
 
   private void finishTask(List<Runnable> results) {

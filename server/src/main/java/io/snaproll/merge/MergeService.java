@@ -2,8 +2,8 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
-import io.snaproll.merge.ChangeMessages.FetchChanges;
-import io.snaproll.merge.ChangeMessages.RegenerateChanges;
+import io.snaproll.merge.ChangeMessages.FetchChunks;
+import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
@@ -42,13 +42,13 @@ public final class MergeService implements AutoCloseable {
       buckets.add(new Bucket(context, factory, bucketId, this::addPipeline));
     }
     changeServer = new ChangeServer(cluster, buckets);
-    cluster.transport().register(FetchChanges.class, executor, changeServer::receive);
+    cluster.transport().register(FetchChunks.class, executor, changeServer::receive);
     cluster
         .transport()
         .register(
-            RegenerateChanges.class,
+            RegenerateChunks.class,
             executor,
-            (_, request) -> buckets.get(request.bucketId()).regenerate(request.snapshotId()));
+            (_, request) -> buckets.get(request.bucketId()).regenerate(request.position()));
   }
 
   public void start() {

@@ -60,6 +60,18 @@ record SnapshotEvents(
     return new SnapshotEvents(parts.getFirst().snapshotId(), batches, rowCount, sizeBytes);
   }
 
+  /** Returns the events of a bucket, in order. */
+  List<BucketEvents> listEvents(int bucketId) {
+    List<BucketEvents> selected = new ArrayList<>(batches.size());
+    for (PartitionedBatch batch : batches) {
+      BucketEvents events = batch.eventsByBucketId()[bucketId];
+      if (events != null) {
+        selected.add(events);
+      }
+    }
+    return selected;
+  }
+
   /**
    * Moves the rows to this thread's cache in one sequential pass. A bucket reads every few rows of
    * each column, which would miss the cache one line at a time.

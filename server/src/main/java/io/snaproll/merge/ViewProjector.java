@@ -3,7 +3,6 @@ package io.snaproll.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.snaproll.change.ChangeWriter;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.SchemaHistory;
@@ -14,13 +13,9 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class ViewProjector {
   private static final RankRange ALL_KEYS = RankRange.ofParts(0, 1, 1);
 
-  /** The entries of a bucket, those that are not flushed included. */
-  interface Entries {
-    /** Like {@link KeyIndex#scan}. */
-    void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException;
-
-    void put(KeyBatch key, ByteWriter value);
-  }
-
   private static final class Target {
     final View view;
     final Contribution contribution;
     RankRange coveredKeys = ALL_KEYS;
     @Nullable String unsavedOverflow;
+
+    /** The rows that the step of the current snapshot has not added yet. */
+    @Nullable OrderedScan stepRows;
 
     /** Ingestion has validated every row that reaches a view which is ready. */
     boolean mayOverflow;
@@ -55,11 +45,11 @@ final class ViewProjector {
   }
 
   private final int schemaVersion;
-  private final Entries entries;
+  private final BucketEntries entries;
   private final Target[][] targetsByTableId;
   private final List<Target> backfilledTargets = new ArrayList<>();
 
-  ViewProjector(Schema schema, SchemaHistory history, Entries entries) {
+  ViewProjector(Schema schema, SchemaHistory history, BucketEntries entries) {
     schemaVersion = schema.version();
     this.entries = entries;
     targetsByTableId =
@@ -89,15 +79,19 @@ final class ViewProjector {
   void beginSnapshot(SchemaHistory history, long snapshotId) {
     for (Target target : backfilledTargets) {
       Backfill backfill = requireNonNull(history.backfills().get(target.view.id()));
-      target.coveredKeys =
-          RankRange.ofParts(0, backfill.countSteps(snapshotId - 1), backfill.stepCount());
+      int stepIndex = backfill.countSteps(snapshotId - 1);
+      target.coveredKeys = RankRange.ofParts(0, stepIndex, backfill.stepCount());
+      if (backfill.countSteps(snapshotId) > stepIndex) {
+        RankRange range = RankRange.ofParts(stepIndex, stepIndex + 1, backfill.stepCount());
+        target.stepRows = new OrderedScan(entries, range);
+      }
       target.mayOverflow = snapshotId < backfill.readySnapshotId();
     }
   }
 
   /** Appends the addition of a row to each view that covers its key, or its retraction. */
   void appendChanges(
-      RowBatch rows, int rowIndex, long keyHash, boolean retraction, ChangeWriter changes) {
+      RowBatch rows, int rowIndex, long keyHash, boolean retraction, ChunkWriter changes) {
     for (Target target : targetsByTableId[rows.table().id()]) {
       if (target.coveredKeys.containsHash(keyHash)) {
         appendChange(target, rows, rowIndex, retraction, changes);
@@ -105,46 +99,54 @@ final class ViewProjector {
     }
   }
 
-  /** Appends the additions of the backfill steps of {@code snapshotId}, and saves its overflows. */
-  void finishSnapshot(
-      SchemaHistory history, long snapshotId, List<RowCodec> codecsByTableId, ChangeWriter changes)
-      throws IOException {
+  /**
+   * Appends the additions of the snapshot's backfill steps until {@link ChunkWriter#shouldYield},
+   * and returns whether they are complete.
+   */
+  boolean resumeBackfills(List<RowCodec> codecsByTableId, ChunkWriter changes) throws IOException {
     for (Target target : backfilledTargets) {
-      Backfill backfill = requireNonNull(history.backfills().get(target.view.id()));
-      int stepIndex = backfill.countSteps(snapshotId - 1);
-      if (backfill.countSteps(snapshotId) > stepIndex) {
-        RankRange range = RankRange.ofParts(stepIndex, stepIndex + 1, backfill.stepCount());
-        appendRows(target, range, codecsByTableId.get(target.view.table().id()), changes);
+      RowCodec codec = codecsByTableId.get(target.view.table().id());
+      if (target.stepRows != null && !appendRows(target, target.stepRows, codec, changes)) {
+        return false;
       }
+      target.stepRows = null;
+    }
+    return true;
+  }
+
+  /** Stores the overflows of the snapshot as entries of the bucket. */
+  void saveOverflows() {
+    for (Target target : backfilledTargets) {
       if (target.unsavedOverflow != null) {
         ByteWriter description = new ByteWriter();
         description.writeBytes(target.unsavedOverflow.getBytes(UTF_8));
-        entries.put(createOverflowKey(target.view.id()), description);
+        entries.getOverlay().put(createOverflowKey(target.view.id()), 0, description);
         target.unsavedOverflow = null;
       }
     }
   }
 
-  private void appendRows(Target target, RankRange range, RowCodec codec, ChangeWriter changes)
+  private boolean appendRows(Target target, OrderedScan scan, RowCodec codec, ChunkWriter changes)
       throws IOException {
     KeyEncoder keyEncoder = new KeyEncoder(target.view.table());
     RowBatch keyRow = new RowBatch(target.view.table(), 1);
     keyRow.addRow();
-    Set<ByteBuffer> visitedKeys = new HashSet<>();
-    entries.scan(
-        range,
-        (key, value) -> {
-          if (keyEncoder.tryDecode(key, keyRow, 0)
-              && visitedKeys.add(ByteBuffer.wrap(key))
-              && !RowCodec.isTombstone(value)) {
-            appendChange(target, codec.decode(value, keyRow, 0), 0, false, changes);
-          }
-        });
+    while (!changes.shouldYield()) {
+      OrderedScan.Entry entry = scan.readNextEntry();
+      if (entry == null) {
+        return true;
+      }
+      changes.recordInput(entry.value().length);
+      if (keyEncoder.tryDecode(entry.key(), keyRow, 0) && !RowCodec.isTombstone(entry.value())) {
+        appendChange(target, codec.decode(entry.value(), keyRow, 0), 0, false, changes);
+      }
+    }
+    return false;
   }
 
   /** A row that overflows is skipped when it is added and when it is retracted. */
   private void appendChange(
-      Target target, RowBatch rows, int rowIndex, boolean retraction, ChangeWriter changes) {
+      Target target, RowBatch rows, int rowIndex, boolean retraction, ChunkWriter changes) {
     try {
       if (target.view.evaluate(rows, rowIndex, target.contribution)) {
         changes.append(target.view, target.contribution, retraction);

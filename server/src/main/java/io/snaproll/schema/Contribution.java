@@ -27,6 +27,14 @@ public final class Contribution {
     }
   }
 
+  public int dimensionCount() {
+    return varchars.length;
+  }
+
+  public boolean isVarchar(int dimensionIndex) {
+    return varchars[dimensionIndex];
+  }
+
   public boolean isNull(int dimensionIndex) {
     return nulls[dimensionIndex];
   }

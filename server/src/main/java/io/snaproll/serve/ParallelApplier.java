@@ -1,6 +1,8 @@
 package io.snaproll.serve;
 
+import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -8,7 +10,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a batch of snapshots to disjoint groups of shards on threads of its own. The groups pass
+ * Applies a batch of chunks to disjoint groups of shards on threads of its own. The groups pass
  * through the batch independently, so it suits only shards that no reader sees yet. Thread-safe.
  */
 final class ParallelApplier {
@@ -23,28 +25,27 @@ final class ParallelApplier {
     executor = executorFactory.apply("restore-apply", threadCount);
   }
 
-  /**
-   * Applies {@code batch}, the changes of consecutive snapshots from {@code firstSnapshotId}, and
-   * then runs {@code callback} on any thread.
-   */
-  void applyBatch(
-      List<Shard> shards,
-      int lakeShardCount,
-      long firstSnapshotId,
-      List<List<byte[]>> batch,
-      Runnable callback) {
+  /** Divides {@code shards} into a group for each thread. */
+  List<ChunkApplier> createGroups(List<Shard> shards, int lakeShardCount, long firstSnapshotId) {
     int groupCount = Math.min(threadCount, shards.size());
-    AtomicInteger remainingCount = new AtomicInteger(groupCount);
+    List<ChunkApplier> groups = new ArrayList<>();
     for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
       @Nullable Shard[] shardsById = new Shard[lakeShardCount];
       for (int i = groupIndex; i < shards.size(); i += groupCount) {
         shardsById[shards.get(i).shardId()] = shards.get(i);
       }
+      groups.add(new ChunkApplier(shardsById, firstSnapshotId));
+    }
+    return groups;
+  }
+
+  /** Applies {@code batch} to each group, and then runs {@code callback} on any thread. */
+  void applyBatch(List<ChunkApplier> groups, List<ChangeFeed.Chunks> batch, Runnable callback) {
+    AtomicInteger remainingCount = new AtomicInteger(groups.size());
+    for (ChunkApplier group : groups) {
       executor.execute(
           () -> {
-            for (int i = 0; i < batch.size(); i++) {
-              Shard.apply(shardsById, firstSnapshotId + i, batch.get(i));
-            }
+            batch.forEach(chunks -> group.applyChunks(chunks, null));
             if (remainingCount.decrementAndGet() == 0) {
               callback.run();
             }

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class ShardReplay {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplay.class);
   private static final int MAX_PARALLEL_BATCH_SIZE = 64;
+  private static final long MAX_BATCH_BYTES = 4L << 20;
   private static final long RELEASE_INTERVAL_MILLIS = 500;
   private static final long GAP_CHECK_INTERVAL_MILLIS = 1_000;
 
@@ -49,6 +50,7 @@ final class ShardReplay {
   private final BitSet shardIds = new BitSet();
   private final Executor executor;
   private final @Nullable ParallelApplier parallelApplier;
+  private final List<ChunkApplier> appliers;
   private final Listener listener;
   private final Trigger trigger;
   private final ChangeFeed.Subscription subscription;
@@ -60,6 +62,9 @@ final class ShardReplay {
   private volatile boolean hasChanges;
   private boolean applying;
   private boolean closed;
+
+  /** Chunks of the next snapshot are staged, so no shard may be released. */
+  private boolean hasStagedChanges;
 
   /** Without {@code parallelApplier}, {@code executor} applies and reports each snapshot. */
   ShardReplay(
@@ -80,6 +85,10 @@ final class ShardReplay {
       shardIds.set(shard.shardId());
     }
     snapshotId = shards.stream().mapToLong(Shard::snapshotId).min().orElseThrow();
+    appliers =
+        parallelApplier == null
+            ? List.of(new ChunkApplier(shardsById, snapshotId + 1))
+            : parallelApplier.createGroups(this.shards, shardsById.length, snapshotId + 1);
     trigger = new Trigger(executor, this::advance);
     subscription = context.feed().subscribe(shardIds, snapshotId + 1, executor, trigger::fire);
   }
@@ -124,21 +133,17 @@ final class ShardReplay {
     if (closed || applying) {
       return;
     }
-    List<List<byte[]>> batch = pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
+    List<ChangeFeed.Chunks> batch =
+        pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
     updateSchema();
     if (batch.isEmpty()) {
-      finishBatch(0);
+      finishBatch(batch);
     } else if (parallelApplier == null) {
-      Shard.apply(shardsById, combinedTotals, snapshotId + 1, batch.getFirst());
-      finishBatch(1);
+      appliers.getFirst().applyChunks(batch.getFirst(), combinedTotals);
+      finishBatch(batch);
     } else {
       applying = true;
-      parallelApplier.applyBatch(
-          shards,
-          shardsById.length,
-          snapshotId + 1,
-          batch,
-          () -> executor.execute(() -> finishBatch(batch.size())));
+      parallelApplier.applyBatch(appliers, batch, () -> executor.execute(() -> finishBatch(batch)));
     }
   }
 
@@ -154,31 +159,37 @@ final class ShardReplay {
     return schema;
   }
 
-  private List<List<byte[]>> pollBatch(int maxSnapshotCount) {
-    List<List<byte[]>> batch = new ArrayList<>();
-    hasChanges = subscription.hasNextSnapshot();
+  private List<ChangeFeed.Chunks> pollBatch(int maxSize) {
+    List<ChangeFeed.Chunks> batch = new ArrayList<>();
+    hasChanges = subscription.canPoll();
     // The local log tells which snapshots are held, so the shards never run ahead of it.
-    long snapshotCount = Math.min(maxSnapshotCount, cluster.state().getLatest().id() - snapshotId);
-    while (batch.size() < snapshotCount) {
-      List<byte[]> changes = subscription.poll();
-      if (changes == null) {
+    long snapshotCount = cluster.state().getLatest().id() - snapshotId;
+    long byteCount = 0;
+    while (snapshotCount > 0 && batch.size() < maxSize && byteCount < MAX_BATCH_BYTES) {
+      ChangeFeed.Chunks chunks = subscription.poll();
+      if (chunks == null) {
         checkGap();
         break;
       }
-      batch.add(changes);
+      batch.add(chunks);
+      byteCount += chunks.countBytes();
+      snapshotCount -= chunks.endsSnapshot() ? 1 : 0;
     }
     return batch;
   }
 
-  private void finishBatch(int snapshotCount) {
+  private void finishBatch(List<ChangeFeed.Chunks> batch) {
     applying = false;
-    snapshotId += snapshotCount;
+    for (ChangeFeed.Chunks chunks : batch) {
+      hasStagedChanges = !chunks.endsSnapshot();
+      snapshotId += chunks.endsSnapshot() ? 1 : 0;
+    }
     listener.onProgress(this);
-    if (!closed) {
+    if (!closed && !hasStagedChanges) {
       releaseDueShards();
-      if (snapshotCount > 0) {
-        trigger.fire();
-      }
+    }
+    if (!closed && !batch.isEmpty()) {
+      trigger.fire();
     }
   }
 

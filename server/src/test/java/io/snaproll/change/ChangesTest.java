@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.snaproll.query.RollupFixture;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,17 +25,55 @@ final class ChangesTest {
     fixture.addRow(1, -3, "USD", 5);
     byte[] first = fixture.takeChanges();
     fixture.retractRow(2, 4, null, Long.MIN_VALUE);
-    ChangeReader reader = new ChangeReader(Bytes.concat(first, fixture.takeChanges()));
-    List<String> records = new ArrayList<>();
-    long[] addends = new long[2];
-    while (reader.nextRecord()) {
-      reader.readSeriesKey();
-      long time = reader.readTime();
-      reader.readAddends(addends);
-      records.add(reader.isRetraction() + " " + time + " " + Arrays.toString(addends));
-    }
-    assertThat(records).containsExactly("false -3 [1, 5]", "true 4 [1, -9223372036854775808]");
+    assertThat(formatRecords(Bytes.concat(first, fixture.takeChanges())))
+        .containsExactly("false -3 [1, 5]", "true 4 [1, -9223372036854775808]");
     assertThat(fixture.takeChanges()).isEmpty();
+  }
+
+  @Test
+  void aGroupGetsOneRecordUnlessItsSumsAreZero() {
+    for (int i = 0; i < 1_000; i++) {
+      fixture.addRow(1, 0, "USD", 5);
+    }
+    fixture.retractRow(2, 0, "USD", 5);
+    fixture.addRow(2, 0, "USD", 8);
+    fixture.retractRow(3, 0, "USD", 5);
+    fixture.addRow(3, 0, "USD", 5);
+    fixture.addRow(4, 0, "USD", 0);
+
+    assertThat(formatRecords(fixture.takeChanges()))
+        .containsExactly("false 0 [1000, 5000]", "true 0 [0, -3]", "false 0 [1, 0]");
+  }
+
+  @Test
+  void sumsAreExactBeyond64Bits() {
+    Random random = new Random(1);
+    long[] amounts = {Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, 1, 1L << 62, Long.MAX_VALUE};
+    Map<Long, BigInteger> expectedSums = new HashMap<>();
+    for (int i = 0; i < 20_000; i++) {
+      long day = random.nextInt(3_000);
+      long amount = amounts[random.nextInt(amounts.length)];
+      if (random.nextBoolean()) {
+        fixture.addRow(1, day, "USD", amount);
+        expectedSums.merge(day, BigInteger.valueOf(amount), BigInteger::add);
+      } else {
+        fixture.retractRow(1, day, "USD", amount);
+        expectedSums.merge(day, BigInteger.valueOf(amount).negate(), BigInteger::add);
+      }
+    }
+
+    Map<Long, BigInteger> sums = new HashMap<>();
+    long[] addends = new long[2];
+    for (ChangeReader reader = new ChangeReader(fixture.takeChanges()); reader.nextRecord(); ) {
+      reader.readSeriesKey();
+      long day = reader.readTime();
+      reader.readAddends(addends);
+      BigInteger addend = BigInteger.valueOf(addends[1]);
+      sums.merge(day, reader.isRetraction() ? addend.negate() : addend, BigInteger::add);
+    }
+
+    expectedSums.forEach(
+        (day, sum) -> assertThat(sums.getOrDefault(day, BigInteger.ZERO)).isEqualTo(sum));
   }
 
   @Test
@@ -67,5 +109,17 @@ final class ChangesTest {
     DimensionValue eightBytes = DimensionValue.ofText(new byte[] {42, 0, 0, 0, 0, 0, 0, 0});
     assertThat(DimensionValue.ofNumber(42).computeShardId(1 << 16))
         .isEqualTo(eightBytes.computeShardId(1 << 16));
+  }
+
+  private static List<String> formatRecords(byte[] changes) {
+    List<String> records = new ArrayList<>();
+    long[] addends = new long[2];
+    for (ChangeReader reader = new ChangeReader(changes); reader.nextRecord(); ) {
+      reader.readSeriesKey();
+      long time = reader.readTime();
+      reader.readAddends(addends);
+      records.add(reader.isRetraction() + " " + time + " " + Arrays.toString(addends));
+    }
+    return records;
   }
 }

@@ -103,12 +103,15 @@ final class ColdIndexBenchmark {
                         id, List.of(orders.createRows(id, isStale)), BUCKET_COUNT))
             .toList();
     snapshotId += SNAPSHOTS_PER_STEP;
-    forEachBucket(bucketId -> mergers.get(bucketId).merge(snapshots));
+    forEachBucket(bucketId -> OrderStream.mergeAll(mergers.get(bucketId), snapshots));
   }
 
   private void flush(int bucketId) throws IOException {
-    mergers.get(bucketId).sealOverlay(new Snapshot(snapshotId, 0, 0, 0, List.of()));
-    mergers.get(bucketId).writeSealedOverlay(snapshotId);
+    mergers
+        .get(bucketId)
+        .getEntries()
+        .sealOverlay(new Snapshot(snapshotId, 0, 0, 0, List.of()), Long.MAX_VALUE);
+    mergers.get(bucketId).getEntries().writeSealedOverlay(snapshotId);
     compact(bucketId);
   }
 

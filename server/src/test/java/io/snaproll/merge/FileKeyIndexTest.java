@@ -440,6 +440,7 @@ final class FileKeyIndexTest {
         index, List.copyOf(createRows(0, snapshotId + 1).keySet()), createRows(0, snapshotId));
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private static void assertValues(KeyIndex index, List<String> keys, Map<String, String> expected)
       throws IOException {
     KeyBatch batch = new KeyBatch(0, 0);
@@ -449,6 +450,11 @@ final class FileKeyIndexTest {
     }
     byte[] @Nullable [] values = new byte[keys.size()][];
     index.getAll(batch, 0, values);
+    for (int i = 0; i < values.length; i++) {
+      if (values[i] == KeyIndex.OMITTED_VALUE) {
+        values[i] = index.get(KeyBatch.of(keys.get(i).getBytes(UTF_8)));
+      }
+    }
     assertThat(
             Arrays.stream(values)
                 .map(value -> value == null ? null : new String(value, UTF_8))

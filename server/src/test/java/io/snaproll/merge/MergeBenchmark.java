@@ -58,13 +58,13 @@ final class MergeBenchmark {
         long mergeStartNanos = readThreadCpuNanos();
         SnapshotEvents events = SnapshotEvents.partition(id, List.of(rows), BUCKET_COUNT);
         for (BucketMerger merger : mergers) {
-          merger.merge(List.of(events));
+          OrderStream.mergeAll(merger, List.of(events));
         }
         long writeStartNanos = readThreadCpuNanos();
         if (id % SNAPSHOTS_PER_FLUSH == 0) {
           for (BucketMerger merger : mergers) {
-            merger.sealOverlay(new Snapshot(id, 0, 0, 0, List.of()));
-            merger.writeSealedOverlay(id);
+            merger.getEntries().sealOverlay(new Snapshot(id, 0, 0, 0, List.of()), Long.MAX_VALUE);
+            merger.getEntries().writeSealedOverlay(id);
           }
           for (KeyIndex index : indexes) {
             index.compact(KeyIndex.Tier.SMALL);

@@ -113,6 +113,8 @@ final class MergeFixture {
   final class Subscriber {
     final ChangeFeed.Subscription subscription;
     boolean regenerates = true;
+    int maxChunkBytes;
+    long intermediateChunkCount;
     private final BitSet shardIds;
     private final Map<String, List<Long>> groups;
     private long snapshotId;
@@ -140,10 +142,16 @@ final class MergeFixture {
         client.schedule(1, Runnable::run, this::drain);
         return;
       }
-      List<byte[]> changeArrays;
-      while ((changeArrays = subscription.poll()) != null) {
-        changeArrays.forEach(
-            array -> MergeModel.accumulate(lake.schema(), array, shardIds, groups));
+      ChangeFeed.Chunks chunks;
+      while ((chunks = subscription.poll()) != null) {
+        for (byte[] array : chunks.changes()) {
+          maxChunkBytes = Math.max(maxChunkBytes, array.length);
+          MergeModel.accumulate(lake.schema(), array, shardIds, groups);
+        }
+        if (!chunks.endsSnapshot()) {
+          intermediateChunkCount += chunks.changes().size();
+          continue;
+        }
         snapshotId++;
         assertThat(groups)
             .as("groups at snapshot %d", snapshotId)

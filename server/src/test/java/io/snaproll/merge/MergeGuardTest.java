@@ -48,17 +48,18 @@ final class MergeGuardTest {
       buffer.add(createRange(snapshotId, changes));
     }
 
-    long nextSnapshotId = buffer.getNextSnapshotId();
+    long nextSnapshotId = buffer.getEnd().snapshotId();
     assertThat(nextSnapshotId).isBetween(2L, 49L);
-    assertThat(buffer.take(1)).isSameAs(changes);
+    assertThat(buffer.takeChunk()).isSameAs(changes);
     buffer.add(createRange(nextSnapshotId + 1, changes));
-    assertThat(buffer.getNextSnapshotId()).isEqualTo(nextSnapshotId);
+    assertThat(buffer.getEnd().snapshotId()).isEqualTo(nextSnapshotId);
     buffer.add(createRange(nextSnapshotId, changes));
-    assertThat(buffer.getNextSnapshotId()).isEqualTo(nextSnapshotId + 1);
+    assertThat(buffer.getEnd().snapshotId()).isEqualTo(nextSnapshotId + 1);
   }
 
   private static ChangeRange createRange(long snapshotId, byte[] changes) {
+    ChangePosition start = ChangePosition.startOf(snapshotId);
     return new ChangeRange(
-        0, snapshotId, snapshotId, List.of(new ChangeRange.Frame(snapshotId, changes)));
+        0, start, start.advance(true), List.of(new ChangeChunk(start, true, changes)));
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.merge;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.snaproll.change.ChangeReader;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -93,9 +93,7 @@ final class MergeModel {
         int keyLength = reader.readSeriesKey();
         int keyOffset = reader.seriesKeyOffset();
         String key =
-            reader.viewId()
-                + "/"
-                + HexFormat.of().formatHex(reader.array(), keyOffset, keyOffset + keyLength);
+            reader.viewId() + "/" + new String(reader.array(), keyOffset, keyLength, ISO_8859_1);
         key += "/" + reader.readTime();
         reader.readAddends(sums);
         List<Long> previous = groups.remove(key);

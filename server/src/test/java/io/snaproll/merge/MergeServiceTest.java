@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Command;
 import io.snaproll.lake.SnapshotKeys;
-import io.snaproll.merge.ChangeMessages.RegenerateChanges;
+import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.MergeFixture.Subscriber;
 import io.snaproll.merge.MergeModel.Row;
 import io.snaproll.merge.TestCluster.Node;
@@ -115,7 +115,8 @@ final class MergeServiceTest {
   void ignoresRegenerationRequestForExistingSegment() throws IOException {
     MergeFixture fixture = createHistory("a");
     List<String> readKeys = recordEventReads(fixture);
-    fixture.client.send(getNode(fixture, "a").cluster.self(), new RegenerateChanges(0, 1));
+    fixture.client.send(
+        getNode(fixture, "a").cluster.self(), new RegenerateChunks(0, ChangePosition.startOf(1)));
     fixture.cluster.runFor(2_000);
     assertThat(readKeys).isEmpty();
   }
@@ -143,7 +144,7 @@ final class MergeServiceTest {
     fixture.cluster.mergeStoreInterceptor = (_, key) -> failIf(oldKeys.contains(key));
     fixture.deleteAll("changelog/0/");
     Node node = getNode(fixture, "a");
-    fixture.client.send(node.cluster.self(), new RegenerateChanges(0, 1));
+    fixture.client.send(node.cluster.self(), new RegenerateChunks(0, ChangePosition.startOf(1)));
     fixture.cluster.waitUntil(() -> !node.isCaughtUp());
     long snapshotId = fixture.commitRandomRows(10);
     fixture.cluster.waitUntil(() -> node.getMergedSnapshotId(1) == snapshotId, LIVE_TIMEOUT_MILLIS);

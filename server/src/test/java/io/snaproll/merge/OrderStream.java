@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
@@ -36,6 +37,13 @@ record OrderStream(Table table, String keyShape) {
         SchemaDefinition.capture(Files.readString(Path.of("examples/marketplace.sql")));
     return Lake.create(
         store, new LakeConfig("bench", 0, schema, 64, 1, BUCKET_COUNT, 1, 0, "UTC", 0));
+  }
+
+  /** Merges {@code snapshots} and discards their changes. */
+  static void mergeAll(BucketMerger merger, List<SnapshotEvents> snapshots) throws IOException {
+    for (BucketMerger.Merge merge = merger.beginMerge(snapshots); !merge.isFinished(); ) {
+      merge.resume();
+    }
   }
 
   /** An amendment has a lower version than its order if {@code isStale}. */

@@ -37,6 +37,7 @@ final class TestCluster {
   double messageLossProbability;
   long backgroundDelayMillis;
   final Map<String, Long> delayMillisByExecutorName = new HashMap<>();
+  final Map<String, Long> heapBytesByNodeId = new HashMap<>();
   InterceptedStore.Interceptor mergeStoreInterceptor = (_, _) -> {};
 
   private final Lake lake;
@@ -141,6 +142,11 @@ final class TestCluster {
     @Override
     public long nextRandomLong() {
       return random.nextLong();
+    }
+
+    @Override
+    public long heapBytes() {
+      return heapBytesByNodeId.getOrDefault(self.nodeId(), 4L << 30);
     }
 
     @Override

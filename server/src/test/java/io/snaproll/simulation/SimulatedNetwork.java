@@ -89,7 +89,7 @@ final class SimulatedNetwork {
       String type = message.getClass().getSimpleName();
       if (type.equals("ReadShards")) {
         shardReadCount++;
-      } else if (type.equals("RegenerateChanges")) {
+      } else if (type.equals("RegenerateChunks")) {
         scheduler.count(Coverage.REGENERATION);
         scheduler.trace("%s sends %s to %s", self.nodeId(), message, recipient.nodeId());
       }

@@ -32,6 +32,13 @@ class EntryView {
     return Arrays.copyOfRange(array, valueOffset, end);
   }
 
+  /** Returns what {@link KeyIndex#getAll} sets in a batch of {@code batchSize} keys. */
+  final byte[] copyBatchedValue(int batchSize) {
+    return batchSize > 1 && end - valueOffset > KeyIndex.MAX_BATCHED_VALUE_BYTES
+        ? KeyIndex.OMITTED_VALUE
+        : copyValue();
+  }
+
   final int compareKey(EntryView other) {
     return Arrays.compareUnsigned(
         array, keyOffset, keyEnd, other.array, other.keyOffset, other.keyEnd);

@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
  * any method means that the local copy is damaged.
  */
 public interface KeyIndex {
+  /** The longest value that {@link #getAll} returns for one of several keys. */
+  int MAX_BATCHED_VALUE_BYTES = 1024;
+
+  /** Stands, by its identity, for a longer value. */
+  @SuppressWarnings("MutablePublicArray")
+  byte[] OMITTED_VALUE = {};
+
   /** A small compaction takes seconds at most. A large one can take half an hour. */
   enum Tier {
     SMALL,
@@ -22,6 +29,7 @@ public interface KeyIndex {
 
   /**
    * Sets each null {@code values[i]} to the value of key {@code firstKeyIndex + i}, if it has one.
+   * Unless {@code values} has one element, a long value may be set to {@link #OMITTED_VALUE}.
    * Returns the number of disk reads, which overlap.
    */
   int getAll(KeyBatch keys, int firstKeyIndex, byte[] @Nullable [] values) throws IOException;

@@ -105,7 +105,7 @@ final class Lookup {
     for (int offset = 0; offset < entriesEnd; offset = entry.end) {
       entry.moveTo(block, offset);
       if (keys.matches(firstKeyIndex + read.valueIndex(), entry)) {
-        values[read.valueIndex()] = entry.copyValue();
+        values[read.valueIndex()] = entry.copyBatchedValue(values.length);
         return true;
       }
     }

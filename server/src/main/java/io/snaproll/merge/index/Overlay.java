@@ -50,8 +50,19 @@ public final class Overlay {
     return getEntryBytes() + (long) entryCount * SLOT_BYTES_PER_ENTRY;
   }
 
-  public byte @Nullable [] get(KeyBatch keys, int keyIndex) {
-    return slots[findSlotIndex(keys, keyIndex)] == 0 ? null : entry.copyValue();
+  /** Returns the offset of a key's entry, or 0 if it has none. A later entry has a higher one. */
+  public int findOffset(KeyBatch keys, int keyIndex) {
+    return (int) slots[findSlotIndex(keys, keyIndex)];
+  }
+
+  /** Returns the offset that the next entry gets. */
+  public int getEndOffset() {
+    return entries.size();
+  }
+
+  public byte[] getValue(int offset) {
+    entry.moveTo(entries.array(), offset);
+    return entry.copyValue();
   }
 
   /** Like {@link KeyIndex#getAll}. */
@@ -62,8 +73,8 @@ public final class Overlay {
     }
     Prefetch.consume(bits);
     for (int i = 0; i < values.length; i++) {
-      if (values[i] == null) {
-        values[i] = get(keys, firstKeyIndex + i);
+      if (values[i] == null && findOffset(keys, firstKeyIndex + i) != 0) {
+        values[i] = entry.copyBatchedValue(values.length);
       }
     }
   }

@@ -12,8 +12,12 @@ public record RankRange(long start, long end) {
         ((long) endIndex << Integer.SIZE) / partCount);
   }
 
+  public static long getRank(long keyHash) {
+    return EntryCursor.getRank(keyHash);
+  }
+
   public boolean containsHash(long keyHash) {
-    return containsRank(EntryCursor.getRank(keyHash));
+    return containsRank(getRank(keyHash));
   }
 
   boolean containsRank(long rank) {

@@ -33,7 +33,9 @@ final class OverlayTest {
           byte[] key = createKey(commonLength);
           byte[] value = new byte[random.nextInt(150)];
           random.nextBytes(value);
-          assertThat(overlay.get(KeyBatch.of(key), 0)).isEqualTo(expected.put(key, value));
+          int offset = overlay.findOffset(KeyBatch.of(key), 0);
+          assertThat(offset == 0 ? null : overlay.getValue(offset))
+              .isEqualTo(expected.put(key, value));
           put(overlay, key, value);
         }
         List<byte[]> keys = new ArrayList<>();

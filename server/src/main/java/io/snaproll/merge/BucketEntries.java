@@ -1,0 +1,82 @@
+package io.snaproll.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import io.snaproll.lake.Snapshot;
+import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.Overlay;
+import io.snaproll.merge.index.RankRange;
+import java.io.IOException;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current entries of one bucket. New ones stay in a heap overlay, because the index must not
+ * get ahead of the durable change log. One thread at a time uses it; another may run {@link
+ * #writeSealedOverlay} meanwhile.
+ */
+final class BucketEntries {
+  private final KeyIndex index;
+  private long diskReadCount;
+  private Overlay overlay = new Overlay();
+
+  /** The last sealed overlay if it is small enough to be kept for its arrays. */
+  private @Nullable Overlay reusableOverlay;
+
+  /** The previous overlay, until the index has its rows. */
+  private volatile @Nullable Overlay sealedOverlay;
+
+  BucketEntries(KeyIndex index) {
+    this.index = index;
+  }
+
+  Overlay getOverlay() {
+    return overlay;
+  }
+
+  long getDiskReadCount() {
+    return diskReadCount;
+  }
+
+  /** Returns the values of {@code count} keys, as {@link KeyIndex#getAll} sets them. */
+  byte[] @Nullable [] getAll(KeyBatch keys, int firstKeyIndex, int count) throws IOException {
+    byte[] @Nullable [] values = new byte[count][];
+    overlay.getAll(keys, firstKeyIndex, values);
+    Overlay sealed = sealedOverlay;
+    if (sealed != null) {
+      sealed.getAll(keys, firstKeyIndex, values);
+    }
+    diskReadCount += index.getAll(keys, firstKeyIndex, values);
+    return values;
+  }
+
+  byte @Nullable [] get(KeyBatch keys, int keyIndex) throws IOException {
+    return getAll(keys, keyIndex, 1)[0];
+  }
+
+  /** Like {@link KeyIndex#scan}. */
+  void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+    overlay.scan(range, consumer);
+    Overlay sealed = sealedOverlay;
+    if (sealed != null) {
+      sealed.scan(range, consumer);
+    }
+    index.scan(range, consumer);
+  }
+
+  /** Starts a new overlay. The previous sealed one must have been written. */
+  void sealOverlay(Snapshot latest, long maxReusedBytes) {
+    HistoryAnchor.write(latest, overlay);
+    Overlay empty = reusableOverlay == null ? new Overlay() : reusableOverlay.recycle();
+    sealedOverlay = overlay;
+    reusableOverlay = overlay.estimateSizeBytes() <= maxReusedBytes ? overlay : null;
+    overlay = empty;
+  }
+
+  /** Moves the overlay that was sealed at {@code snapshotId} into the index. */
+  void writeSealedOverlay(long snapshotId) throws IOException {
+    index.write(snapshotId, requireNonNull(sealedOverlay));
+    sealedOverlay = null;
+  }
+}

@@ -1,0 +1,26 @@
+package io.snaproll.merge;
+
+import io.snaproll.lake.LakeConfig;
+import io.snaproll.runtime.Environment;
+
+/**
+ * The sizes of the write path's buffers. They shrink with a heap below 3 GiB, of which they take an
+ * eighth when all are full. No result depends on them.
+ *
+ * @param replicaBytes bounds a bucket's overlay, its sealed overlay and the durable part of its
+ *     tail, each
+ * @param subscriptionBytes the changes of one bucket that a subscription has not returned
+ * @param prefetchBytes the events that one pipeline has read and not begun to merge
+ */
+record BufferLimits(long replicaBytes, long subscriptionBytes, long prefetchBytes) {
+  private static final long MAX_SCALED_HEAP_BYTES = 3L << 30;
+  private static final long MAX_REPLICA_BYTES = 8L << 20;
+
+  static BufferLimits of(Environment environment, LakeConfig config) {
+    long heapBytes = Math.min(MAX_SCALED_HEAP_BYTES, environment.heapBytes());
+    return new BufferLimits(
+        Math.min(MAX_REPLICA_BYTES, heapBytes / 32 / config.bucketCount()),
+        heapBytes / 64 / config.bucketCount(),
+        heapBytes / 64);
+  }
+}

@@ -1,0 +1,149 @@
+package io.snaproll.merge;
+
+import io.snaproll.common.ByteWriter;
+import io.snaproll.merge.SnapshotEvents.BucketEvents;
+import io.snaproll.merge.index.Overlay;
+import io.snaproll.schema.RowBatch;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Applies the version rule to one bucket's events of one snapshot: the highest version wins;
+ * between equal versions a delete wins, and otherwise the later event. It first stores the winners
+ * and retracts the rows that they replace, then adds the rows that are still current, and then runs
+ * the backfill steps. So a row that the same snapshot replaces reaches no view. It can yield after
+ * any row. One thread at a time uses it.
+ */
+final class SnapshotMerge {
+  /** What the snapshots of one merge share. */
+  record Context(
+      Overlay overlay,
+      StoredValues storedValues,
+      ChunkWriter chunks,
+      List<RowCodec> codecsByTableId,
+      LongAdder staleEventCount) {}
+
+  private enum Phase {
+    STORING,
+    ADDING,
+    BACKFILLING
+  }
+
+  private final Context context;
+  private final Overlay overlay;
+  private final ChunkWriter chunks;
+  private final ViewProjector views;
+  private final List<BucketEvents> batches;
+  private final int firstOverlayOffset;
+
+  /** For each event of the snapshot, the overlay offset of the row that it stored, or 0. */
+  private final int[] rowOffsets;
+
+  private boolean hasReplacedOwnRow;
+  private Phase phase = Phase.STORING;
+  private int batchIndex;
+  private int eventIndex;
+  private int eventOrdinal;
+
+  SnapshotMerge(Context context, ViewProjector views, List<BucketEvents> batches) {
+    this.context = context;
+    this.views = views;
+    this.batches = batches;
+    overlay = context.overlay();
+    chunks = context.chunks();
+    firstOverlayOffset = overlay.getEndOffset();
+    int eventCount = 0;
+    for (BucketEvents events : batches) {
+      eventCount += events.keys().size();
+    }
+    rowOffsets = new int[eventCount];
+  }
+
+  /**
+   * Continues until {@link ChunkWriter#shouldYield}, and returns whether the snapshot is merged.
+   */
+  boolean resume() throws IOException {
+    while (phase != Phase.BACKFILLING) {
+      if (!visitEvents()) {
+        return false;
+      }
+      phase = phase == Phase.STORING ? Phase.ADDING : Phase.BACKFILLING;
+      batchIndex = 0;
+      eventOrdinal = 0;
+    }
+    if (!views.resumeBackfills(context.codecsByTableId(), chunks)) {
+      return false;
+    }
+    views.saveOverflows();
+    chunks.finishSnapshot();
+    return true;
+  }
+
+  private boolean visitEvents() throws IOException {
+    for (; batchIndex < batches.size(); batchIndex++, eventIndex = 0) {
+      BucketEvents events = batches.get(batchIndex);
+      for (; eventIndex < events.keys().size(); eventIndex++, eventOrdinal++) {
+        if (chunks.shouldYield()) {
+          return false;
+        }
+        if (phase == Phase.STORING) {
+          storeEvent(events);
+        } else {
+          addRow(events);
+        }
+      }
+    }
+    return true;
+  }
+
+  private void storeEvent(BucketEvents events) throws IOException {
+    context.storedValues().moveToNextKey();
+    int oldOffset = overlay.findOffset(events.keys(), eventIndex);
+    byte[] oldValue =
+        oldOffset != 0 ? overlay.getValue(oldOffset) : context.storedValues().getValue();
+    RowBatch rows = events.rows();
+    int rowIndex = events.rowIndexes().getInt(eventIndex);
+    if (oldValue != null) {
+      chunks.recordInput(oldValue.length);
+      if (isStale(rows, rowIndex, oldValue)) {
+        context.staleEventCount().increment();
+        return;
+      }
+    }
+    RowCodec codec = context.codecsByTableId().get(rows.table().id());
+    ByteWriter newValue = codec.encode(rows, rowIndex, overlay);
+    if (oldValue != null) {
+      if (Arrays.equals(oldValue, 0, oldValue.length, newValue.array(), 0, newValue.size())) {
+        return;
+      }
+      if (oldOffset >= firstOverlayOffset) {
+        hasReplacedOwnRow = true;
+      } else if (!RowCodec.isTombstone(oldValue)) {
+        long keyHash = events.keys().getHash(eventIndex);
+        views.appendChanges(codec.decode(oldValue, rows, rowIndex), 0, keyHash, true, chunks);
+      }
+    }
+    if (!rows.isDeleted(rowIndex)) {
+      rowOffsets[eventOrdinal] = overlay.getEndOffset();
+    }
+    overlay.put(events.keys(), eventIndex, newValue);
+  }
+
+  private void addRow(BucketEvents events) {
+    int offset = rowOffsets[eventOrdinal];
+    if (offset != 0
+        && (!hasReplacedOwnRow || overlay.findOffset(events.keys(), eventIndex) == offset)) {
+      int rowIndex = events.rowIndexes().getInt(eventIndex);
+      views.appendChanges(
+          events.rows(), rowIndex, events.keys().getHash(eventIndex), false, chunks);
+    }
+  }
+
+  private static boolean isStale(RowBatch rows, int rowIndex, byte[] oldValue) {
+    long version = rows.getLong(rows.table().versionColumnIndex(), rowIndex);
+    long oldVersion = RowCodec.getVersion(oldValue);
+    return version < oldVersion || (version == oldVersion && RowCodec.isTombstone(oldValue));
+  }
+}
