@@ -7,6 +7,7 @@ import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Pack;
+import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.Table;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
@@ -107,18 +108,21 @@ final class MetadataWriter {
 
   /** Each Iceberg snapshot has a lake snapshot's id, and adds the files that start up to it. */
   private void commitSnapshots(
-      MemoryTableOperations operations, Publication publication, List<Pack> packs) {
+      MemoryTableOperations operations, Publication publication, List<Pack> packs)
+      throws IOException {
     BaseTable icebergTable = new BaseTable(operations, table.name(), _ -> {});
     NavigableSet<Long> snapshotIds = new TreeSet<>(List.of(publication.snapshotId()));
     publication.tags().forEach(tag -> snapshotIds.add(tag.snapshotId()));
     int packIndex = 0;
     for (long snapshotId : snapshotIds) {
+      Interrupts.checkNotInterrupted();
       operations.setNextSnapshotId(snapshotId);
       AppendFiles append =
           icebergTable.newFastAppend().scanManifestsWith(MoreExecutors.newDirectExecutorService());
       for (;
           packIndex < packs.size() && packs.get(packIndex).firstSnapshotId() <= snapshotId;
           packIndex++) {
+        Interrupts.checkNotInterrupted();
         Pack pack = packs.get(packIndex);
         pack.files().stream()
             .filter(file -> file.tableId() == table.id())

@@ -83,9 +83,13 @@ public final class Maintenance {
     void run() throws IOException;
   }
 
-  /** Runs {@code task} in each interval in which this node leads. */
+  /**
+   * Runs {@code task} in each interval in which this node leads. It has normal priority, because a
+   * library's code has no interrupt checks, and a starved thread would outlast a shutdown.
+   */
   public void startTask(String jobName, StoreTask task) {
-    repeat(jobName, intervalMillis, toJob(task));
+    Executor executor = environment.createExecutor("maintenance-" + jobName, 1);
+    repeat(jobName, executor, intervalMillis, toJob(task));
   }
 
   private static Job toJob(StoreTask task) {

@@ -11,6 +11,7 @@ import io.snaproll.lake.Outcome;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.runtime.Interrupts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +115,7 @@ final class Packer implements Job {
       PackWriter writer = new PackWriter(cluster.lake());
       for (Snapshot snapshot : snapshots) {
         for (CommittedFile file : snapshot.files()) {
+          Interrupts.checkNotInterrupted();
           writer.append(snapshot.id(), requireNonNull(fetchedFiles.remove(file)).decode());
         }
       }

@@ -5,6 +5,7 @@ import com.google.common.reflect.Reflection;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.snaproll.runtime.Interrupts;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -16,6 +17,7 @@ import java.util.Map;
 /**
  * Times each operation of a store and counts its failures. An operation is a method of {@link
  * ObjectStore} that declares IOException; a proxy covers them all, at a cost far below that of I/O.
+ * None starts on an interrupted thread, because the JDK reads whole files uninterruptibly.
  */
 final class MeteredStore {
   private MeteredStore() {}
@@ -50,6 +52,9 @@ final class MeteredStore {
         ObjectStore.class,
         (_, method, arguments) -> {
           String operation = operationsByMethod.get(method);
+          if (operation != null) {
+            Interrupts.checkNotInterrupted();
+          }
           try (var _ = operation == null ? null : durations.labelValues(operation).startTimer()) {
             return method.invoke(store, arguments);
           } catch (InvocationTargetException e) {

@@ -3,7 +3,6 @@ package io.snaproll.server;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.util.ResourceLeakDetector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.Cluster;
@@ -16,6 +15,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeService;
 import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.runtime.Logging;
+import io.snaproll.runtime.ShutdownHook;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
@@ -23,8 +23,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,16 +46,18 @@ public final class NodeProcess {
     lake.store().checkConditionalWrites();
     MaintenanceSchedule schedule = MaintenanceSchedule.load();
     Files.createDirectories(options.dataDirectory());
-    CountDownLatch stopped = new CountDownLatch(1);
+    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
     try (FileChannel lock =
         FileChannel.open(options.dataDirectory().resolve("lock"), CREATE, WRITE)) {
       if (lock.tryLock() == null) {
         throw new IOException("--data-dir " + options.dataDirectory() + " is in use by a node");
       }
       serve(options, lake, registry, schedule, stopped);
-    } finally {
-      stopped.countDown();
+    } catch (Throwable e) {
+      stopped.completeExceptionally(e);
+      throw e;
     }
+    stopped.complete(true);
   }
 
   private static void serve(
@@ -64,7 +65,7 @@ public final class NodeProcess {
       Lake lake,
       PrometheusRegistry registry,
       MaintenanceSchedule schedule,
-      CountDownLatch stopped)
+      CompletableFuture<?> stopped)
       throws IOException, InterruptedException {
     SystemEnvironment environment = new SystemEnvironment(NodeProcess::halt);
     ListenerSettings listener = options.listener();
@@ -123,15 +124,13 @@ public final class NodeProcess {
             .addKeyValue("roles", self.roles())
             .addKeyValue("version", NodeProcess.class.getPackage().getImplementationVersion())
             .log("Listening");
-        AtomicBoolean drained = new AtomicBoolean();
-        awaitSignal(stopped, drained);
+        ShutdownHook.awaitSignal(stopped, DRAIN_TIMEOUT.plus(CLOSE_TIMEOUT));
         LOG.info("Shutting down");
         if (kafka != null) {
           kafka.close();
         }
         node.beginShutdown();
         server.drain(DRAIN_TIMEOUT);
-        drained.set(true);
       }
     }
     node.findMerge().ifPresent(MergeService::close);
@@ -150,22 +149,6 @@ public final class NodeProcess {
             node.getKafkaStatistics());
     kafka.start(node::isReady);
     return kafka;
-  }
-
-  /** After the drain only background work is left, which survives being cut off as in a crash. */
-  private static void awaitSignal(CountDownLatch stopped, AtomicBoolean drained)
-      throws InterruptedException {
-    CountDownLatch signalled = new CountDownLatch(1);
-    Runnable hook =
-        () -> {
-          signalled.countDown();
-          if (!Uninterruptibles.awaitUninterruptibly(stopped, DRAIN_TIMEOUT.plus(CLOSE_TIMEOUT))) {
-            LOG.warn("Exiting before every thread has stopped");
-          }
-          Runtime.getRuntime().halt(drained.get() ? 0 : 1);
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(hook, "shutdown"));
-    signalled.await();
   }
 
   /** A node whose invariants may be broken must not answer another query. */

@@ -23,17 +23,11 @@ public final class Launcher {
   public static final Path MARKETPLACE_SCHEMA = ROOT_DIRECTORY.resolve("examples/marketplace.sql");
   public static final String TOKEN_VARIABLE = "SNAPROLL_TOKEN";
 
-  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
-
-  /**
-   * Keeps dozens of concurrent JVMs within one machine's memory and thread limits. With under 4
-   * processors, profiling and optimizing would take most of the time of a test's short-lived JVMs.
-   */
+  /** Keeps dozens of concurrent JVMs within one machine's memory and thread limits. */
   public static final List<String> SMALL_JVM_OPTIONS =
       List.of(
           "-Xmx1g",
-          "-XX:ActiveProcessorCount=" + Math.min(4, PROCESSOR_COUNT),
-          "-XX:TieredStopAtLevel=" + (PROCESSOR_COUNT < 4 ? 1 : 4));
+          "-XX:ActiveProcessorCount=" + Math.min(4, Runtime.getRuntime().availableProcessors()));
 
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(30);
 

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * the client.
  */
 public final class Node implements Endpoint, AutoCloseable {
-  private static final int MIN_UNSATURATED_PROCESSOR_COUNT = 3;
-
   private final String id;
   private final String roles;
   private final Path dataDirectory;
@@ -91,19 +89,14 @@ public final class Node implements Endpoint, AutoCloseable {
     getProcess().destroyForcibly().onExit().join();
   }
 
-  /** Sends SIGTERM and returns the exit code. Fails if a thread did not stop, unless it starved. */
+  /** Sends SIGTERM and returns the exit code. */
   public int terminateProcess() {
     getProcess().destroy();
     Waiting.waitUntil("node=" + id + " exits after SIGTERM", () -> !getProcess().isAlive());
-    if (Runtime.getRuntime().availableProcessors() >= MIN_UNSATURATED_PROCESSOR_COUNT
-        && readLog().contains("Exiting before every thread has stopped")) {
-      throw new IllegalStateException(
-          "a thread of node=%s did not stop; see %s".formatted(id, logFile));
-    }
     return getProcess().exitValue();
   }
 
-  private String readLog() {
+  public String readLog() {
     try {
       return Files.readString(logFile);
     } catch (IOException e) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ElasticityTest {
   private static final int EVENT_RATE = Integer.getInteger("snaproll.elasticity.events", 2_000);
   private static final int QUERY_RATE = Integer.getInteger("snaproll.elasticity.queries", 200);
-  private static final int SNAPSHOTS_PER_STEP = 50;
+  private static final int SNAPSHOTS_PER_STEP = 100;
 
   @ParameterizedTest(name = "replicas={0}, roles={1}")
   @CsvSource(
