@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.ingest.AdmissionWindow.Lag;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
@@ -11,67 +12,64 @@ import io.snaproll.lake.Snapshot;
 import java.util.List;
 
 /**
- * Limits the rows that are committed but not visible to a window: those that serving applies in
- * {@link #TARGET_LAG_MILLIS} at its recent rate. The slowest replica sets the pace, because a read
- * waits there for a snapshot that its session saw elsewhere. The ingest executor owns it.
+ * Measures the events that are committed but not visible, for an {@link AdmissionWindow}. The
+ * slowest replica sets the pace, because a read waits there for a snapshot that its session saw
+ * elsewhere. The ingest executor owns it.
  */
 final class VisibilityLag {
-  private static final long MIN_WINDOW_ROW_COUNT = 50_000;
-  private static final long TARGET_LAG_MILLIS = 250;
-  private static final long RATE_INTERVAL_MILLIS = 500;
-
   /** A replica that is further behind the most advanced one is recovering, and sets no pace. */
   private static final long MAX_REPLICA_DELAY_MILLIS = 2_000;
 
   private final Cluster cluster;
-  private long windowRowCount = MIN_WINDOW_ROW_COUNT;
-  private long sampleMillis;
-  private long sampleVisibleRowCount = Long.MAX_VALUE;
+  private final AdmissionWindow window;
   private long laggingSnapshotId = -1;
   private long laggingSinceMillis;
 
   VisibilityLag(Cluster cluster) {
     this.cluster = cluster;
-    sampleMillis = cluster.environment().monotonicMillis();
+    window = new AdmissionWindow(cluster.environment().monotonicMillis());
   }
 
   long getWindowRowCount() {
-    return windowRowCount;
+    return window.getMaxWaitingRowCount() / 2;
   }
 
-  /**
-   * Returns how many more rows fit the window; negative if it is exceeded. One large request is not
-   * overload, so the largest file does not count, and a quarter as many rows may queue behind it.
-   */
+  /** Returns how many more rows fit the window; negative if it is exceeded. */
   long computeFreeRowCount() {
     LakeState state = cluster.state();
     Snapshot latest = state.getLatest();
-    long visibleId = findVisibleSnapshotId(state, latest.id());
-    long lagRowCount = visibleId == latest.id() ? 0 : countRowsAfter(state, visibleId);
-    updateWindow(latest.totalRowCount() - lagRowCount);
-    long largestRowCount =
-        lagRowCount > windowRowCount / 2 ? findLargestFileRowCount(state, visibleId) : 0;
-    return windowRowCount + largestRowCount + largestRowCount / 4 - lagRowCount;
+    Lag lag = measureLag(state, latest);
+    return window.computeFreeRowCount(
+        cluster.environment().monotonicMillis(), latest.totalRowCount(), lag);
   }
 
-  private void updateWindow(long visibleRowCount) {
-    long elapsedMillis = cluster.environment().monotonicMillis() - sampleMillis;
-    if (elapsedMillis >= RATE_INTERVAL_MILLIS) {
-      long appliedRowCount = Math.max(0, visibleRowCount - sampleVisibleRowCount);
-      windowRowCount =
-          Math.max(MIN_WINDOW_ROW_COUNT, appliedRowCount * TARGET_LAG_MILLIS / elapsedMillis);
-      sampleMillis += elapsedMillis;
-      sampleVisibleRowCount = visibleRowCount;
-    }
-  }
-
-  /** A shard without a live replica does not count: events are saved while serving is down. */
-  private long findVisibleSnapshotId(LakeState state, long latestId) {
+  private Lag measureLag(LakeState state, Snapshot latest) {
     List<ServeProgress> progresses =
         state.getMembership().listMembers(Member.Role.SERVE).stream()
             .map(cluster.peers()::getServeProgress)
             .filter(progress -> progress.snapshotId() >= 0)
             .toList();
+    long completeId = findCompleteSnapshotId(progresses, latest.id());
+    long visibleId = findVisibleSnapshotId(state, progresses, completeId);
+    long rowCount = countRowsAfter(state, visibleId, latest);
+    if (rowCount == 0) {
+      return Lag.NONE;
+    }
+    return new Lag(
+        rowCount,
+        rowCount - countRowsAfter(state, completeId, latest),
+        findLargestFileRowCount(state, visibleId),
+        measureAgeMillis(visibleId));
+  }
+
+  /** The age stops growing while the lake is unreachable, so a write fails with that cause. */
+  private long measureAgeMillis(long visibleId) {
+    return cluster.log().getStalenessMillis(visibleId)
+        - cluster.log().getStalenessMillis(Long.MAX_VALUE);
+  }
+
+  /** A shard without a live replica does not count: events are saved while serving is down. */
+  private long findCompleteSnapshotId(List<ServeProgress> progresses, long latestId) {
     long completeId = latestId;
     for (int shardId = 0; shardId < cluster.lake().config().shardCount(); shardId++) {
       long bestId = -1;
@@ -84,6 +82,11 @@ final class VisibilityLag {
         completeId = Math.min(completeId, bestId);
       }
     }
+    return completeId;
+  }
+
+  private long findVisibleSnapshotId(
+      LakeState state, List<ServeProgress> progresses, long completeId) {
     long visibleId = completeId;
     for (ServeProgress progress : progresses) {
       long snapshotId = progress.snapshotId();
@@ -126,7 +129,10 @@ final class VisibilityLag {
   }
 
   /** Snapshots that the state no longer lists are counted by whole packs. */
-  private static long countRowsAfter(LakeState state, long snapshotId) {
+  private static long countRowsAfter(LakeState state, long snapshotId, Snapshot latest) {
+    if (snapshotId == latest.id()) {
+      return 0;
+    }
     long packedRowCount = 0;
     long nextId = snapshotId + 1;
     Snapshot next;
@@ -137,6 +143,6 @@ final class VisibilityLag {
     }
     return packedRowCount
         + next.files().stream().mapToLong(file -> file.file().rowCount()).sum()
-        + (state.getLatest().totalRowCount() - next.totalRowCount());
+        + (latest.totalRowCount() - next.totalRowCount());
   }
 }
