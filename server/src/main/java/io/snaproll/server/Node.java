@@ -14,6 +14,7 @@ import io.snaproll.merge.MergeService;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.serve.BackfillDriver;
+import io.snaproll.serve.SchemaRetry;
 import io.snaproll.serve.ServeService;
 import io.snaproll.serve.ShardCheckpoints;
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class Node {
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
   private final QuerySample querySample;
+  private final SchemaRetry schemaRetry;
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
   private volatile boolean ready;
@@ -48,6 +50,7 @@ public final class Node {
         hasRole(Role.MERGE) ? new MergeService(cluster, keyIndexFactory, checkpointMillis) : null;
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, checkpointMillis) : null;
     querySample = new QuerySample(cluster);
+    schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     startupGate = new StartupGate(cluster);
     maintenance =
         new Maintenance(
@@ -73,6 +76,10 @@ public final class Node {
 
   KafkaStatistics getKafkaStatistics() {
     return kafkaStatistics;
+  }
+
+  public SchemaRetry getSchemaRetry() {
+    return schemaRetry;
   }
 
   Maintenance getMaintenance() {

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member.Role;
-import io.snaproll.server.MaintenanceSchedule;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,12 +19,16 @@ class ClusterSizeTest {
   private static final int WRITES_PER_SECOND = 150;
   private static final int MEASURED_SECONDS = 2;
 
+  private final Scheduler scheduler = new Scheduler(1, false);
+
+  @AutoClose
+  private final Simulation simulation =
+      new Simulation(scheduler, Scenario.createFaultFree(LakeConfig.ALL_REPLICAS, 12, 60_000));
+
   @ParameterizedTest(name = "{0} nodes with all roles, {1} that ingest and merge, {2} that serve")
   @CsvSource({"3, 0, 0, 1500", "0, 3, 4, 2000", "0, 3, 32, 7000", "64, 0, 0, 11000"})
   void boundsTheTrafficOfEachNode(
       int fullNodeCount, int mergeNodeCount, int serveNodeCount, int maxMessageRate) {
-    Scheduler scheduler = new Scheduler(1, false);
-    Simulation simulation = new Simulation(scheduler, createScenario());
     addMachines(simulation, fullNodeCount, Role.values());
     addMachines(simulation, mergeNodeCount, Role.INGEST, Role.MERGE);
     addMachines(simulation, serveNodeCount, Role.SERVE);
@@ -49,14 +53,6 @@ class ClusterSizeTest {
     assertThat(simulation.machines).allMatch(Machine::isReady);
     assertThat(messageRates.getMax()).isLessThan(maxMessageRate);
     assertThat(listingRates.getSum() - commitRate).isLessThan(10 + simulation.machines.size());
-  }
-
-  private static Scenario createScenario() {
-    LakeConfig config =
-        new LakeConfig(
-            "size", 0, EventModel.DEFINITION, 8, LakeConfig.ALL_REPLICAS, 12, 60_000, 0, "UTC", 2);
-    MaintenanceSchedule schedule = new MaintenanceSchedule(10_000, 30_000);
-    return new Scenario(config, schedule, 0, false, 4, 0, 0, 0, 0, 40, 300, 0, 0, 200, 0, 0);
   }
 
   private static void addMachines(Simulation simulation, int count, Role... roles) {

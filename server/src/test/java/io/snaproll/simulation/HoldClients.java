@@ -9,7 +9,6 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -164,14 +163,6 @@ final class HoldClients {
   }
 
   private void propose(Command command, Consumer<Outcome> callback) {
-    scheduler
-        .drawElement(simulation.machines)
-        .<Outcome>call(
-            (node, _) -> {
-              CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-              node.getCluster().proposer().propose(command, outcome::complete);
-              return outcome;
-            },
-            (outcome, _) -> callback.accept(outcome));
+    scheduler.drawElement(simulation.machines).propose(command, callback);
   }
 }

@@ -13,8 +13,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
-import io.snaproll.merge.index.MemoryKeyIndexFactory;
-import io.snaproll.merge.index.MemoryKeyIndexFactory.Disk;
+import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.server.Node;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,12 +31,16 @@ final class Machine {
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
   private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
 
+  private record WriteStall(String keyPrefix, long durationMicros) {}
+
   private final Simulation simulation;
   private final Scheduler scheduler;
   private final String nodeId;
   private final List<Member.Role> roles;
-  private final List<Disk> disks = new ArrayList<>(List.of(new Disk()));
-  private Disk disk = disks.getFirst();
+  private final List<Disk> disks = new ArrayList<>();
+  private Disk disk;
+  private KeyIndexFactory indexFactory;
+  private WriteStall writeStall;
   private int port;
   private long startMicros;
   private long clockErrorMillis;
@@ -55,6 +58,7 @@ final class Machine {
     scheduler = simulation.scheduler;
     nodeId = "n" + index;
     port = (index + 1) * PORTS_PER_MACHINE;
+    addDisk();
   }
 
   String getNodeId() {
@@ -74,6 +78,15 @@ final class Machine {
     return ready;
   }
 
+  Cluster getCluster() {
+    return node.getCluster();
+  }
+
+  /** Returns the snapshot that the node reports to its peers, or -1. */
+  long getServedSnapshotId() {
+    return getCluster().peers().getServeProgress(getCluster().self()).snapshotId();
+  }
+
   long getStartMicros() {
     return startMicros;
   }
@@ -89,9 +102,8 @@ final class Machine {
     ready = node != null && node.isReady();
     if (ready) {
       scheduler.check(!isDrained(), "%s is ready although it is drained", nodeId);
-      Cluster cluster = node.getCluster();
-      long servedId = cluster.peers().getServeProgress(cluster.self()).snapshotId();
-      long snapshotId = servedId >= 0 ? servedId : cluster.state().getLatest().id();
+      long servedId = getServedSnapshotId();
+      long snapshotId = servedId >= 0 ? servedId : getCluster().state().getLatest().id();
       long stalenessMillis = simulation.history.getStalenessMillis(snapshotId);
       scheduler.check(
           stalenessMillis <= maxStalenessMillis,
@@ -104,11 +116,17 @@ final class Machine {
 
   /** Starts a process unless one runs. */
   void start() {
+    start(scheduler.random().nextLong(-1L << 40, 1L << 40));
+  }
+
+  void start(long monotonicOriginMillis) {
     if (process != null) {
       return;
     }
     scheduler.trace("%s starts as %s on port %d", nodeId, roles, port);
-    process = new SimulatedProcess(scheduler, simulation.scenario, nodeId, () -> clockErrorMillis);
+    process =
+        new SimulatedProcess(
+            scheduler, simulation.scenario, nodeId, monotonicOriginMillis, () -> clockErrorMillis);
     startMicros = scheduler.getNowMicros();
     eventLoop = process.createExecutor("http", 1);
     SimulatedProcess started = process;
@@ -122,6 +140,9 @@ final class Machine {
       process = null;
       node = null;
     }
+    if (indexFactory != null) {
+      indexFactory.close();
+    }
   }
 
   /** Announces a shutdown, as SIGTERM does before the process exits. */
@@ -129,6 +150,17 @@ final class Machine {
     if (node != null) {
       eventLoop.execute(node::beginShutdown);
     }
+  }
+
+  /** Passes the outcome to {@code callback}; null if no node runs. */
+  void propose(Command command, Consumer<Outcome> callback) {
+    this.<Outcome>call(
+        (target, _) -> {
+          CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+          target.getCluster().proposer().propose(command, outcome::complete);
+          return outcome;
+        },
+        (outcome, _) -> callback.accept(outcome));
   }
 
   void requestDrain() {
@@ -160,15 +192,20 @@ final class Machine {
     }
   }
 
+  void slowDownExecutor(String executorName, long delayMicros) {
+    process.slowDownExecutor(executorName, delayMicros);
+  }
+
+  void stallNextWrite(String keyPrefix, long durationMicros) {
+    writeStall = new WriteStall(keyPrefix, durationMicros);
+  }
+
   /** Chooses the disk and the port of the next process: the same, earlier or new ones. */
   void drawRestartState() {
     switch (scheduler.random().nextInt(6)) {
-      case 0 -> {
-        disk = new Disk();
-        disks.add(disk);
-      }
+      case 0 -> addDisk();
       case 1 -> disk = scheduler.drawElement(disks);
-      case 2, 3 -> disk.loseUnsyncedWrites();
+      case 2, 3 -> disk.deleteFiles(0.3);
       default -> {}
     }
     scheduler.trace("%s will use disk %d", nodeId, disks.indexOf(disk));
@@ -178,7 +215,7 @@ final class Machine {
   }
 
   void corruptDisk() {
-    disk.corrupt();
+    disk.corruptFiles(scheduler.drawChance(0.5) ? 1 : 0.3);
   }
 
   void setClockErrorMillis(long errorMillis) {
@@ -210,6 +247,11 @@ final class Machine {
                     scheduler.schedule(1, () -> callback.accept(result, toRefusal(failure))));
   }
 
+  private void addDisk() {
+    disk = simulation.createDisk();
+    disks.add(disk);
+  }
+
   private RequestException toRefusal(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     RequestException refusal = cause == null ? null : RequestException.from(cause);
@@ -231,7 +273,8 @@ final class Machine {
       observedState = cluster.state();
       observeState(cluster);
       cluster.log().addListener(() -> observeState(cluster));
-      Node created = new Node(cluster, new MemoryKeyIndexFactory(disk, lake), scenario.schedule());
+      indexFactory = new SimulatedKeyIndexFactory(scheduler, disk, lake);
+      Node created = new Node(cluster, indexFactory, scenario.schedule());
       created.start();
       node = created;
     } catch (CorruptDataException e) {
@@ -253,6 +296,11 @@ final class Machine {
 
   private void interceptStore(SimulatedStore.Step step, String key) throws IOException {
     logListingCount += key.equals("boundary/") ? 1 : 0;
+    WriteStall stall = writeStall;
+    if (stall != null && step == SimulatedStore.Step.WRITE && key.startsWith(stall.keyPrefix())) {
+      writeStall = null;
+      process.sleep(stall.durationMicros());
+    }
     simulation.faults.fireStoreTrigger(this, step, key);
     if (scheduler.getNowMicros() < storeOutageEndMicros) {
       throw new IOException("the store is unreachable from " + nodeId);

@@ -8,11 +8,13 @@ import io.netty.buffer.Unpooled;
 import io.snaproll.access.Caller;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
 import io.snaproll.schema.View;
 import io.snaproll.serve.Answer;
 import io.snaproll.serve.ServeService;
+import io.snaproll.server.Node;
 import io.snaproll.simulation.EventModel.Question;
 import io.snaproll.simulation.HoldClients.Grant;
 import java.util.List;
@@ -98,10 +100,11 @@ final class ReadClients {
   /** Sends {@code request}, checks the reply and passes it to {@code callback}. */
   void send(Machine machine, Request request, BiConsumer<Answer, RequestException> callback) {
     long sendMicros = scheduler.getNowMicros();
+    long sendSnapshotId = simulation.history.getLatestSnapshotId();
     long startMicros = machine.getStartMicros();
     machine.checkReadiness();
     machine.<Answer>call(
-        (node, eventLoop) -> read(node.getServe(), request, new HedgeCounter(eventLoop)),
+        (node, eventLoop) -> read(node, request, new HedgeCounter(eventLoop)),
         (answer, refusal) -> {
           scheduler.trace(
               "%s answers %s: %s",
@@ -117,7 +120,7 @@ final class ReadClients {
                 machine.getNodeId(),
                 answer.snapshotId());
           } else {
-            checkRefusal(request, sendMicros, refusal);
+            checkRefusal(request, sendMicros, sendSnapshotId, refusal);
           }
           callback.accept(answer, refusal);
         });
@@ -133,8 +136,13 @@ final class ReadClients {
     return new Question(viewName, sellerId, grouping != 0, grouping != 1);
   }
 
-  private CompletableFuture<Answer> read(ServeService serve, Request request, HedgeCounter loop) {
+  private CompletableFuture<Answer> read(Node node, Request request, HedgeCounter loop) {
+    ServeService serve = node.getServe();
+    return node.getSchemaRetry().run(loop, () -> parseAndRead(serve, request, loop));
+  }
 
+  private CompletableFuture<Answer> parseAndRead(
+      ServeService serve, Request request, Executor loop) {
     List<Query> queries =
         request.formatQueries().stream().map(text -> serve.parse(Caller.LOCAL, text)).toList();
     return CompletableFuture.completedFuture(queries.getFirst().options())
@@ -207,14 +215,17 @@ final class ReadClients {
         request);
   }
 
-  private void checkRefusal(Request request, long sendMicros, RequestException refusal) {
+  private void checkRefusal(
+      Request request, long sendMicros, long sendSnapshotId, RequestException refusal) {
     boolean isAllowed =
         switch (refusal.code()) {
           case UNAVAILABLE, OVERLOADED -> true;
           case NOT_FOUND ->
               refusal.detail().startsWith("view=")
-                  ? EventModel.VIEW_NAMES.stream()
-                      .noneMatch(name -> refusal.detail().startsWith("view=" + name))
+                  ? request.questions().stream()
+                      .map(Question::viewName)
+                      .filter(name -> refusal.detail().startsWith("view=" + name + " "))
+                      .anyMatch(name -> wasViewMissing(name, request.snapshotId(), sendSnapshotId))
                   : request.tag() != null && request.tag().deleted;
           case SNAPSHOT_EXPIRED -> {
             if (request.snapshotId() != null) {
@@ -225,6 +236,21 @@ final class ReadClients {
           default -> false;
         };
     scheduler.check(isAllowed, "%s got %s: %s", request, refusal.code(), refusal.detail());
+  }
+
+  /**
+   * Returns whether the view was absent at {@code sendSnapshotId}, the lake's newest snapshot when
+   * the request was sent, or was dropped since, or begins after {@code requestedSnapshotId}.
+   */
+  private boolean wasViewMissing(String name, Long requestedSnapshotId, long sendSnapshotId) {
+    scheduler.count(Coverage.MISSING_VIEW_REFUSAL);
+    SchemaCatalog.Versions schemas = simulation.history.getSchemas();
+    View view = schemas.findSchema(sendSnapshotId).findView(name).orElse(null);
+    if (view == null || schemas.getLatest().findView(view.id()).isEmpty()) {
+      return true;
+    }
+    return requestedSnapshotId != null
+        && requestedSnapshotId < schemas.history().getReadySnapshotId(view);
   }
 
   private static String formatRows(QueryResult result) {

@@ -67,6 +67,24 @@ record Scenario(
         scheduler.drawElement(List.of(0.0, 0.0005, 0.003)));
   }
 
+  /** Returns settings with 8 shards and no nodes, load or faults, which the caller adds. */
+  static Scenario createFaultFree(int replicaCount, int bucketCount, long retentionMillis) {
+    LakeConfig config =
+        new LakeConfig(
+            "simulation",
+            0,
+            EventModel.DEFINITION,
+            8,
+            replicaCount,
+            bucketCount,
+            retentionMillis,
+            0,
+            "UTC",
+            2);
+    MaintenanceSchedule schedule = new MaintenanceSchedule(10_000, 30_000);
+    return new Scenario(config, schedule, 0, false, 4, 0, 0, 0, 0, 40, 300, 0, 0, 200, 0, 0);
+  }
+
   long startTimeMillis() {
     return config.createTimeMillis();
   }

@@ -1,13 +1,11 @@
 package io.snaproll.simulation;
 
 import io.snaproll.lake.Command;
-import io.snaproll.lake.Outcome;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import io.snaproll.simulation.EventModel.ViewModel;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * An administrator who creates a table, adds columns, and creates, drops and replaces views whose
@@ -54,13 +52,8 @@ final class SchemaClients {
   private void send(Command change) {
     scheduler
         .drawElement(simulation.machines)
-        .<Outcome>call(
-            (node, _) -> {
-              CompletableFuture<Outcome> decided = new CompletableFuture<>();
-              node.getCluster().proposer().propose(change, decided::complete);
-              return decided;
-            },
-            (outcome, _) -> scheduler.trace("the schema change has the outcome %s", outcome));
+        .propose(
+            change, outcome -> scheduler.trace("the schema change has the outcome %s", outcome));
   }
 
   private String drawDdl(Schema base) {

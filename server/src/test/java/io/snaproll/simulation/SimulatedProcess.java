@@ -5,6 +5,8 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.runtime.Environment;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -17,22 +19,29 @@ import java.util.function.LongSupplier;
 final class SimulatedProcess implements Environment {
   private static final int MAX_DISPATCH_DELAY_MICROS = 100;
 
+  private record Task(String executorName, Coroutine coroutine) {}
+
   private final Scheduler scheduler;
   private final Scenario scenario;
   private final String name;
   private final LongSupplier clockErrorMillis;
   private final long monotonicOriginMillis;
-  private Coroutine runningTask;
+  private final Map<String, Long> delayMicrosByExecutorName = new HashMap<>();
+  private Task runningTask;
   private long pauseEndMicros;
   private boolean killed;
 
   SimulatedProcess(
-      Scheduler scheduler, Scenario scenario, String name, LongSupplier clockErrorMillis) {
+      Scheduler scheduler,
+      Scenario scenario,
+      String name,
+      long monotonicOriginMillis,
+      LongSupplier clockErrorMillis) {
     this.scheduler = scheduler;
     this.scenario = scenario;
     this.name = name;
     this.clockErrorMillis = clockErrorMillis;
-    monotonicOriginMillis = scheduler.random().nextLong(-1L << 40, 1L << 40);
+    this.monotonicOriginMillis = monotonicOriginMillis;
   }
 
   @Override
@@ -44,7 +53,7 @@ final class SimulatedProcess implements Environment {
 
   @Override
   public long monotonicMillis() {
-    preemptAtRandom();
+    preemptIfDue();
     return monotonicOriginMillis + scheduler.getNowMicros() / MILLISECOND;
   }
 
@@ -74,7 +83,7 @@ final class SimulatedProcess implements Environment {
 
   /** Suspends the calling task, which belongs to this process. */
   void sleep(long durationMicros) {
-    Coroutine task = runningTask;
+    Task task = runningTask;
     scheduleUnlessStopped(durationMicros, () -> run(task));
     Coroutine.suspend();
   }
@@ -84,13 +93,23 @@ final class SimulatedProcess implements Environment {
     pauseEndMicros = Math.max(pauseEndMicros, scheduler.getNowMicros() + durationMicros);
   }
 
+  /** Suspends the executor's tasks whenever they read a clock or submit a task. */
+  void slowDownExecutor(String executorName, long delayMicros) {
+    delayMicrosByExecutorName.put(executorName, delayMicros);
+  }
+
   void kill() {
     killed = true;
   }
 
-  private void preemptAtRandom() {
-    if (runningTask != null
-        && scheduler.drawChance(scenario.getFaultRate(scenario.preemptionRate(), scheduler))
+  private void preemptIfDue() {
+    if (runningTask == null) {
+      return;
+    }
+    Long delayMicros = delayMicrosByExecutorName.get(runningTask.executorName());
+    if (delayMicros != null && !Coroutine.mayHoldLock()) {
+      sleep(delayMicros);
+    } else if (scheduler.drawChance(scenario.getFaultRate(scenario.preemptionRate(), scheduler))
         && !Coroutine.mayHoldLock()) {
       scheduler.count(Coverage.PREEMPTION);
       sleep(scheduler.drawDuration(100, 3 * SECOND));
@@ -117,9 +136,9 @@ final class SimulatedProcess implements Environment {
     return scheduler.random().nextInt(1, MAX_DISPATCH_DELAY_MICROS);
   }
 
-  private void run(Coroutine task) {
+  private void run(Task task) {
     runningTask = task;
-    task.resume();
+    task.coroutine().resume();
     runningTask = null;
   }
 
@@ -137,14 +156,16 @@ final class SimulatedProcess implements Environment {
     public void execute(Runnable task) {
       queuedTasks.add(task);
       startNextTask();
-      preemptAtRandom();
+      preemptIfDue();
     }
 
     private void startNextTask() {
       if (idleThreadCount > 0 && !queuedTasks.isEmpty()) {
         idleThreadCount--;
         Runnable task = queuedTasks.remove();
-        scheduleUnlessStopped(drawDispatchDelay(), () -> run(new Coroutine(() -> runTask(task))));
+        scheduleUnlessStopped(
+            drawDispatchDelay(),
+            () -> run(new Task(executorName, new Coroutine(() -> runTask(task)))));
       }
     }
 

@@ -5,6 +5,7 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -100,13 +101,17 @@ final class SimulatedStore implements ObjectStore {
   }
 
   @Override
-  public void putFile(String key, Path source) {
-    storage.putFile(key, source);
+  public void putFile(String key, Path source) throws IOException {
+    put(key, Files.readAllBytes(source));
   }
 
   @Override
-  public boolean getFile(String key, Path target) {
-    return storage.getFile(key, target);
+  public boolean getFile(String key, Path target) throws IOException {
+    byte[] content = get(key);
+    if (content != null) {
+      Files.write(target, content);
+    }
+    return content != null;
   }
 
   private <T> T read(String key, Supplier<T> operation) throws IOException {

@@ -10,7 +10,7 @@ import java.util.Map;
  * One run: a cluster of production nodes under load and faults, followed by its recovery. It uses
  * only the calling thread and shares no mutable state, so runs can be parallel.
  */
-final class Simulation {
+final class Simulation implements AutoCloseable {
   private static final long HOLD_INTERVAL_MICROS = 2 * Scheduler.SECOND;
   private static final long SCHEMA_CHANGE_INTERVAL_MICROS = 2 * Scheduler.SECOND;
 
@@ -29,6 +29,7 @@ final class Simulation {
   final SchemaClients schemas;
   final FaultInjector faults;
   final List<Machine> machines = new ArrayList<>();
+  private final List<Disk> disks = new ArrayList<>();
 
   Simulation(Scheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -49,7 +50,21 @@ final class Simulation {
   /** Runs {@code seed}, and throws an AssertionError at the first violation. */
   static Result run(long seed, boolean printsTrace) {
     Scheduler scheduler = new Scheduler(seed, printsTrace);
-    return new Simulation(scheduler, Scenario.draw(scheduler)).run();
+    try (Simulation simulation = new Simulation(scheduler, Scenario.draw(scheduler))) {
+      return simulation.run();
+    }
+  }
+
+  /** Closes and deletes the files of the key indexes. */
+  @Override
+  public void close() {
+    machines.forEach(Machine::crash);
+    disks.forEach(Disk::close);
+  }
+
+  Disk createDisk() {
+    disks.add(new Disk(scheduler));
+    return disks.getLast();
   }
 
   void addMachine(List<Role> roles) {

@@ -134,11 +134,11 @@ final class Storage implements ObjectStore {
 
   @Override
   public void putFile(String key, Path source) {
-    throw new UnsupportedOperationException("a simulated node has no file " + source);
+    throw new UnsupportedOperationException("a check has no file " + source);
   }
 
   @Override
   public boolean getFile(String key, Path target) {
-    throw new UnsupportedOperationException("a simulated node has no file " + target);
+    throw new UnsupportedOperationException("a check has no file " + target);
   }
 }

@@ -61,6 +61,15 @@ final class WriteClients {
     if (!requests.isEmpty() && scheduler.drawChance(0.05)) {
       idempotencyKey = scheduler.drawElement(requests).idempotencyKey;
     }
+    sendAttempt(simulation.drawMachine(Role.INGEST), createRequest(idempotencyKey), callback);
+  }
+
+  /** Sends a new request once, without an idempotency key. */
+  void sendRequestTo(Machine machine, LongConsumer callback) {
+    sendAttempt(machine, createRequest(null), callback);
+  }
+
+  private Request createRequest(String idempotencyKey) {
     Schema schema = simulation.history.getSchemas().getLatest();
     Request request = new Request(FIRST_REQUEST_KEY + requests.size(), idempotencyKey, schema);
     int tableMask = scheduler.drawElement(List.of(1, 1, 1, 1, 1, 2, 3, 5));
@@ -70,7 +79,7 @@ final class WriteClients {
       }
     }
     requests.add(request);
-    sendAttempt(request, callback);
+    return request;
   }
 
   /** Checks that the {@code events} of a new snapshot are a sequence of uncommitted requests. */
@@ -149,31 +158,29 @@ final class WriteClients {
         : scheduler.random().nextInt(100);
   }
 
-  private void sendAttempt(Request request, LongConsumer callback) {
+  private void sendAttempt(Machine machine, Request request, LongConsumer callback) {
     request.attemptCount++;
-    simulation
-        .drawMachine(Role.INGEST)
-        .<Long>call(
-            (node, _) ->
-                node.getIngest()
-                    .submit(
-                        EventModel.toBatches(request.schema, request.events),
-                        request.idempotencyKey,
-                        request.id),
-            (snapshotId, refusal) -> {
-              if (refusal == null) {
-                checkAcknowledgement(request, snapshotId);
-                callback.accept(snapshotId);
-              } else {
-                checkRefusal(request, refusal);
-              }
-            });
+    machine.<Long>call(
+        (node, _) ->
+            node.getIngest()
+                .submit(
+                    EventModel.toBatches(request.schema, request.events),
+                    request.idempotencyKey,
+                    request.id),
+        (snapshotId, refusal) -> {
+          if (refusal == null) {
+            checkAcknowledgement(request, snapshotId);
+            callback.accept(snapshotId);
+          } else {
+            checkRefusal(request, refusal);
+          }
+        });
     if (request.idempotencyKey != null && request.attemptCount < MAX_ATTEMPT_COUNT) {
       scheduler.schedule(
           scheduler.drawDuration(20 * MILLISECOND, 10 * SECOND),
           () -> {
             if (!request.acknowledged || scheduler.drawChance(0.1)) {
-              sendAttempt(request, callback);
+              sendAttempt(simulation.drawMachine(Role.INGEST), request, callback);
             }
           });
     }

@@ -1,0 +1,86 @@
+package io.snaproll.simulation;
+
+import io.snaproll.lake.Lake;
+import io.snaproll.merge.index.FileKeyIndexFactory;
+import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.KeyIndexFactory;
+import io.snaproll.merge.index.Overlay;
+import io.snaproll.merge.index.RankRange;
+import java.io.IOException;
+import java.util.function.BiConsumer;
+
+/**
+ * The production key index on a {@link Disk}. Whether a lookup missed the page cache decides which
+ * thread merges, so the seed draws that instead of the host's kernel.
+ */
+final class SimulatedKeyIndexFactory implements KeyIndexFactory {
+  private static final long DIRECTORY_CACHE_BYTES = 1 << 20;
+
+  private final KeyIndexFactory delegate;
+  private final int diskReadCount;
+
+  SimulatedKeyIndexFactory(Scheduler scheduler, Disk disk, Lake lake) {
+    long cacheBytes = scheduler.drawChance(0.2) ? DIRECTORY_CACHE_BYTES : 0;
+    delegate = new FileKeyIndexFactory(disk.getDirectory(), lake, cacheBytes);
+    diskReadCount = scheduler.drawChance(0.3) ? 1 : 0;
+  }
+
+  @Override
+  public KeyIndex open(int bucketId) throws IOException {
+    return new DeterministicIndex(delegate.open(bucketId), diskReadCount);
+  }
+
+  @Override
+  public void destroy(int bucketId) throws IOException {
+    delegate.destroy(bucketId);
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  private record DeterministicIndex(KeyIndex index, int diskReadCount) implements KeyIndex {
+    @Override
+    public int getAll(KeyBatch keys, int firstKeyIndex, byte[][] values) throws IOException {
+      index.getAll(keys, firstKeyIndex, values);
+      return diskReadCount;
+    }
+
+    @Override
+    public long getSnapshotId() {
+      return index.getSnapshotId();
+    }
+
+    @Override
+    public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) throws IOException {
+      index.scan(range, consumer);
+    }
+
+    @Override
+    public void write(long snapshotId, Overlay overlay) throws IOException {
+      index.write(snapshotId, overlay);
+    }
+
+    @Override
+    public void compact(Tier tier) throws IOException {
+      index.compact(tier);
+    }
+
+    @Override
+    public void cancelScans() {
+      index.cancelScans();
+    }
+
+    @Override
+    public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
+      index.restore(maxSnapshotId, maxDownloadBytes);
+    }
+
+    @Override
+    public void checkpoint() throws IOException {
+      index.checkpoint();
+    }
+  }
+}
