@@ -63,7 +63,8 @@ public final class Sockets {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(toHandler(initializer))
+            .handler(ConnectionLimiter.PROCESS)
+            .childHandler(toHandler(initializer.andThen(ConnectionLimiter.PROCESS::addChannel)))
             .bind(address, port)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

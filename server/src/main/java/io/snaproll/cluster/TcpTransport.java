@@ -211,6 +211,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
           throw new IllegalStateException("the peer is of another lake or protocol: " + greeting);
         }
         sender = greeting.sender();
+        ConnectionLimiter.PROCESS.removeChannel(context.channel());
       }
     }
   }

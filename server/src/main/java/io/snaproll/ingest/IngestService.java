@@ -6,6 +6,8 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.Outcome;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.Trigger;
 import io.snaproll.schema.RowBatch;
 import java.util.ArrayDeque;
@@ -38,7 +40,6 @@ public final class IngestService {
   private static final long MAX_WAITING_WINDOW_COUNT = 2;
   private static final long MAX_GROUP_BYTES = 16 << 20;
   private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
-  private static final int HEAP_DIVISOR = 8;
 
   private static final class Group {
     final List<IngestRequest> requests = new ArrayList<>();
@@ -61,7 +62,10 @@ public final class IngestService {
 
   private final Cluster cluster;
   private final Environment environment;
-  private final long maxReservedBytes;
+
+  /** The requests in the queue and in flight, whose files take at most as much as their rows. */
+  private final MemoryAccount.Reservation reservation;
+
   private final GroupWriter writer;
   private final Executor executor;
   private final Trigger startTrigger;
@@ -78,16 +82,13 @@ public final class IngestService {
   private boolean tickScheduled;
   private volatile boolean backlogged;
 
-  /** Guarded by {@code this}. */
-  private long reservedBytes;
-
   public IngestService(Cluster cluster) {
-    this(cluster, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+    this(cluster, cluster.memory());
   }
 
-  IngestService(Cluster cluster, long maxReservedBytes) {
+  IngestService(Cluster cluster, MemoryAccount memory) {
     this.cluster = cluster;
-    this.maxReservedBytes = maxReservedBytes;
+    reservation = memory.openReservation(MemoryPool.WRITES, IngestService.class);
     environment = cluster.environment();
     writer = new GroupWriter(cluster);
     lag = new VisibilityLag(cluster);
@@ -125,11 +126,12 @@ public final class IngestService {
             batches.stream().mapToLong(RowBatch::estimateSizeBytes).sum() + REQUEST_OVERHEAD_BYTES,
             environment.monotonicMillis(),
             new CompletableFuture<>());
-    if (!tryReserve(request.sizeBytes())) {
+    if (!reservation.tryReserve(request.sizeBytes())) {
       return CompletableFuture.failedFuture(
           new RequestException(
               ErrorCode.OVERLOADED,
-              "the ingest queue has its limit of " + maxReservedBytes + " bytes; retry later"));
+              "the ingest queue holds %d bytes and has no memory for %d more; retry later"
+                  .formatted(reservation.getSizeBytes(), request.sizeBytes())));
     }
     executor.execute(() -> enqueue(request));
     return request.result();
@@ -146,18 +148,6 @@ public final class IngestService {
     }
   }
 
-  private synchronized boolean tryReserve(long sizeBytes) {
-    if (reservedBytes > 0 && reservedBytes + sizeBytes > maxReservedBytes) {
-      return false;
-    }
-    reservedBytes += sizeBytes;
-    return true;
-  }
-
-  private synchronized void release(long sizeBytes) {
-    reservedBytes -= sizeBytes;
-  }
-
   private void enqueue(IngestRequest request) {
     Outcome.Refused conflict =
         request.cursorUpdates().isEmpty()
@@ -168,7 +158,7 @@ public final class IngestService {
     } else if (environment.monotonicMillis() - request.submitMillis() < HOLD_TIMEOUT_MILLIS) {
       earlyRequests.add(request);
     } else {
-      release(request.sizeBytes());
+      reservation.release(request.sizeBytes());
       fail(request, conflict.code(), conflict.detail());
     }
     scheduleTick();
@@ -254,7 +244,7 @@ public final class IngestService {
       lingerEndMillis = environment.monotonicMillis() + LINGER_MILLIS;
       environment.schedule(LINGER_MILLIS, executor, this::startGroups);
     }
-    release(group.sizeBytes);
+    reservation.release(group.sizeBytes);
     switch (outcome) {
       case Outcome.EventsCommitted(long[] snapshotIds) -> {
         for (int i = 0; i < snapshotIds.length; i++) {
@@ -323,7 +313,7 @@ public final class IngestService {
       if (group.requests.isEmpty()) {
         waitingGroups.remove();
       }
-      release(request.sizeBytes());
+      reservation.release(request.sizeBytes());
       fail(request, code, detail);
     }
   }

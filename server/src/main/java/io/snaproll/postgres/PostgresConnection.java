@@ -9,7 +9,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.snaproll.access.Caller;
+import io.snaproll.access.RequestOwners;
 import io.snaproll.access.TokenAuthenticator;
+import io.snaproll.cluster.ConnectionLimiter;
 import io.snaproll.common.RequestException;
 import io.snaproll.sql.SqlException;
 import java.io.IOException;
@@ -28,13 +30,16 @@ import org.slf4j.LoggerFactory;
  * reading while messages wait, and produces no output until the previous has left, so a client that
  * pipelines or reads slowly holds a bounded amount of memory. Runs on the connection's event loop.
  */
-final class PostgresConnection extends ChannelInboundHandlerAdapter {
+final class PostgresConnection extends ChannelInboundHandlerAdapter
+    implements ConnectionLimiter.Client {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int MAX_MESSAGE_BYTES = 256 * 1024;
   private static final int MAX_STEPS_PER_TURN = 64;
 
   private final PostgresContext settings;
   private final String token;
+  private final Caller caller;
+  private final int ownerHash;
   private final CommandProcessor processor;
   private final MessageWriter writer = MessageWriter.getForCurrentThread();
   private final Queue<ByteBuf> backlog = new ArrayDeque<>(8);
@@ -42,13 +47,17 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
   private boolean isSuspended;
   private boolean isSending;
   private long sendStartNanos;
+  private long lastTurnNanos = System.nanoTime();
   private boolean isClosed;
 
   /** Throws the refusal of an invalid token, a role that may not query, or an invalid option. */
-  PostgresConnection(PostgresContext settings, String token, Map<String, String> options) {
+  PostgresConnection(
+      PostgresContext settings, String token, Map<String, String> options, int connectionId) {
     this.settings = settings;
     this.token = token;
-    processor = new CommandProcessor(settings, authenticate(), options);
+    caller = authenticate();
+    ownerHash = RequestOwners.computeHash(caller, connectionId);
+    processor = new CommandProcessor(settings, caller, options);
   }
 
   /** A frame keeps its type byte and its length. */
@@ -66,6 +75,12 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
       LOG.warn("Closing a PostgreSQL connection", cause);
     }
     close(context);
+  }
+
+  @Override
+  public ConnectionLimiter.Activity getActivity() {
+    return new ConnectionLimiter.Activity(
+        caller.getPrincipal().hashCode(), !isSuspended, lastTurnNanos);
   }
 
   @Override
@@ -126,13 +141,28 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void process(ChannelHandlerContext context) {
+    if (!isSuspended && !isClosed && !settings.quota().hasQuota(ownerHash)) {
+      isSuspended = true;
+      Runnable deferred =
+          () -> {
+            isSuspended = false;
+            processWithinQuota(context);
+          };
+      settings.quota().deferTask(ownerHash, deferred);
+    }
+    processWithinQuota(context);
+  }
+
+  private void processWithinQuota(ChannelHandlerContext context) {
     if (!isSuspended && !isClosed) {
+      lastTurnNanos = System.nanoTime();
       try {
         authenticate();
         takeTurn(context);
       } catch (RuntimeException e) {
         terminate(context, SqlException.from(e));
       }
+      settings.quota().recordUsage(ownerHash, System.nanoTime() - lastTurnNanos);
     }
     if (context.channel().config().isAutoRead() != backlog.isEmpty()) {
       context.channel().config().setAutoRead(backlog.isEmpty());

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.snaproll.access.TlsContext;
 import io.snaproll.access.TokenAuthenticator;
 import io.snaproll.common.ErrorCode;
+import io.snaproll.runtime.EventLoopQuota;
 import io.snaproll.sql.SqlService;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -28,6 +29,7 @@ public record PostgresContext(
     @Nullable TlsContext tls,
     Duration timeout,
     Executor eventLoop,
+    EventLoopQuota quota,
     BooleanSupplier isOverloaded,
     LongConsumer answerRecorder,
     Consumer<ErrorCode> refusalRecorder) {

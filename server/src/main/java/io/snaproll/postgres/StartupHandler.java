@@ -172,7 +172,8 @@ final class StartupHandler extends ByteToMessageDecoder {
   }
 
   private void startSession(ChannelHandlerContext context, String password) {
-    PostgresConnection connection = new PostgresConnection(settings, password, options);
+    PostgresConnection connection =
+        new PostgresConnection(settings, password, options, context.channel().id().hashCode());
     writer.begin('R').writeInt(AUTHENTICATION_OK).end();
     Session.getReportedParameters().forEach(writer::writeParameterStatus);
     // The process id and the key of a CancelRequest.

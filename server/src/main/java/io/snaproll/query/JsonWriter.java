@@ -62,25 +62,40 @@ final class JsonWriter extends RowFormatter {
 
   /** Returns this thread's writer, positioned at the first row. */
   static JsonWriter startJson(ResultShape shape, DimensionValue[] keyValues) {
-    JsonWriter writer = WRITERS.get();
-    writer.startCount++;
-    writer.reset();
-    writer.startRows(shape.layout(), keyValues);
+    JsonWriter writer = resumeJson(shape, keyValues);
     writer.appendBytes(shape.jsonHeader());
     return writer;
   }
 
-  static void write(ResultShape shape, Rows rows, int[] order, ByteBuf target) {
-    JsonWriter writer = startJson(shape, rows.keyValues());
-    for (int row : order) {
-      if (writer.bufferedByteCount() >= FLUSH_BYTE_COUNT) {
-        writer.flush(target);
-      }
-      rows.formatRow(row, writer);
-    }
-    writer.endRows();
-    writer.flush(target);
+  private static JsonWriter resumeJson(ResultShape shape, DimensionValue[] keyValues) {
+    JsonWriter writer = WRITERS.get();
+    writer.startCount++;
     writer.reset();
+    writer.startRows(shape.layout(), keyValues);
+    return writer;
+  }
+
+  /** Implements {@link QueryResult#writeJson(ByteBuf, int, int)}. */
+  static int write(
+      ResultShape shape, Rows rows, int[] order, int startIndex, ByteBuf target, int byteCount) {
+    JsonWriter writer =
+        startIndex == 0 ? startJson(shape, rows.keyValues()) : resumeJson(shape, rows.keyValues());
+    int index = startIndex;
+    for (; index < order.length; index++) {
+      if (index > startIndex && writer.bufferedByteCount() >= FLUSH_BYTE_COUNT) {
+        writer.flush(target);
+        if (target.readableBytes() >= byteCount) {
+          break;
+        }
+      }
+      rows.formatRow(order[index], writer);
+    }
+    if (index == order.length) {
+      writer.endRows();
+      writer.flush(target);
+    }
+    writer.reset();
+    return index;
   }
 
   /** Ends the JSON, which stays in this writer until its thread starts the next. */

@@ -95,10 +95,12 @@ final class PointFormatter implements CellConsumer {
     if (!hasAlignedBlocks()) {
       return null;
     }
-    if (query.keepsRows()) {
+    int maxRowCount = byTime ? sumCount / width : order.length;
+    long rowBytes = query.shape().layout().estimateMaxRowBytes(keyValues, order.length);
+    if (query.keepsRows() || maxRowCount * rowBytes > QueryResult.MAX_RETAINED_JSON_BYTES) {
       Rows rows = new Rows(query);
       rows.setKeys(keyValues, order.length);
-      rows.reserve(byTime ? sumCount / width : order.length);
+      rows.reserve(maxRowCount);
       writeRows(rows);
       return QueryResult.ofOrderedRows(query, rows);
     }

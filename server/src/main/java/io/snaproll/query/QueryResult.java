@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * thread may use it, and only until that formats another.
  */
 public final class QueryResult {
+  /** A larger result keeps its rows, which share their keys, instead of its JSON. */
+  static final int MAX_RETAINED_JSON_BYTES = 256 * 1024;
+
   private static final int MAX_JSON_ROW_COUNT = 1_000_000;
 
   private final Query query;
@@ -84,23 +87,53 @@ public final class QueryResult {
 
   /** Writes {@code "columns":[...],"rows":[...]}, without enclosing braces. */
   public void writeJson(ByteBuf target) {
+    writeJson(target, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Writes the JSON from row {@code startIndex} on, until {@code target} has about {@code
+   * byteCount}. Returns the index to go on from, which is {@link #rowCount} at the end.
+   */
+  public int writeJson(ByteBuf target, int startIndex, int byteCount) {
     byte[] json = retainedJson;
-    if (json != null) {
+    if (json != null && startIndex == 0) {
       target.writeBytes(json);
     } else if (bufferedJson != null) {
       bufferedJson.writeTo(target);
     } else {
-      JsonWriter.write(query.shape(), Objects.requireNonNull(rows), order, target);
+      return JsonWriter.write(
+          query.shape(), Objects.requireNonNull(rows), order, startIndex, target, byteCount);
     }
+    return rowCount;
   }
 
-  /** Formats the JSON once, for a result that will be written later or many times. */
+  public long estimateJsonBytes() {
+    byte[] json = retainedJson;
+    if (json != null) {
+      return json.length;
+    }
+    if (bufferedJson != null) {
+      return bufferedJson.writer().bufferedByteCount();
+    }
+    Rows source = Objects.requireNonNull(rows);
+    return query.shape().jsonHeader().length
+        + rowCount
+            * query.shape().layout().estimateMaxRowBytes(source.keyValues(), source.keyCount());
+  }
+
+  /**
+   * Formats the JSON once unless it is large, for a result that will be written later or many
+   * times.
+   */
   public void retainJson() {
     if (retainedJson != null || query.keepsRows()) {
       return;
     }
     if (bufferedJson != null) {
       retainedJson = bufferedJson.copyBytes();
+      return;
+    }
+    if (estimateJsonBytes() > MAX_RETAINED_JSON_BYTES) {
       return;
     }
     ByteBuf json = ByteBufAllocator.DEFAULT.ioBuffer(JsonWriter.FLUSH_BYTE_COUNT);

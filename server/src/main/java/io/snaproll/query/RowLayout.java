@@ -1,5 +1,6 @@
 package io.snaproll.query;
 
+import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.View;
 import java.util.List;
@@ -23,6 +24,22 @@ record RowLayout(
     int timeShift,
     ResultColumn[] measures,
     int[] integerIndexes) {
+
+  private static final int ESTIMATED_CELL_BYTES = 10;
+
+  /** Estimates the text of a row with the longest of the keys in {@code keyValues}. */
+  long estimateMaxRowBytes(DimensionValue[] keyValues, int keyCount) {
+    long byteCount = (long) columns.length * ESTIMATED_CELL_BYTES;
+    for (int position = 0; position < keyTypes.length; position++) {
+      int maxLength = 0;
+      for (int key = 0; keyTypes[position].isVarchar() && key < keyCount; key++) {
+        DimensionValue value = keyValues[key * keyTypes.length + position];
+        maxLength = Math.max(maxLength, value.isNull() ? 0 : value.text().length);
+      }
+      byteCount += maxLength;
+    }
+    return byteCount;
+  }
 
   static RowLayout of(View view, List<ResultColumn> groupBy, List<ResultColumn> measures) {
     int timePosition =

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ResultCache {
   private static final int SLOT_COUNT = 2_048;
   private static final int MAX_ROW_COUNT = 512;
+  private static final int MAX_JSON_BYTES = 48 * 1024;
   private static final int MAX_KEY_LENGTH = 1_024;
 
   private record Entry(long snapshotId, String key, QueryResult result) {}
@@ -43,7 +44,9 @@ final class ResultCache {
     int tag = computeTag(key, snapshotId);
     if (tags[2 * slot] != tag) {
       tags[2 * slot] = tag;
-    } else if (result.rowCount() <= MAX_ROW_COUNT && key.length() <= MAX_KEY_LENGTH) {
+    } else if (result.rowCount() <= MAX_ROW_COUNT
+        && result.estimateJsonBytes() <= MAX_JSON_BYTES
+        && key.length() <= MAX_KEY_LENGTH) {
       result.retainJson();
       entries[slot] = new Entry(snapshotId, key, result);
       tags[2 * slot + 1] = tag;

@@ -9,13 +9,14 @@ import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.View;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,16 +82,22 @@ public final class ServeService {
   }
 
   /**
-   * Like {@link #read}, for one query whose answer only {@code encoder} uses, and only during its
-   * call. That spares a point query a copy of its JSON.
+   * Like {@link #read}, for an answer that only {@code encoder} uses, and only during its call.
+   * That spares a point query a copy of its JSON.
    */
   public <T> CompletableFuture<T> readAndEncode(
-      Query query, Executor executor, Function<Answer, T> encoder) {
-    List<Query> queries = List.of(query);
-    Answer inline = tryReadInline(queries, query.options());
-    return inline != null
-        ? CompletableFuture.completedFuture(encoder.apply(inline))
-        : readCoordinated(queries, query.options(), executor).thenApply(encoder);
+      List<Query> queries,
+      ReadOptions options,
+      Executor executor,
+      Supplier<RequestContext> contextSupplier,
+      BiFunction<Answer, Supplier<RequestContext>, T> encoder) {
+    Answer inline = tryReadInline(queries, options);
+    if (inline != null) {
+      return CompletableFuture.completedFuture(encoder.apply(inline, contextSupplier));
+    }
+    RequestContext context = contextSupplier.get();
+    return readCoordinated(queries, options, executor)
+        .thenApply(answer -> encoder.apply(answer, () -> context));
   }
 
   private @Nullable Answer tryReadInline(List<Query> queries, ReadOptions options) {

@@ -7,15 +7,18 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.snaproll.query.QueryResult;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.serve.Answer;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an {@link Answer} into a response that names its snapshot. */
 final class AnswerEncoder {
-  private static final long ESTIMATED_ROW_BYTES = 64;
+  private static final long MAX_BUFFERED_BYTES = 1 << 20;
+  private static final int CHUNK_BYTES = 56 * 1024;
 
   /** The text that precedes the rows of a JSON answer. */
   private record Envelope(
@@ -59,33 +62,50 @@ final class AnswerEncoder {
     return ValueText.format(ColumnType.TIMESTAMPTZ, TimeUnit.MILLISECONDS.toMicros(timeMillis));
   }
 
+  /** Returns whether the JSON of {@code answer} is too large for one buffer. */
+  static boolean needsStream(Answer answer) {
+    long byteCount = 0;
+    for (int i = 0; i < answer.results().size(); i++) {
+      byteCount += answer.results().get(i).estimateJsonBytes();
+    }
+    return byteCount > MAX_BUFFERED_BYTES;
+  }
+
+  static ApiResponse streamSingle(Answer answer, WorkLimits limits) {
+    return nameSnapshot(
+        answer,
+        ApiResponse.ofStream(ApiResponse.JSON_TYPE, new JsonStream(answer, "", "}"), limits));
+  }
+
   static ApiResponse encodeSingle(Answer answer, ByteBufAllocator allocator) {
     Envelope envelope = getEnvelope(answer);
-    ByteBuf body = beginJson(envelope, allocator);
+    ByteBuf body = ResponseSender.allocateBody(allocator).writeBytes(envelope.jsonPrefix());
     answer.results().getFirst().writeJson(body);
-    return finishJson(envelope, body);
+    return new ApiResponse(
+        HttpResponseStatus.OK, envelope.headerLines(), body.writeByte('}'), null);
   }
 
   static ApiResponse encodePage(Answer answer, ByteBufAllocator allocator) {
-    Envelope envelope = getEnvelope(answer);
-    ByteBuf body = beginJson(envelope, allocator);
-    body.writeCharSequence("\"results\":[", ISO_8859_1);
-    for (int i = 0; i < answer.results().size(); i++) {
-      body.writeCharSequence(i == 0 ? "{" : ",{", ISO_8859_1);
-      answer.results().get(i).writeJson(body);
-      body.writeByte('}');
-    }
-    return finishJson(envelope, body.writeByte(']'));
+    ByteBuf body = ResponseSender.allocateBody(allocator);
+    createPageStream(answer).writeUntil(body, Integer.MAX_VALUE);
+    return new ApiResponse(HttpResponseStatus.OK, getEnvelope(answer).headerLines(), body, null);
   }
 
-  static ApiResponse encodeCsv(Answer answer) {
+  static ApiResponse streamPage(Answer answer, WorkLimits limits) {
+    return nameSnapshot(
+        answer, ApiResponse.ofStream(ApiResponse.JSON_TYPE, createPageStream(answer), limits));
+  }
+
+  private static JsonStream createPageStream(Answer answer) {
+    return new JsonStream(answer, "\"results\":[{", "}]}");
+  }
+
+  static ApiResponse encodeCsv(Answer answer, WorkLimits limits) {
     QueryResult result = answer.results().getFirst();
     return nameSnapshot(
         answer,
         ApiResponse.ofStream(
-            "text/csv; charset=utf-8",
-            result.createCsvWriter()::writeChunk,
-            result.rowCount() * ESTIMATED_ROW_BYTES));
+            "text/csv; charset=utf-8", result.createCsvWriter()::writeChunk, limits));
   }
 
   /** Returns the start of a JSON answer, up to the comma before its results. */
@@ -102,17 +122,44 @@ final class AnswerEncoder {
     return envelope;
   }
 
-  private static ByteBuf beginJson(Envelope envelope, ByteBufAllocator allocator) {
-    return ResponseSender.allocateBody(allocator).writeBytes(envelope.jsonPrefix());
-  }
-
-  private static ApiResponse finishJson(Envelope envelope, ByteBuf body) {
-    body.writeByte('}');
-    return new ApiResponse(
-        HttpResponseStatus.OK, envelope.headerLines(), body, null, body.readableBytes());
-  }
-
   static ApiResponse nameSnapshot(Answer answer, ApiResponse response) {
     return response.withHeader("Snapshot-Id", Long.toString(answer.snapshotId()));
+  }
+
+  /** The results of an answer between {@code prefix} and {@code suffix}, after its envelope. */
+  private static final class JsonStream implements ApiResponse.BodyStream {
+    private final Answer answer;
+    private final String prefix;
+    private final String suffix;
+    private int resultIndex;
+    private int rowIndex;
+
+    JsonStream(Answer answer, String prefix, String suffix) {
+      this.answer = answer;
+      this.prefix = prefix;
+      this.suffix = suffix;
+    }
+
+    @Override
+    public boolean writeChunk(ByteBuf target) {
+      return writeUntil(target, CHUNK_BYTES);
+    }
+
+    /** Writes until {@code target} has about {@code byteCount}; returns whether more follows. */
+    boolean writeUntil(ByteBuf target, int byteCount) {
+      List<QueryResult> results = answer.results();
+      if (resultIndex == 0 && rowIndex == 0) {
+        target.writeBytes(getEnvelope(answer).jsonPrefix()).writeCharSequence(prefix, ISO_8859_1);
+      }
+      do {
+        QueryResult result = results.get(resultIndex);
+        rowIndex = result.writeJson(target, rowIndex, byteCount);
+        if (rowIndex == result.rowCount()) {
+          rowIndex = 0;
+          target.writeCharSequence(++resultIndex < results.size() ? "},{" : suffix, ISO_8859_1);
+        }
+      } while (resultIndex < results.size() && target.readableBytes() < byteCount);
+      return resultIndex < results.size();
+    }
   }
 }

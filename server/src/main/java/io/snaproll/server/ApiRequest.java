@@ -1,33 +1,54 @@
 package io.snaproll.server;
 
+import com.google.common.collect.Iterators;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.snaproll.access.Caller;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.runtime.WorkLimits;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 
-/** A complete HTTP request, with its caller and the event loop of its connection. */
+/**
+ * A complete HTTP request, with its caller and the event loop of its connection.
+ *
+ * @param context may be called only on the event loop, before the handler returns
+ */
 record ApiRequest(
     HttpRequest head,
     Caller caller,
     List<byte[]> bodyChunks,
     Executor eventLoop,
-    ByteBufAllocator allocator) {
+    ByteBufAllocator allocator,
+    Supplier<RequestContext> context) {
 
-  InputStream openBody() {
-    return new SequenceInputStream(
-        Collections.enumeration(bodyChunks.stream().map(ByteArrayInputStream::new).toList()));
+  /**
+   * Reads the body once. Each chunk is dropped, and released from {@code limits}, as it is read.
+   */
+  InputStream openBody(WorkLimits limits) {
+    Iterator<InputStream> chunks =
+        IntStream.range(0, bodyChunks.size())
+            .<InputStream>mapToObj(
+                index -> {
+                  byte[] chunk = bodyChunks.set(index, new byte[0]);
+                  limits.release(chunk.length);
+                  return new ByteArrayInputStream(chunk);
+                })
+            .iterator();
+    return new SequenceInputStream(Iterators.asEnumeration(chunks));
   }
 
   /** Parses a JSON object with no field but {@code fieldNames}; an empty body has no fields. */
@@ -38,7 +59,7 @@ record ApiRequest(
           Json.MAPPER
               .reader()
               .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readTree(openBody());
+              .readTree(openBody(WorkLimits.NONE));
     } catch (JacksonException e) {
       throw RequestException.invalid("the body is not valid JSON: " + e.getOriginalMessage());
     }

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.WorkLimits;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +14,15 @@ import org.jspecify.annotations.Nullable;
  * A response whose body is either in {@code body} or streamed from {@code stream}.
  *
  * @param headerLines ASCII lines that each end with CRLF, and never hold a caller's text
- * @param sizeBytes an estimate of the memory that it holds until it has been sent
  */
 record ApiResponse(
-    HttpResponseStatus status,
-    String headerLines,
-    ByteBuf body,
-    @Nullable BodyStream stream,
-    long sizeBytes) {
+    HttpResponseStatus status, String headerLines, ByteBuf body, @Nullable BodyStream stream) {
   static final String JSON_TYPE = "application/json";
 
+  /** A chunk, its copy in the socket's queue, and the buffer of its formatter. */
+  private static final long STREAM_BYTES = 256 * 1024;
+
+  /** One thread at a time calls it. */
   interface BodyStream {
     /** Writes the next part of the body, and returns whether another follows. */
     boolean writeChunk(ByteBuf target);
@@ -32,17 +32,13 @@ record ApiResponse(
   record Problem(String type, String title, int status, String code, String detail) {}
 
   static ApiResponse of(HttpResponseStatus status, String contentType, ByteBuf body) {
-    return new ApiResponse(
-        status, formatContentType(contentType), body, null, body.readableBytes());
+    return new ApiResponse(status, formatContentType(contentType), body, null);
   }
 
-  static ApiResponse ofStream(String contentType, BodyStream stream, long sizeBytes) {
+  static ApiResponse ofStream(String contentType, BodyStream stream, WorkLimits limits) {
+    limits.reserve(STREAM_BYTES);
     return new ApiResponse(
-        HttpResponseStatus.OK,
-        formatContentType(contentType),
-        Unpooled.EMPTY_BUFFER,
-        stream,
-        sizeBytes);
+        HttpResponseStatus.OK, formatContentType(contentType), Unpooled.EMPTY_BUFFER, stream);
   }
 
   static ApiResponse ofJson(HttpResponseStatus status, Object value) {
@@ -50,7 +46,7 @@ record ApiResponse(
   }
 
   static ApiResponse ofNoContent() {
-    return new ApiResponse(HttpResponseStatus.NO_CONTENT, "", Unpooled.EMPTY_BUFFER, null, 0);
+    return new ApiResponse(HttpResponseStatus.NO_CONTENT, "", Unpooled.EMPTY_BUFFER, null);
   }
 
   static ApiResponse ofRefusal(RequestException refusal) {
@@ -68,8 +64,7 @@ record ApiResponse(
   }
 
   ApiResponse withHeader(String name, String value) {
-    return new ApiResponse(
-        status, headerLines + name + ": " + value + "\r\n", body, stream, sizeBytes);
+    return new ApiResponse(status, headerLines + name + ": " + value + "\r\n", body, stream);
   }
 
   CompletableFuture<ApiResponse> toFuture() {

@@ -21,6 +21,7 @@ import io.snaproll.access.Permission;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.SqlService;
 import java.util.HashMap;
@@ -54,7 +55,8 @@ final class ApiRouter {
   record Answered(ApiResponse response) implements Admission {}
 
   /** {@code caller} may use {@code handler}. */
-  record Accepted(Caller caller, Handler handler, String segment) implements Admission {
+  record Accepted(Caller caller, Permission permission, Handler handler, String segment)
+      implements Admission {
     /** Returns a future that always completes normally: a failure becomes an error response. */
     CompletableFuture<ApiResponse> handle(ApiRequest request) {
       try {
@@ -74,6 +76,7 @@ final class ApiRouter {
   private final HttpAuthenticator authenticator;
   private final EventEndpoints events;
   private final SqlService sqlService;
+  private final MemoryAccount memory;
   private final Route rollupRoute;
   private final List<Route> routes;
   private final RequestMetrics requestMetrics;
@@ -83,6 +86,7 @@ final class ApiRouter {
 
   ApiRouter(Node node, NodeMetrics metrics, HttpAuthenticator authenticator) {
     this.authenticator = authenticator;
+    memory = node.getCluster().memory();
     requestMetrics = metrics.getRequestMetrics();
     events = new EventEndpoints(node);
     sqlService = new SqlService(node.getCluster(), node::getServe);
@@ -155,6 +159,10 @@ final class ApiRouter {
         .toList();
   }
 
+  MemoryAccount getMemory() {
+    return memory;
+  }
+
   SqlService getSqlService() {
     return sqlService;
   }
@@ -216,7 +224,7 @@ final class ApiRouter {
     caller.checkPermission(route.permission());
     RequestException refusal = route.permission() == WRITE_EVENTS ? events.findRefusal() : null;
     return refusal == null
-        ? new Accepted(caller, route.handler(), segment)
+        ? new Accepted(caller, route.permission(), route.handler(), segment)
         : new Answered(ApiResponse.ofRefusal(refusal));
   }
 

@@ -87,8 +87,7 @@ final class DashboardPages {
                   HttpResponseStatus.OK,
                   "",
                   Unpooled.wrappedBuffer(acceptsGzip ? compressed : content),
-                  null,
-                  0)
+                  null)
               .withHeader("content-type", contentType)
               .withHeader("cache-control", cacheControl)
               .withHeader("vary", "accept-encoding")

@@ -12,6 +12,8 @@ import io.snaproll.ingest.IngestService;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
@@ -80,9 +82,11 @@ final class EventEndpoints {
   private CompletableFuture<ApiResponse> ingest(
       ApiRequest request, Schema schema, @Nullable Table table) {
     IngestService ingest = node.getIngest();
+    RequestContext context = request.context().get();
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
-            () -> parse(request, schema, table, ingest, deadlineMillis), selectExecutor(request))
+            () -> parse(request, context, schema, table, ingest, deadlineMillis),
+            selectExecutor(request))
         .thenCompose(
             body -> {
               long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
@@ -133,6 +137,7 @@ final class EventEndpoints {
 
   private ParsedBody parse(
       ApiRequest request,
+      RequestContext context,
       Schema schema,
       @Nullable Table table,
       IngestService ingest,
@@ -145,10 +150,9 @@ final class EventEndpoints {
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(request.head()), "text/csv")
             ? EventFormat.CSV
             : EventFormat.JSON_LINES;
-    try (EventBody body = new EventBody(decompress(request))) {
-      List<RowBatch> batches = new EventParser(schema).parse(body, format, table);
-      // The request outlives its commit, which may wait for seconds.
-      request.bodyChunks().clear();
+    try (EventBody body = new EventBody(decompress(request, context))) {
+      List<RowBatch> batches = new EventParser(schema, context).parse(body, format, table);
+
       return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));
     } catch (CharacterCodingException _) {
       throw RequestException.invalid("the body is not valid UTF-16");
@@ -157,15 +161,15 @@ final class EventEndpoints {
     }
   }
 
-  private static InputStream decompress(ApiRequest request) throws IOException {
+  private static InputStream decompress(ApiRequest request, WorkLimits limits) throws IOException {
     String encoding = request.head().headers().get(HttpHeaderNames.CONTENT_ENCODING);
     if (encoding == null || HttpHeaderValues.IDENTITY.contentEqualsIgnoreCase(encoding)) {
-      return request.openBody();
+      return request.openBody(limits);
     }
     if (!HttpHeaderValues.GZIP.contentEqualsIgnoreCase(encoding)) {
       throw RequestException.invalid(
           "Content-Encoding " + ValueText.quote(encoding) + " is not supported; use gzip");
     }
-    return new GZIPInputStream(request.openBody(), GZIP_BUFFER_BYTES);
+    return new GZIPInputStream(request.openBody(limits), GZIP_BUFFER_BYTES);
   }
 }

@@ -2,7 +2,6 @@ package io.snaproll.server;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -16,7 +15,9 @@ import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
-import io.snaproll.cluster.Sockets;
+import io.snaproll.access.Caller;
+import io.snaproll.access.RequestOwners;
+import io.snaproll.cluster.ConnectionLimiter;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.server.ApiRouter.Accepted;
@@ -24,11 +25,8 @@ import io.snaproll.server.ApiRouter.Admission;
 import io.snaproll.server.ApiRouter.Answered;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,36 +35,67 @@ import org.slf4j.LoggerFactory;
 /**
  * Collects the requests of one connection and answers them in order, one at a time. It stops
  * reading while a response is outstanding or unsent, so a client that pipelines or reads slowly
- * holds a bounded amount of memory. Runs on the connection's event loop.
+ * holds a bounded amount of memory. When the connection closes, the work of its request stops. Runs
+ * on the connection's event loop.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter
+    implements ConnectionLimiter.Client {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_IDLE_PERIOD_COUNT = 20;
   private static final int DISCARD_TIMEOUT_SECONDS = 10;
-  private static final int CHUNK_OVERHEAD_BYTES = 32;
-  private static final int MAX_UNRESERVED_RESPONSE_BYTES = 64 * 1024;
-  private static final int PENDING_REQUEST_BYTES = 4 * 1024;
+  private static final int MAX_REQUESTS_PER_ROUND = 16;
+
+  private enum State {
+    /** It waits for a request, or for the rest of one. */
+    RECEIVING,
+    /** A complete request waits for the event loop or for its answer. */
+    ANSWERING,
+    SENDING,
+    /** Further input is discarded. */
+    CLOSING
+  }
 
   private final ApiRouter router;
-  private final RequestBudget budget;
-  private final LoadShedder shedder;
+  private final EventLoopState eventLoop;
+  private final MeteredRequestDecoder decoder;
+  private final RequestResources resources;
+  private final ResponseSender sender;
+  private final int connectionId;
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
-  private final Executor eventLoop;
+  private State state = State.RECEIVING;
   private @Nullable HttpRequest head;
   private @Nullable Admission admission;
-  private List<byte[]> bodyChunks = new ArrayList<>();
+  private @Nullable Caller lastCaller;
   private long bodyBytes;
-  private long reservedBytes;
-  private long dispatchNanos;
-  private boolean responding;
-  private boolean closing;
+  private long dispatchNanos = System.nanoTime();
+  private int roundRequestCount;
   private int idlePeriodCount;
+  private boolean countedAsActive;
 
-  HttpConnection(ApiRouter router, RequestBudget budget, LoadShedder shedder, Executor eventLoop) {
+  HttpConnection(
+      ApiRouter router,
+      EventLoopState eventLoop,
+      MeteredRequestDecoder decoder,
+      RequestResources resources,
+      ResponseSender sender,
+      int connectionId) {
     this.router = router;
-    this.budget = budget;
-    this.shedder = shedder;
-    this.eventLoop = Sockets.toExecutor(eventLoop);
+    this.eventLoop = eventLoop;
+    this.decoder = decoder;
+    this.resources = resources;
+    this.sender = sender;
+    this.connectionId = connectionId;
+  }
+
+  @Override
+  public ConnectionLimiter.@Nullable Activity getActivity() {
+    Caller caller = lastCaller;
+    return caller == null
+        ? null
+        : new ConnectionLimiter.Activity(
+            caller.getPrincipal().hashCode(),
+            state == State.RECEIVING || state == State.CLOSING,
+            dispatchNanos);
   }
 
   @Override
@@ -76,23 +105,27 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    endRound(context);
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closing = true;
+    state = State.CLOSING;
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
-    if (!responding) {
-      endRequest();
-    }
+    endRequest();
+    endRound(context);
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent idle) {
       idlePeriodCount = idle.isFirst() ? 1 : idlePeriodCount + 1;
-      // A response that is still being computed has a head; one that is being sent has none.
-      boolean sending = head == null && responding;
+
       // Netty fires the first event even if a large write is making progress.
-      boolean stalled = sending ? !idle.isFirst() : head != null && !responding;
+      boolean stalled =
+          state == State.SENDING ? !idle.isFirst() : state == State.RECEIVING && head != null;
       if (stalled || idlePeriodCount >= MAX_IDLE_PERIOD_COUNT) {
         var _ = context.close();
       }
@@ -108,11 +141,35 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var _ = context.close();
   }
 
+  /** Continues with the waiting requests, outside a read. */
+  private void resumeReceiving(ChannelHandlerContext context) {
+    processBacklog(context);
+    endRound(context);
+  }
+
+  /** Accounts for what the connection still holds when the event loop turns to others. */
+  private void endRound(ChannelHandlerContext context) {
+    roundRequestCount = 0;
+    if (state != State.CLOSING && !decoder.tryUpdateReservation(backlog.size())) {
+      if (state == State.RECEIVING) {
+        refuseIncompleteRequest(
+            context,
+            new RequestException(
+                ErrorCode.OVERLOADED, "too many connections have long URLs or headers"));
+      }
+      var _ = context.close();
+    }
+    if (countedAsActive != (head != null)) {
+      countedAsActive = head != null;
+      eventLoop.activeRequestCount().addAndGet(countedAsActive ? 1 : -1);
+    }
+  }
+
   private void processBacklog(ChannelHandlerContext context) {
-    while (!responding && !backlog.isEmpty()) {
+    while ((state == State.RECEIVING || state == State.CLOSING) && !backlog.isEmpty()) {
       HttpObject message = backlog.remove();
       try {
-        if (!closing) {
+        if (state == State.RECEIVING) {
           process(context, message);
         }
       } catch (RequestException e) {
@@ -131,6 +188,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpRequest request) {
       head = request;
       admission = admit(request);
+      if (admission instanceof Accepted accepted) {
+        lastCaller = accepted.caller();
+        resources.beginRequest(accepted);
+      }
       ApiRouter.checkBodySize(request, HttpUtil.getContentLength(request, 0L));
 
       if (HttpUtil.is100ContinueExpected(request)) {
@@ -143,16 +204,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         bodyBytes += chunk.content().readableBytes();
         ApiRouter.checkBodySize(request, bodyBytes);
         if (admission instanceof Accepted) {
-          reserve(chunk.content().readableBytes() + CHUNK_OVERHEAD_BYTES);
-          bodyChunks.add(ByteBufUtil.getBytes(chunk.content()));
+          resources.addBodyChunk(chunk.content());
         }
       }
       if (message instanceof LastHttpContent) {
-        dispatchNanos = System.nanoTime();
-        switch (requireNonNull(admission)) {
-          case Answered(ApiResponse response) -> respond(context, request, response);
-          case Accepted accepted -> dispatch(context, request, accepted);
-        }
+        dispatchOrDefer(context, request);
       }
     }
   }
@@ -187,15 +243,40 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void reserve(long byteCount) {
-    if (!budget.tryReserve(byteCount, reservedBytes)) {
-      throw refuseOverload();
+  private void dispatchOrDefer(ChannelHandlerContext context, HttpRequest request) {
+    dispatchNanos = System.nanoTime();
+    // Requests without a caller are grouped by status, so that refusals cannot delay health checks.
+    int ownerHash =
+        switch (requireNonNull(admission)) {
+          case Answered(ApiResponse response) -> response.status().code();
+          case Accepted accepted -> RequestOwners.computeHash(accepted.caller(), connectionId);
+        };
+    state = State.ANSWERING;
+    if (++roundRequestCount <= MAX_REQUESTS_PER_ROUND && eventLoop.quota().hasQuota(ownerHash)) {
+      dispatch(context, request, ownerHash, dispatchNanos);
+      return;
     }
-    reservedBytes += byteCount;
+    Runnable deferred =
+        () -> {
+          if (state == State.ANSWERING) {
+            dispatch(context, request, ownerHash, System.nanoTime());
+            resumeReceiving(context);
+          }
+        };
+    eventLoop.quota().deferTask(ownerHash, deferred);
   }
 
-  private void dispatch(ChannelHandlerContext context, HttpRequest request, Accepted accepted) {
-    if (shedder.shouldRefuseQuery() && ApiRouter.isQuery(request)) {
+  private void dispatch(
+      ChannelHandlerContext context, HttpRequest request, int ownerHash, long startNanos) {
+    switch (requireNonNull(admission)) {
+      case Answered(ApiResponse response) -> respond(context, request, response);
+      case Accepted accepted -> callHandler(context, request, accepted);
+    }
+    eventLoop.quota().recordUsage(ownerHash, System.nanoTime() - startNanos);
+  }
+
+  private void callHandler(ChannelHandlerContext context, HttpRequest request, Accepted accepted) {
+    if (eventLoop.shouldRefuseQuery() && ApiRouter.isQuery(request)) {
       RequestException refusal =
           new RequestException(
               ErrorCode.OVERLOADED, "this node receives more queries than it can answer");
@@ -204,73 +285,82 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     CompletableFuture<ApiResponse> response =
         accepted.handle(
-            new ApiRequest(request, accepted.caller(), bodyChunks, eventLoop, context.alloc()));
+            new ApiRequest(
+                request,
+                accepted.caller(),
+                resources.getBodyChunks(),
+                eventLoop.executor(),
+                context.alloc(),
+                resources));
     if (response.isDone()) {
       respond(context, request, response.join());
       return;
     }
-    responding = true;
-    budget.reserve(PENDING_REQUEST_BYTES);
-    reservedBytes += PENDING_REQUEST_BYTES;
     var _ =
         response.thenAcceptAsync(
             completed -> {
-              responding = false;
-              respond(context, request, completed);
-              processBacklog(context);
+              if (state == State.ANSWERING) {
+                respond(context, request, completed);
+                resumeReceiving(context);
+              } else {
+                completed.body().release();
+              }
             },
-            context.executor());
+            eventLoop.executor());
   }
 
   private void respond(ChannelHandlerContext context, HttpRequest request, ApiResponse response) {
-    endRequest();
-    long sizeBytes =
-        response.sizeBytes() > MAX_UNRESERVED_RESPONSE_BYTES ? response.sizeBytes() : 0;
-    if (sizeBytes > 0 && !budget.tryReserve(sizeBytes, 0)) {
-      response.body().release();
-      respond(context, request, ApiResponse.ofRefusal(refuseOverload()));
-      return;
-    }
     router.getRequestMetrics().recordResponse(request, response.status(), dispatchNanos);
-    boolean keepAlive = HttpUtil.isKeepAlive(request);
-    closing |= !keepAlive;
+    ResponseSender.Framing framing = ResponseSender.selectFraming(request, response);
+    boolean keepAlive = HttpUtil.isKeepAlive(request) && framing != ResponseSender.Framing.CLOSE;
+    int sizeBytes = response.body().readableBytes();
+    state = State.SENDING;
     ChannelFuture sent =
-        ResponseSender.send(
+        sender.send(
             context,
             keepAlive && request.protocolVersion().isKeepAliveDefault()
                 ? response
                 : response.withHeader("connection", keepAlive ? "keep-alive" : "close"),
-            request.method().equals(HttpMethod.HEAD));
-    if (sent.isSuccess() && sizeBytes == 0 && keepAlive) {
+            framing,
+            request.method().equals(HttpMethod.HEAD),
+            resources);
+    if (sent.isDone()) {
+      finishResponse(context, sent.isSuccess() && keepAlive);
       return;
     }
-    responding = true;
-    budget.reserve(PENDING_REQUEST_BYTES);
     sent.addListener(
         _ -> {
-          responding = false;
-          budget.release(sizeBytes + PENDING_REQUEST_BYTES);
-          if (sent.isSuccess() && keepAlive) {
-            context.executor().execute(() -> processBacklog(context));
-          } else {
-            var _ = context.close();
-          }
+          finishResponse(context, sent.isSuccess() && keepAlive);
+          eventLoop.executor().execute(() -> resumeReceiving(context));
         });
+    try {
+      resources.get().reserve(sizeBytes);
+    } catch (RequestException _) {
+      // The caller has left too many responses unread.
+      var _ = context.close();
+    }
   }
 
-  private static RequestException refuseOverload() {
-    return new RequestException(
-        ErrorCode.OVERLOADED, "too many large requests or responses are in flight");
+  private void finishResponse(ChannelHandlerContext context, boolean keepAlive) {
+    endRequest();
+    state = keepAlive && state == State.SENDING ? State.RECEIVING : State.CLOSING;
+    if (state == State.CLOSING) {
+      var _ = context.close();
+    }
   }
 
   /** Discards the rest of the request for a while: closing at once could reset the response. */
   private void refuseIncompleteRequest(ChannelHandlerContext context, RequestException refusal) {
-    closing = true;
+    state = State.CLOSING;
     router.getRequestMetrics().recordRefusal(head, refusal.code().httpStatus());
     endRequest();
     var _ =
-        ResponseSender.send(
-            context, ApiResponse.ofRefusal(refusal).withHeader("connection", "close"), false);
+        sender.send(
+            context,
+            ApiResponse.ofRefusal(refusal).withHeader("connection", "close"),
+            ResponseSender.Framing.LENGTH,
+            false,
+            resources);
     Runnable closure =
         () -> {
           var _ = context.close();
@@ -282,10 +372,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     head = null;
     admission = null;
     bodyBytes = 0;
-    if (reservedBytes > 0) {
-      budget.release(reservedBytes);
-      reservedBytes = 0;
-      bodyChunks = new ArrayList<>();
-    }
+    resources.endRequest();
   }
 }

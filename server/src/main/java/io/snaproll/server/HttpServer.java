@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.snaproll.access.TlsContext;
 import io.snaproll.cluster.Sockets;
 import io.snaproll.runtime.Environment;
-import io.snaproll.runtime.ThreadPriority;
+import io.snaproll.runtime.FairExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -28,18 +26,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpServer implements AutoCloseable {
   static final int MAX_URL_BYTES = 64 * 1024;
-  private static final int REQUEST_LINE_OVERHEAD_BYTES = 32;
-  private static final int MAX_HEADER_BYTES = 16 * 1024;
-  private static final int MAX_CHUNK_BYTES = 64 * 1024;
+
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
 
   private final ApiRouter router;
   private final @Nullable TlsContext tls;
-  private final RequestBudget budget;
+  private final Environment environment;
+  private final ResponseSender sender;
   private final Duration stallTimeout;
   private final EventLoopGroup eventLoops;
-  private final Map<EventExecutor, LoadShedder> sheddersByEventLoop = new HashMap<>();
+  private final Map<EventExecutor, EventLoopState> statesByEventLoop = new HashMap<>();
   private final List<Channel> listeners = new ArrayList<>();
   private final int port;
 
@@ -49,13 +46,7 @@ final class HttpServer implements AutoCloseable {
       @Nullable TlsContext tls,
       Environment environment)
       throws IOException {
-    this(
-        router,
-        address,
-        tls,
-        environment,
-        new RequestBudget(Runtime.getRuntime().maxMemory() / 4),
-        STALL_TIMEOUT);
+    this(router, address, tls, environment, STALL_TIMEOUT);
   }
 
   /** A request or response that makes no progress for {@code stallTimeout} ends its connection. */
@@ -64,21 +55,22 @@ final class HttpServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable TlsContext tls,
       Environment environment,
-      RequestBudget budget,
       Duration stallTimeout)
       throws IOException {
     this.router = router;
     this.tls = tls;
-    this.budget = budget;
+    this.environment = environment;
+    int streamThreadCount = 2 * environment.processorCount();
+    sender =
+        new ResponseSender(
+            new FairExecutor(
+                environment,
+                environment.createBackgroundExecutor("stream", streamThreadCount),
+                streamThreadCount));
     this.stallTimeout = stallTimeout;
     eventLoops = Sockets.createEventLoops("http", environment.processorCount());
     for (EventExecutor eventLoop : eventLoops) {
-      eventLoop.execute(ThreadPriority::shortenCurrentTimeSlice);
-      LoadShedder shedder = new LoadShedder(environment::monotonicMillis);
-      sheddersByEventLoop.put(eventLoop, shedder);
-      var _ =
-          eventLoop.scheduleWithFixedDelay(
-              shedder::beginIteration, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      statesByEventLoop.put(eventLoop, EventLoopState.start(eventLoop, environment));
     }
     port = addListener(address, this::initialize);
   }
@@ -88,7 +80,7 @@ final class HttpServer implements AutoCloseable {
   }
 
   /** Serves another protocol on the same event loops, and returns its port. */
-  int addListener(InetSocketAddress address, BiConsumer<Channel, LoadShedder> initializer)
+  int addListener(InetSocketAddress address, BiConsumer<Channel, EventLoopState> initializer)
       throws IOException {
     listeners.add(
         Sockets.listen(
@@ -97,7 +89,7 @@ final class HttpServer implements AutoCloseable {
             address.getPort(),
             channel ->
                 initializer.accept(
-                    channel, requireNonNull(sheddersByEventLoop.get(channel.eventLoop())))));
+                    channel, requireNonNull(statesByEventLoop.get(channel.eventLoop())))));
     return ((InetSocketAddress) listeners.getLast().localAddress()).getPort();
   }
 
@@ -107,7 +99,13 @@ final class HttpServer implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     do {
       Thread.sleep(DRAIN_POLL_INTERVAL);
-    } while (!budget.isIdle() && System.nanoTime() - deadlineNanos < 0);
+    } while (!isIdle() && System.nanoTime() - deadlineNanos < 0);
+  }
+
+  /** Returns whether no request is being received, answered or sent. */
+  boolean isIdle() {
+    return statesByEventLoop.values().stream()
+        .allMatch(state -> state.activeRequestCount().get() == 0);
   }
 
   @Override
@@ -115,18 +113,17 @@ final class HttpServer implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private void initialize(Channel channel, LoadShedder shedder) {
-    HttpDecoderConfig config =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_URL_BYTES + REQUEST_LINE_OVERHEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES)
-            .setMaxChunkSize(MAX_CHUNK_BYTES);
+  private void initialize(Channel channel, EventLoopState eventLoop) {
+    int connectionId = channel.id().hashCode();
+    MeteredRequestDecoder decoder = new MeteredRequestDecoder(router.getMemory());
+    RequestResources resources =
+        new RequestResources(environment, router.getMemory(), connectionId);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
-            new HttpRequestDecoder(config),
-            new HttpConnection(router, budget, shedder, channel.eventLoop()));
+            decoder,
+            new HttpConnection(router, eventLoop, decoder, resources, sender, connectionId));
     if (tls != null) {
       tls.secure(channel);
     }

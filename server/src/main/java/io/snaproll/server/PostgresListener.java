@@ -2,7 +2,6 @@ package io.snaproll.server;
 
 import io.snaproll.access.TlsContext;
 import io.snaproll.access.TokenAuthenticator;
-import io.snaproll.cluster.Sockets;
 import io.snaproll.postgres.PostgresContext;
 import io.snaproll.sql.SqlService;
 import java.io.IOException;
@@ -31,14 +30,15 @@ final class PostgresListener {
       throws IOException {
     return server.addListener(
         address,
-        (channel, shedder) ->
+        (channel, eventLoop) ->
             new PostgresContext(
                     sql,
                     tokens,
                     tls,
                     timeout,
-                    Sockets.toExecutor(channel.eventLoop()),
-                    shedder::shouldRefuseQuery,
+                    eventLoop.executor(),
+                    eventLoop.quota(),
+                    eventLoop::shouldRefuseQuery,
                     metrics::recordQuery,
                     metrics::recordQueryRefusal)
                 .initialize(channel));

@@ -6,6 +6,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.Query;
 import io.snaproll.query.ReadOptions;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.serve.Answer;
 import io.snaproll.serve.ServeService;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -41,7 +43,11 @@ final class QueryEndpoints {
     }
     node.getQuerySample().offer(query);
     return serve.readAndEncode(
-        query, request.eventLoop(), answer -> encode(request, query, answer));
+        List.of(query),
+        query.options(),
+        request.eventLoop(),
+        request.context(),
+        (answer, context) -> encode(request, query, answer, context));
   }
 
   CompletableFuture<ApiResponse> postQueries(ApiRequest request) {
@@ -60,9 +66,15 @@ final class QueryEndpoints {
       }
     }
     ReadOptions options = readOptions(body, minSnapshot);
-    return serve
-        .read(queries, options, request.eventLoop())
-        .thenApply(answer -> AnswerEncoder.encodePage(answer, request.allocator()));
+    return serve.readAndEncode(
+        queries,
+        options,
+        request.eventLoop(),
+        request.context(),
+        (answer, context) ->
+            AnswerEncoder.needsStream(answer)
+                ? AnswerEncoder.streamPage(answer, context.get())
+                : AnswerEncoder.encodePage(answer, request.allocator()));
   }
 
   /** Reads the fields that choose a snapshot, which is at least {@code minSnapshot}. */
@@ -80,9 +92,13 @@ final class QueryEndpoints {
     return options;
   }
 
-  private static ApiResponse encode(ApiRequest request, Query query, Answer answer) {
-    return query.options().csv()
-        ? AnswerEncoder.encodeCsv(answer)
+  private static ApiResponse encode(
+      ApiRequest request, Query query, Answer answer, Supplier<RequestContext> context) {
+    if (query.options().csv()) {
+      return AnswerEncoder.encodeCsv(answer, context.get());
+    }
+    return AnswerEncoder.needsStream(answer)
+        ? AnswerEncoder.streamSingle(answer, context.get())
         : AnswerEncoder.encodeSingle(answer, request.allocator());
   }
 

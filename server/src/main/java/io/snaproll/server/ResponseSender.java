@@ -8,14 +8,20 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.snaproll.cluster.Sockets;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.FairExecutor;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.server.ApiResponse.BodyStream;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Writes one HTTP/1.1 response to a connection. It replaces Netty's encoder so that a tile, head
- * and body, is one buffer and one {@code send}. Runs on the connection's event loop.
+ * and body, is one buffer and one {@code send}. Runs on the connection's event loop, except that
+ * the chunks of a stream are formatted on background threads.
  */
 final class ResponseSender {
   private static final int PREFIX_BYTES = 192;
@@ -23,7 +29,26 @@ final class ResponseSender {
   private static final byte[] CHUNK_END = "\r\n".getBytes(ISO_8859_1);
   private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(ISO_8859_1);
 
-  private ResponseSender() {}
+  /** How the client finds the end of a body. */
+  enum Framing {
+    LENGTH,
+    CHUNKED,
+    /** HTTP/1.0 has no chunks. Only JSON is sent so, because its syntax shows a truncation. */
+    CLOSE
+  }
+
+  private final FairExecutor streamExecutor;
+
+  ResponseSender(FairExecutor streamExecutor) {
+    this.streamExecutor = streamExecutor;
+  }
+
+  static Framing selectFraming(HttpRequest request, ApiResponse response) {
+    if (response.stream() == null) {
+      return Framing.LENGTH;
+    }
+    return request.protocolVersion().equals(HttpVersion.HTTP_1_0) ? Framing.CLOSE : Framing.CHUNKED;
+  }
 
   /** Returns an empty buffer in which the head can be written before the body without a copy. */
   static ByteBuf allocateBody(ByteBufAllocator allocator) {
@@ -39,16 +64,23 @@ final class ResponseSender {
    *
    * @param omitsBody whether the request's method is HEAD
    */
-  static ChannelFuture send(
-      ChannelHandlerContext context, ApiResponse response, boolean omitsBody) {
+  ChannelFuture send(
+      ChannelHandlerContext context,
+      ApiResponse response,
+      Framing framing,
+      boolean omitsBody,
+      Supplier<RequestContext> requestContext) {
     ByteBuf body = response.body();
     BodyStream stream = response.stream();
-    String framing =
-        stream != null
-            ? "transfer-encoding: chunked\r\n"
-            : response.status().equals(HttpResponseStatus.NO_CONTENT)
-                ? ""
-                : "content-length: " + body.readableBytes() + "\r\n";
+    String framingLine =
+        switch (framing) {
+          case LENGTH ->
+              response.status().equals(HttpResponseStatus.NO_CONTENT)
+                  ? ""
+                  : "content-length: " + body.readableBytes() + "\r\n";
+          case CHUNKED -> "transfer-encoding: chunked\r\n";
+          case CLOSE -> "";
+        };
     String head =
         "HTTP/1.1 "
             + response.status().code()
@@ -56,7 +88,7 @@ final class ResponseSender {
             + response.status().reasonPhrase()
             + "\r\n"
             + response.headerLines()
-            + framing
+            + framingLine
             + "\r\n";
     ChannelFuture written =
         writeWithPrefix(context, head, omitsBody ? body.writerIndex(body.readerIndex()) : body);
@@ -64,41 +96,56 @@ final class ResponseSender {
       return written;
     }
     ChannelPromise sent = context.newPromise();
-    sendChunk(context, stream, sent);
+    requestChunk(new Transfer(context, stream, framing, requestContext.get(), sent));
     return sent;
   }
 
+  private record Transfer(
+      ChannelHandlerContext channelContext,
+      BodyStream stream,
+      Framing framing,
+      RequestContext requestContext,
+      ChannelPromise sent) {}
+
   /**
-   * Formats a chunk only after the previous one has left. A scheduled task, unlike a submitted one,
-   * lets the event loop serve its other connections in between.
+   * Has a chunk formatted only after the previous one has left. Its buffer is not pooled, because a
+   * cancelled task may still write to it.
    */
-  private static void sendChunk(
-      ChannelHandlerContext context, BodyStream stream, ChannelPromise sent) {
-    ByteBuf chunk = allocateBody(context.alloc());
-    boolean hasMore;
-    try {
-      hasMore = stream.writeChunk(chunk);
-    } catch (RuntimeException e) {
-      chunk.release();
-      sent.setFailure(RequestException.from(e));
-      return;
-    }
-    // A chunk of size 0 would end the body.
+  private void requestChunk(Transfer transfer) {
+    ByteBuf chunk = Unpooled.buffer(PREFIX_BYTES).setIndex(PREFIX_BYTES, PREFIX_BYTES);
+    var _ =
+        streamExecutor
+            .submit(transfer.requestContext(), () -> transfer.stream().writeChunk(chunk))
+            .whenCompleteAsync(
+                (hasMore, failure) -> {
+                  if (failure == null) {
+                    sendChunk(transfer, chunk, hasMore);
+                  } else {
+                    transfer.sent().setFailure(RequestException.from(failure));
+                  }
+                },
+                Sockets.toExecutor(transfer.channelContext().executor()));
+  }
+
+  private void sendChunk(Transfer transfer, ByteBuf chunk, boolean hasMore) {
     String sizeLine = "";
-    if (chunk.isReadable()) {
+    // A chunk of size 0 would end the body.
+    if (transfer.framing() == Framing.CHUNKED && chunk.isReadable()) {
       sizeLine = Integer.toHexString(chunk.readableBytes()) + "\r\n";
       chunk.writeBytes(CHUNK_END);
     }
-    Runnable next = () -> sendChunk(context, stream, sent);
-    writeWithPrefix(context, sizeLine, hasMore ? chunk : chunk.writeBytes(LAST_CHUNK))
+    if (transfer.framing() == Framing.CHUNKED && !hasMore) {
+      chunk.writeBytes(LAST_CHUNK);
+    }
+    writeWithPrefix(transfer.channelContext(), sizeLine, chunk)
         .addListener(
             written -> {
               if (!written.isSuccess()) {
-                sent.setFailure(written.cause());
+                transfer.sent().setFailure(written.cause());
               } else if (hasMore) {
-                var _ = context.executor().schedule(next, 0, TimeUnit.NANOSECONDS);
+                requestChunk(transfer);
               } else {
-                sent.setSuccess();
+                transfer.sent().setSuccess();
               }
             });
   }

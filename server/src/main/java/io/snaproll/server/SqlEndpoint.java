@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
@@ -48,15 +48,21 @@ final class SqlEndpoint {
     if (!body.path("query").isString()) {
       throw RequestException.invalid("query must be a string of SQL");
     }
+    RequestContext context = request.context().get();
     return completedFuture(body.path("query"))
         .thenCompose(
             query -> sql.prepare(request.caller(), readText(query), List.of(), request.eventLoop()))
-        .thenCompose(statements -> select(request, statements, body.path("parameters"), options))
+        .thenCompose(
+            statements -> select(request, context, statements, body.path("parameters"), options))
         .exceptionally(SqlEndpoint::encodeRefusal);
   }
 
   private CompletableFuture<ApiResponse> select(
-      ApiRequest request, List<Prepared> statements, JsonNode parameters, ReadOptions options) {
+      ApiRequest request,
+      RequestContext context,
+      List<Prepared> statements,
+      JsonNode parameters,
+      ReadOptions options) {
     if (statements.size() != 1 || !statements.getFirst().isSelect()) {
       throw SqlException.unsupported("a query other than one SELECT");
     }
@@ -68,7 +74,7 @@ final class SqlEndpoint {
             options,
             environment.currentTimeMillis(),
             request.eventLoop())
-        .thenApply(result -> encodeResult(request, statement.columns(), result));
+        .thenApply(result -> encodeResult(request, context, statement.columns(), result));
   }
 
   private static ApiResponse encodeRefusal(Throwable failure) {
@@ -117,7 +123,7 @@ final class SqlEndpoint {
 
   /** The connection's budget accounts for a streamed result from here on. */
   private static ApiResponse encodeResult(
-      ApiRequest request, List<ResultColumn> columns, Result result) {
+      ApiRequest request, RequestContext context, List<ResultColumn> columns, Result result) {
     result.release();
     JsonRows rows = new JsonRows(columns, result);
     ByteBuf body = ResponseSender.allocateBody(request.allocator());
@@ -133,14 +139,10 @@ final class SqlEndpoint {
           result.answer(), ApiResponse.of(HttpResponseStatus.OK, ApiResponse.JSON_TYPE, body));
     }
     body.release();
-    // Without chunked encoding, a client could not tell a truncated result from a complete one.
-    if (request.head().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
-      throw RequestException.invalid("a large result needs HTTP/1.1; the request is HTTP/1.0");
-    }
+    context.reserve(result.estimateSizeBytes());
     return AnswerEncoder.nameSnapshot(
         result.answer(),
-        ApiResponse.ofStream(
-            ApiResponse.JSON_TYPE, new JsonRows(columns, result), result.estimateSizeBytes()));
+        ApiResponse.ofStream(ApiResponse.JSON_TYPE, new JsonRows(columns, result), context));
   }
 
   /** Formats the whole body in chunks. One thread at a time uses it. */

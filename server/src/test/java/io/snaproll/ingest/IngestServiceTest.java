@@ -19,6 +19,8 @@ import io.snaproll.datafile.EventReader;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.InterceptedStore;
@@ -138,7 +140,8 @@ class IngestServiceTest {
 
   @Test
   void stalledWriteTimesOutAloneAndItsRetryCommitsOnce() throws Exception {
-    IngestService bounded = new IngestService(node, 20_000);
+    MemoryAccount memory = new MemoryAccount(50_000);
+    IngestService bounded = new IngestService(node, memory);
     StoreGate gate = blockFileWrites();
     List<RowBatch> batches = List.of(createRows(0, 3));
     CompletableFuture<Long> stalled = bounded.submit(batches, "key", 1);
@@ -152,20 +155,17 @@ class IngestServiceTest {
     waitUntil(() -> node.state().getLatest().id() > snapshotId, TIMEOUT);
     assertThat(node.state().getLatest().totalRowCount()).isEqualTo(3);
 
-    // A request above the limit is admitted only once every group has left the service.
-    List<RowBatch> large = List.of(createRows(0, 5_000));
-    waitUntil(
-        () -> bounded.submit(large, null, 0).handle((_, failure) -> failure == null).join(),
-        TIMEOUT);
+    waitUntil(() -> memory.getReservedBytes(MemoryPool.WRITES) == 0, TIMEOUT);
   }
 
   @Test
-  void fullQueueRefusesButAnyRequestFitsAnIdleOne() throws Exception {
-    IngestService bounded = new IngestService(node, 10_000);
-    StoreGate gate = blockFileWrites();
+  void fullQueueRefusesUntilItsRequestsHaveCommitted() throws Exception {
     List<RowBatch> batches = List.of(createRows(0, 1_000));
+    IngestService bounded =
+        new IngestService(node, new MemoryAccount(4 * batches.getFirst().estimateSizeBytes()));
+    StoreGate gate = blockFileWrites();
     CompletableFuture<Long> first = bounded.submit(batches, null, 0);
-    assertRefused(bounded.submit(List.of(), null, 0), ErrorCode.OVERLOADED, "10000 bytes");
+    assertRefused(bounded.submit(batches, null, 0), ErrorCode.OVERLOADED, "has no memory");
 
     gate.open();
     assertThat(first.join()).isLessThan(bounded.submit(batches, null, 0).join());

@@ -7,16 +7,16 @@ import java.util.Random;
 import java.util.concurrent.Executor;
 
 /** An environment whose clock and tasks advance only when the test says so. It has no timers. */
-final class ManualEnvironment implements Environment {
+public final class ManualEnvironment implements Environment {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Random random = new Random(1);
   private long nowMillis;
 
-  void advance(long millis) {
+  public void advance(long millis) {
     nowMillis += millis;
   }
 
-  void runTasks() {
+  public void runTasks() {
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }

@@ -12,6 +12,7 @@ import io.snaproll.access.Secrets;
 import io.snaproll.access.TokenAuthenticator;
 import io.snaproll.access.Tokens;
 import io.snaproll.common.Json;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.server.RawHttpClient.Response;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -41,7 +42,6 @@ final class HttpAccessTest {
   private static final Pattern MATRIX_ROW =
       Pattern.compile("^\\| (`[A-Z]+ /.*?) \\|(.*)\\|$", Pattern.MULTILINE);
 
-  private final RequestBudget budget = new RequestBudget(1 << 20);
   private TestNode node;
   private HttpServer server;
   private RawHttpClient client;
@@ -110,8 +110,8 @@ final class HttpAccessTest {
   @Test
   void keepsNoBodyOfACallerWithoutPermission() throws IOException {
     startSecuredServer();
-    // With the budget used up, a body that is kept gets 429.
-    budget.reserve(2 << 20);
+    // With the pool used up, a body that is kept gets 429.
+    node.fillPool(MemoryPool.WRITES);
     String body = node.formatRows(100, 1_000);
 
     assertThat(send(EVENTS, "", body).status()).isEqualTo(401);
@@ -215,7 +215,6 @@ final class HttpAccessTest {
             address,
             null,
             node.getNode().getCluster().environment(),
-            budget,
             Duration.ofMinutes(5));
     client = new RawHttpClient(address.getPort());
   }

@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.cluster.StoreGate;
+import io.snaproll.common.Json;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,11 +31,10 @@ import org.junit.jupiter.api.io.TempDir;
 class HttpServerTest {
   private static final String EVENTS = "/v1/tables/sales/events";
   private static final String ALL_GROUPS = "/v1/rollups/totals";
-  private static final int BUDGET_BYTES = 256 * 1024;
+
   private static final Duration SHORT_STALL_TIMEOUT = Duration.ofMillis(700);
   private static final Duration LONG_STALL_TIMEOUT = Duration.ofMinutes(5);
 
-  private final RequestBudget budget = new RequestBudget(BUDGET_BYTES);
   private final List<RawHttpClient> clients = new ArrayList<>();
   private TestNode node;
   private HttpServer server;
@@ -43,14 +45,14 @@ class HttpServerTest {
     node = new TestNode(directory, 60_000);
   }
 
-  /** However a connection ends, it returns its share of the budget. */
+  /** However a connection ends, it releases its memory. */
   @AfterEach
-  void checkBudgetAndStop() throws Exception {
+  void checkMemoryAndStop() throws Exception {
     try {
       for (RawHttpClient client : clients) {
         client.close();
       }
-      waitUntil(budget::isIdle, TIMEOUT);
+      waitUntil(this::isIdle, TIMEOUT);
     } finally {
       node.close();
       server.close();
@@ -110,13 +112,13 @@ class HttpServerTest {
   void bodyOfARefusedEventRequestIsDiscardedAndItsConnectionStaysOpen() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
     node.getNode().beginShutdown();
-    // With the budget exhausted, a body that was kept would get 429 and end the connection.
-    budget.reserve(BUDGET_BYTES);
+    // With the pool exhausted, a body that was kept would get 429 and end the connection.
+    MemoryAccount.Reservation filler = node.fillPool(MemoryPool.WRITES);
 
-    RawHttpClient client = send(formatPost(EVENTS, node.formatRows(100, 1)));
+    RawHttpClient client = send(formatPost(EVENTS, node.formatRows(100, 1_000)));
 
     assertThat(client.readResponse().body()).contains("shutting down");
-    budget.release(BUDGET_BYTES);
+    filler.close();
     client.send(formatGet("/health/live"));
     assertThat(client.readResponse().status()).isEqualTo(200);
   }
@@ -153,11 +155,11 @@ class HttpServerTest {
   void abortedRequestCommitsNothingAndReleasesItsMemory() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
     RawHttpClient client = send(formatPostHead(EVENTS, 100_000) + node.formatRows(10, 1));
-    waitUntil(() -> !budget.isIdle(), TIMEOUT);
+    waitUntil(() -> !isIdle(), TIMEOUT);
 
     client.close();
 
-    waitUntil(budget::isIdle, TIMEOUT);
+    waitUntil(this::isIdle, TIMEOUT);
     node.commitRows(1, 1);
     assertThat(node.getNode().getCluster().state().getLatest().totalRowCount()).isEqualTo(1);
   }
@@ -173,40 +175,34 @@ class HttpServerTest {
     client.close();
 
     assertThat(send(formatGet("/health/live")).readResponse().status()).isEqualTo(200);
-    assertThat(budget.isIdle()).isFalse();
+    assertThat(isIdle()).isFalse();
     gate.open();
-    waitUntil(budget::isIdle, TIMEOUT);
+    waitUntil(this::isIdle, TIMEOUT);
     assertThat(node.getNode().getCluster().state().getLatest().totalRowCount()).isEqualTo(10);
   }
 
   @Test
-  void refusesARequestBodyWhileAnotherFillsTheBudget() throws Exception {
+  void refusesARequestBodyWhileOthersFillItsPool() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
-    StoreGate gate = new StoreGate("put", "/small/");
-    node.setInterceptor(gate);
-    RawHttpClient large = send(formatPost(EVENTS, node.formatRows(BUDGET_BYTES / 100, 100)));
-    waitUntil(gate::isReached, TIMEOUT);
-    String request = formatPost(EVENTS, node.formatRows(1, 1));
-
+    MemoryAccount.Reservation filler = node.fillPool(MemoryPool.WRITES);
+    String request = formatPost(EVENTS, node.formatRows(100, 1_000));
     assertThat(send(request).readResponse().status()).isEqualTo(429);
 
-    gate.open();
-    assertThat(large.readResponse().status()).isEqualTo(200);
+    filler.close();
     assertThat(send(request).readResponse().status()).isEqualTo(200);
   }
 
   @Test
-  void refusesALargeResponseWhileAnUnreadExportFillsTheBudget() throws Exception {
+  void refusesALargeResponseWhileOthersFillItsPool() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
     commitLargeView();
-    RawHttpClient export = send(formatGet(ALL_GROUPS + "?format=csv"));
-    assertThat(export.readHead().status()).isEqualTo(200);
+    MemoryAccount.Reservation filler = node.fillPool(MemoryPool.QUERIES);
 
     assertThat(send(formatGet(ALL_GROUPS)).readResponse().status()).isEqualTo(429);
     assertThat(send(formatGet(ALL_GROUPS + "?id=1")).readResponse().status()).isEqualTo(200);
 
-    export.close();
-    waitUntil(budget::isIdle, TIMEOUT);
+    filler.close();
+    waitUntil(this::isIdle, TIMEOUT);
     assertThat(send(formatGet(ALL_GROUPS)).readResponse().status()).isEqualTo(200);
   }
 
@@ -218,7 +214,7 @@ class HttpServerTest {
     RawHttpClient export = send(formatGet(ALL_GROUPS + "?format=csv"));
     assertThat(export.readHead().status()).isEqualTo(200);
 
-    waitUntil(budget::isIdle, TIMEOUT);
+    waitUntil(this::isIdle, TIMEOUT);
 
     idle.send(formatGet("/health/live"));
     assertThat(idle.readResponse().status())
@@ -233,28 +229,25 @@ class HttpServerTest {
   void sendsAWholeResponseToAClientThatReadsForLongerThanTheStallTimeout() throws Exception {
     startServer(SHORT_STALL_TIMEOUT);
     commitLargeView();
-    RawHttpClient client = send(formatGet(ALL_GROUPS));
-    int contentLength = client.readHead().contentLength();
-    int partCount = 30;
+    RawHttpClient client = send("GET " + ALL_GROUPS + " HTTP/1.0\r\n\r\n");
+    assertThat(client.readHead().status()).isEqualTo(200);
 
-    int receivedBytes = 0;
-    for (int i = 1; i <= partCount; i++) {
+    StringBuilder body = new StringBuilder();
+    for (String part = client.read(1); !part.isEmpty(); part = client.read(700_000)) {
       Thread.sleep(SHORT_STALL_TIMEOUT.dividedBy(10));
-      receivedBytes += client.read(contentLength * i / partCount - receivedBytes).length();
+      body.append(part);
     }
-
-    assertThat(receivedBytes).isEqualTo(contentLength);
+    assertThat(Json.MAPPER.readTree(body.toString()).path("rows").size()).isEqualTo(20_000);
   }
 
   @Test
   void readThatStillWaitsAtShutdownDoesNotFailTheNode() throws Exception {
-    RequestBudget serverBudget = new RequestBudget(BUDGET_BYTES);
-    startServer(LONG_STALL_TIMEOUT, serverBudget);
+    startServer(LONG_STALL_TIMEOUT);
     StoreGate gate = new StoreGate("get", "/small/");
     node.setInterceptor(gate);
     long snapshotId = node.commitRows(1, 1);
     send(formatGet(ALL_GROUPS + "?min_snapshot=" + snapshotId));
-    waitUntil(() -> !serverBudget.isIdle(), TIMEOUT);
+    waitUntil(() -> !server.isIdle(), TIMEOUT);
 
     server.close();
     gate.open();
@@ -267,11 +260,11 @@ class HttpServerTest {
     node.waitUntilVisible(node.commitRows(20_000, 1_000));
   }
 
-  private void startServer(Duration stallTimeout) throws IOException {
-    startServer(stallTimeout, budget);
+  private boolean isIdle() {
+    return server.isIdle() && node.getReservedBytes() == 0;
   }
 
-  private void startServer(Duration stallTimeout, RequestBudget serverBudget) throws IOException {
+  private void startServer(Duration stallTimeout) throws IOException {
     InetAddress address = InetAddress.getLoopbackAddress();
     try (ServerSocket probe = new ServerSocket(0, 1, address)) {
       port = probe.getLocalPort();
@@ -286,7 +279,6 @@ class HttpServerTest {
             new InetSocketAddress(address, port),
             null,
             node.getNode().getCluster().environment(),
-            serverBudget,
             stallTimeout);
   }
 

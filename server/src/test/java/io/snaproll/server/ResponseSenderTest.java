@@ -9,6 +9,12 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.ReferenceCountUtil;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.FairExecutor;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.serve.ManualEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,11 +37,17 @@ class ResponseSenderTest {
 
   @Test
   void formatsAChunkOnlyAfterThePreviousOneWasWritten() {
+    Environment environment = new ManualEnvironment();
+    RequestContext context =
+        new RequestContext(environment, new MemoryAccount(1 << 30), MemoryPool.QUERIES, "owner");
     ChannelFuture sent =
-        ResponseSender.send(
-            channel.pipeline().lastContext(),
-            ApiResponse.ofStream("text/csv", _ -> ++chunkCount < 100, 0),
-            false);
+        new ResponseSender(new FairExecutor(environment, Runnable::run, 1))
+            .send(
+                channel.pipeline().lastContext(),
+                ApiResponse.ofStream("text/csv", _ -> ++chunkCount < 100, context),
+                ResponseSender.Framing.CHUNKED,
+                false,
+                () -> context);
     channel.runPendingTasks();
     assertThat(chunkCount).isEqualTo(1);
 

@@ -12,6 +12,8 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -23,6 +25,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
@@ -82,6 +85,22 @@ public final class TestNode implements AutoCloseable {
 
   public Node getNode() {
     return node;
+  }
+
+  /** Takes all memory of {@code pool} until the result is closed. */
+  MemoryAccount.Reservation fillPool(MemoryPool pool) {
+    MemoryAccount memory = node.getCluster().memory();
+    MemoryAccount.Reservation reservation = memory.openReservation(pool, this);
+    reservation.setSizeBytes(memory.getLimitBytes(pool));
+    return reservation;
+  }
+
+  /** Returns the memory that requests hold. */
+  public long getReservedBytes() {
+    return Arrays.stream(MemoryPool.values())
+        .filter(pool -> pool != MemoryPool.ROLLUPS)
+        .mapToLong(node.getCluster().memory()::getReservedBytes)
+        .sum();
   }
 
   public void setInterceptor(InterceptedStore.Interceptor interceptor) {

@@ -1,6 +1,7 @@
 package io.snaproll.ingest.parse;
 
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
@@ -20,9 +21,17 @@ public final class EventParser {
   public static final int MAX_STRING_BYTES = 65_535;
 
   private final Schema schema;
+  private final WorkLimits limits;
 
+  /** Creates a parser for input whose size its source bounds. */
   public EventParser(Schema schema) {
+    this(schema, WorkLimits.NONE);
+  }
+
+  /** Creates a parser that reserves the rows that it returns from {@code limits}. */
+  public EventParser(Schema schema, WorkLimits limits) {
     this.schema = schema;
+    this.limits = limits;
   }
 
   /**
@@ -34,7 +43,7 @@ public final class EventParser {
    */
   public List<RowBatch> parse(InputStream body, EventFormat format, @Nullable Table table)
       throws IOException {
-    RequestRows rows = new RequestRows(schema);
+    RequestRows rows = new RequestRows(schema, limits);
     InputStream text = Utf8Input.open(body);
     switch (format) {
       case JSON_LINES -> ScanningJsonReader.read(text, rows, table);
@@ -46,7 +55,7 @@ public final class EventParser {
         CsvRowReader.read(text, rows, table);
       }
     }
-    return rows.listBatches();
+    return rows.finishBatches();
   }
 
   static RequestException createRowError(long lineNumber, @Nullable String reason) {

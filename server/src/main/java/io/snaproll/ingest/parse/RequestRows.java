@@ -2,6 +2,7 @@ package io.snaproll.ingest.parse;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
@@ -13,10 +14,12 @@ import java.util.Map;
 /** The rows of one request, by table. The parsing thread owns it. */
 final class RequestRows {
   private final Schema schema;
+  private final WorkLimits limits;
   private final Map<String, RowBuilder> buildersByTableName = new LinkedHashMap<>();
   private int rowCount;
 
-  RequestRows(Schema schema) {
+  RequestRows(Schema schema, WorkLimits limits) {
+    this.limits = limits;
     this.schema = schema;
   }
 
@@ -36,7 +39,7 @@ final class RequestRows {
                             + ValueText.quote(tableName)
                             + " is not one of "
                             + schema.tables()));
-    return new RowBuilder(schema, table);
+    return new RowBuilder(schema, table, limits);
   }
 
   void countRow() {
@@ -52,9 +55,9 @@ final class RequestRows {
     return schema.tables().stream().mapToInt(table -> table.columns().size()).max().orElse(0) + 1;
   }
 
-  List<RowBatch> listBatches() {
+  List<RowBatch> finishBatches() {
     return buildersByTableName.values().stream()
-        .map(RowBuilder::batch)
+        .map(RowBuilder::finishBatch)
         .filter(batch -> batch.rowCount() > 0)
         .toList();
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
@@ -26,8 +27,10 @@ final class RowBuilder {
   private static final int MAX_ASCII_VALUE_LENGTH = 48;
   private static final int MAX_SHARED_STRING_BYTES = 24;
   private static final int RECENT_STRING_COUNT = 64;
+  private static final int RESERVATION_STEP_BYTES = 32 * 1024;
 
   private final RowBatch batch;
+  private final WorkLimits limits;
   private final RowValidator validator;
   private final Column[] fields;
   private final Object2IntOpenHashMap<String> fieldIndexes = new Object2IntOpenHashMap<>();
@@ -41,8 +44,11 @@ final class RowBuilder {
 
   private int previousFieldIndex = -1;
   private int rowIndex;
+  private long sizeBytes;
+  private long reservedSizeBytes;
 
-  RowBuilder(Schema schema, Table table) {
+  RowBuilder(Schema schema, Table table, WorkLimits limits) {
+    this.limits = limits;
     batch = new RowBatch(table);
     validator = new RowValidator(schema, table);
     List<Column> columns = new ArrayList<>(table.columns());
@@ -184,6 +190,18 @@ final class RowBuilder {
 
   void endRow() {
     validator.validate(batch, rowIndex);
+    sizeBytes += batch.estimateSizeBytes(rowIndex, rowIndex + 1);
+    if (sizeBytes - reservedSizeBytes >= RESERVATION_STEP_BYTES) {
+      // The next row may double the batch's arrays.
+      limits.reserve(2 * (sizeBytes - reservedSizeBytes));
+      reservedSizeBytes = sizeBytes;
+    }
+  }
+
+  /** Returns the batch, and releases what was reserved for its growth. */
+  RowBatch finishBatch() {
+    limits.release(reservedSizeBytes);
+    return batch;
   }
 
   IllegalArgumentException createValueError(int fieldIndex, String value, String reason) {

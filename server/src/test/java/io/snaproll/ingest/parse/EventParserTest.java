@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -332,10 +333,10 @@ class EventParserTest {
       List<String> expected =
           describeResult(
               () -> {
-                RequestRows rows = new RequestRows(SCHEMA);
+                RequestRows rows = new RequestRows(SCHEMA, WorkLimits.NONE);
                 InputStream input = new ByteArrayInputStream(body, 0, length);
                 JsonLinesReader.read(new StrictUtf8Reader(input), rows, null, 0);
-                return rows.listBatches();
+                return rows.finishBatches();
               });
       assertThat(
               describeResult(

@@ -1,0 +1,172 @@
+package io.snaproll.runtime;
+
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides some threads among the owners of requests by start-time fair queuing: the next task is
+ * that of the owner who has recently used them least. An owner may run, and queue, only as many
+ * tasks as it leaves threads, and queue slots, to others. Thread-safe.
+ */
+public final class FairExecutor {
+  private static final int MAX_QUEUED_COUNT = 4_096;
+  private static final int MAX_IDLE_OWNER_COUNT = 4_096;
+
+  private static final class Owner {
+    final String name;
+    final Queue<Runnable> tasks = new ArrayDeque<>(2);
+    int runningCount;
+    double virtualMillis;
+
+    Owner(String name) {
+      this.name = name;
+    }
+  }
+
+  private final Environment environment;
+  private final Executor threads;
+  private final int threadCount;
+  private final Map<String, Owner> activeOwners = new LinkedHashMap<>();
+  private final SequencedMap<String, Owner> idleOwners = new LinkedHashMap<>();
+
+  /** The time that an owner would have had by now if it had always been active. */
+  private double virtualMillis;
+
+  private int queuedCount;
+  private int runningCount;
+
+  /** {@code threads} can run {@code threadCount} tasks at once, and has no other user. */
+  public FairExecutor(Environment environment, Executor threads, int threadCount) {
+    this.environment = environment;
+    this.threads = threads;
+    this.threadCount = threadCount;
+  }
+
+  /** The result fails as soon as {@code context} ends, or with OVERLOADED if the queue is full. */
+  public <T> CompletableFuture<T> submit(RequestContext context, Supplier<T> work) {
+    Task<T> task = new Task<>(context, work);
+    context.addCancelListener(task);
+    if (!task.result.isDone() && !tryEnqueue(context.getOwner(), task)) {
+      context.removeCancelListener(task);
+      task.result.completeExceptionally(refuseOverload());
+    }
+    startTasks();
+    return task.result;
+  }
+
+  public static RequestException refuseOverload() {
+    return new RequestException(ErrorCode.OVERLOADED, "too many expensive requests are queued");
+  }
+
+  private synchronized boolean tryEnqueue(String name, Runnable task) {
+    Owner owner = activeOwners.get(name);
+    if ((owner == null ? 0 : owner.tasks.size()) >= MAX_QUEUED_COUNT - queuedCount) {
+      return false;
+    }
+    if (owner == null) {
+      owner = Objects.requireNonNullElseGet(idleOwners.remove(name), () -> new Owner(name));
+      owner.virtualMillis = Math.max(owner.virtualMillis, virtualMillis);
+      activeOwners.put(name, owner);
+    }
+    owner.tasks.add(task);
+    queuedCount++;
+    return true;
+  }
+
+  private synchronized void removeTask(String name, Runnable task) {
+    Owner owner = activeOwners.get(name);
+    if (owner != null && owner.tasks.remove(task)) {
+      queuedCount--;
+      deactivateIfIdle(owner);
+    }
+  }
+
+  private void startTasks() {
+    for (Runnable task = pollTask(); task != null; task = pollTask()) {
+      threads.execute(task);
+    }
+  }
+
+  private synchronized @Nullable Runnable pollTask() {
+    Owner owner = runningCount < threadCount ? findNextOwner() : null;
+    if (owner == null) {
+      return null;
+    }
+    Runnable task = owner.tasks.remove();
+    queuedCount--;
+    runningCount++;
+    owner.runningCount++;
+    return () -> {
+      long startMillis = environment.monotonicMillis();
+      task.run();
+      finishTask(owner, Math.max(1, environment.monotonicMillis() - startMillis));
+      startTasks();
+    };
+  }
+
+  private @Nullable Owner findNextOwner() {
+    Owner next = null;
+    for (Owner owner : activeOwners.values()) {
+      if (!owner.tasks.isEmpty()
+          && owner.runningCount < threadCount - runningCount
+          && (next == null || owner.virtualMillis < next.virtualMillis)) {
+        next = owner;
+      }
+    }
+    return next;
+  }
+
+  private synchronized void finishTask(Owner owner, long durationMillis) {
+    runningCount--;
+    owner.runningCount--;
+    owner.virtualMillis += (double) durationMillis;
+    virtualMillis += (double) durationMillis / activeOwners.size();
+    deactivateIfIdle(owner);
+  }
+
+  private void deactivateIfIdle(Owner owner) {
+    if (owner.runningCount > 0 || !owner.tasks.isEmpty()) {
+      return;
+    }
+    activeOwners.remove(owner.name);
+    idleOwners.put(owner.name, owner);
+    if (idleOwners.size() > MAX_IDLE_OWNER_COUNT) {
+      idleOwners.pollFirstEntry();
+    }
+  }
+
+  /** It is also the cancel listener of its context. */
+  private final class Task<T> implements Runnable, Consumer<RuntimeException> {
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    private final RequestContext context;
+    private final Supplier<T> work;
+
+    Task(RequestContext context, Supplier<T> work) {
+      this.context = context;
+      this.work = work;
+    }
+
+    @Override
+    public void run() {
+      var _ = result.completeAsync(work, Runnable::run);
+      context.removeCancelListener(this);
+    }
+
+    @Override
+    public void accept(RuntimeException cause) {
+      removeTask(context.getOwner(), this);
+      result.completeExceptionally(cause);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.snaproll.server;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.snaproll.access.RequestOwners;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.server.ApiRouter.Accepted;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body and the context of a connection's current request. Both are created on first use, so a
+ * tile that is answered at once has neither. Owned by the connection's event loop.
+ */
+final class RequestResources implements Supplier<RequestContext> {
+  private static final int CHUNK_OVERHEAD_BYTES = 32;
+
+  private final Environment environment;
+  private final MemoryAccount memory;
+  private final int connectionId;
+  private @Nullable Accepted accepted;
+  private List<byte[]> bodyChunks = List.of();
+  private @Nullable RequestContext bodyContext;
+  private @Nullable RequestContext context;
+
+  RequestResources(Environment environment, MemoryAccount memory, int connectionId) {
+    this.environment = environment;
+    this.memory = memory;
+    this.connectionId = connectionId;
+  }
+
+  void beginRequest(Accepted request) {
+    accepted = request;
+  }
+
+  /** Copies a part of the body, or throws the refusal of the memory account. */
+  void addBodyChunk(ByteBuf content) {
+    if (bodyContext == null) {
+      bodyContext = selectPool() == MemoryPool.WRITES ? get() : createContext(MemoryPool.REQUESTS);
+      bodyChunks = new ArrayList<>();
+    }
+    bodyContext.reserve((long) content.readableBytes() + CHUNK_OVERHEAD_BYTES);
+    bodyChunks.add(ByteBufUtil.getBytes(content));
+  }
+
+  List<byte[]> getBodyChunks() {
+    return bodyChunks;
+  }
+
+  @Override
+  public RequestContext get() {
+    if (context == null) {
+      context = createContext(selectPool());
+    }
+    return context;
+  }
+
+  /** Stops the request's work and releases its memory. */
+  void endRequest() {
+    accepted = null;
+    if (bodyContext != null) {
+      bodyContext.close();
+      bodyContext = null;
+      bodyChunks = List.of();
+    }
+    if (context != null) {
+      context.close();
+      context = null;
+    }
+  }
+
+  private MemoryPool selectPool() {
+    if (accepted == null) {
+      return MemoryPool.REQUESTS;
+    }
+    return switch (accepted.permission()) {
+      case WRITE_EVENTS -> MemoryPool.WRITES;
+      case QUERY -> RequestOwners.selectQueryPool(accepted.caller());
+      default -> MemoryPool.REQUESTS;
+    };
+  }
+
+  private RequestContext createContext(MemoryPool pool) {
+    String owner =
+        accepted == null ? "anonymous" : RequestOwners.formatName(accepted.caller(), connectionId);
+    return new RequestContext(environment, memory, pool, owner);
+  }
+}
