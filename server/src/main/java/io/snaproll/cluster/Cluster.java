@@ -13,7 +13,7 @@ import java.util.concurrent.Executor;
 public final class Cluster {
   private final Environment environment;
   private final MemoryAccount memory;
-  private final Transport transport;
+  private final SameStoreTransport transport;
   private final Lake lake;
   private final Member self;
   private final Executor logExecutor;
@@ -24,10 +24,10 @@ public final class Cluster {
   private final FailoverMonitor failoverMonitor;
 
   /** Blocks while it reads the log. Nothing runs until {@link #start}. */
-  public Cluster(Environment environment, Transport transport, Lake lake, Member self)
+  public Cluster(Environment environment, Transport network, Lake lake, Member self)
       throws IOException {
     this.environment = environment;
-    this.transport = transport;
+    transport = new SameStoreTransport(environment, network, lake.store(), self);
     this.lake = lake;
     this.self = self;
     memory = new MemoryAccount(environment.heapBytes());
@@ -45,6 +45,7 @@ public final class Cluster {
   }
 
   public void start() {
+    transport.start();
     proposer.start();
     sequencer.start();
     follower.start();

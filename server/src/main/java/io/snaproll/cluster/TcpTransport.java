@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TcpTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final long SIGNATURE = Longs.fromByteArray("\0snaprol".getBytes(US_ASCII));
   private static final int MAX_FRAME_BYTES = 1 << 30;
   private static final WriteBufferWaterMark SEND_BUFFER_LIMITS =

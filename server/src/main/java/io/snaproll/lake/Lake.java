@@ -6,7 +6,7 @@ import java.io.IOException;
 
 /** An initialized lake: its store, its settings and its compiled schemas. Snapshot 0 is empty. */
 public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) {
-  private static final String CONFIG_KEY = "config";
+  public static final String CONFIG_KEY = "config";
   private static final String CONFIG_FORMAT = "lake-config";
 
   /** {@code initialSchema} is the compiled schema of {@code config}. */

@@ -1,5 +1,6 @@
 package io.snaproll.server;
 
+import io.snaproll.store.BoundStore;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -42,7 +43,11 @@ public final class NodeProcess {
     // Sampling buffers for leaks takes 2% of a tile's time. In-process tests keep it on.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     PrometheusRegistry registry = new PrometheusRegistry();
-    Lake lake = Lake.open(MeteredStore.wrap(ObjectStores.open(options.lakeUri()), registry));
+    Lake unbound = Lake.open(ObjectStores.open(options.lakeUri()));
+    BoundStore store =
+        ObjectStores.bind(unbound.store(), Lake.CONFIG_KEY);
+    store.startRenewals();
+    Lake lake = new Lake(MeteredStore.wrap(store, registry), unbound.config(), unbound.catalog());
     lake.store().checkConditionalWrites();
     MaintenanceSchedule schedule = MaintenanceSchedule.load();
     Files.createDirectories(options.dataDirectory());

@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -154,6 +155,17 @@ public final class DirectoryStore implements ObjectStore {
       if (root.resolve(key).toFile().lastModified() < cutoffMillis) {
         delete(key);
       }
+    }
+  }
+
+  /** Returns the device and the inode of the root, which even a copy of hard links changes. */
+  @Override
+  public String readFingerprint(String key) throws IOException {
+    try {
+      return String.valueOf(Files.readAttributes(root, BasicFileAttributes.class).fileKey());
+    } catch (NoSuchFileException e) {
+      checkRootExists();
+      throw e;
     }
   }
 

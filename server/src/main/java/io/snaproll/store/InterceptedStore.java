@@ -24,6 +24,13 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
     delegate.put(key, content);
   }
 
+  /** Intercepts after the write, so that a delay stands for the wait for its response. */
+  @Override
+  public void put(String key, byte[] content, Runnable onRouted) throws IOException {
+    delegate.put(key, content, onRouted);
+    interceptor.intercept("put", key);
+  }
+
   @Override
   public void putFile(String key, Path source) throws IOException {
     interceptor.intercept("putFile", key);
@@ -81,6 +88,12 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
   @Override
   public void discardIncompleteWrites() throws IOException {
     delegate.discardIncompleteWrites();
+  }
+
+  @Override
+  public String readFingerprint(String key) throws IOException {
+    interceptor.intercept("readFingerprint", key);
+    return delegate.readFingerprint(key);
   }
 
   @Override

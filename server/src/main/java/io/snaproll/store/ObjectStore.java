@@ -26,6 +26,15 @@ public interface ObjectStore {
   /** Creates or replaces an object. */
   void put(String key, byte[] content) throws IOException;
 
+  /**
+   * Like {@link #put(String, byte[])}, and runs {@code onRouted} at least once. Its last run is
+   * after the write's destination was decided, and may be before the write has ended.
+   */
+  default void put(String key, byte[] content, Runnable onRouted) throws IOException {
+    put(key, content);
+    onRouted.run();
+  }
+
   /** Creates or replaces an object with the content of a local file of any size. */
   void putFile(String key, Path source) throws IOException;
 
@@ -108,6 +117,14 @@ public interface ObjectStore {
 
   /** Frees the space of writes that a crash interrupted long ago. */
   void discardIncompleteWrites() throws IOException;
+
+  /**
+   * Returns attributes of the store, or of its existing and unchanging object {@code key}, that
+   * copying or replicating the objects does not preserve.
+   */
+  default String readFingerprint(String key) throws IOException {
+    return "";
+  }
 
   /** Returns the absolute path or URI at which an external program reads {@code key}. */
   String locate(String key);

@@ -29,6 +29,14 @@ public final class ObjectStores {
         : addDelay(DirectoryStore.open(parseDirectory(uri)));
   }
 
+  /** Binds this process to the present target of {@code store}; see {@link BoundStore}. */
+  public static BoundStore bind(ObjectStore store, String fingerprintKey) throws IOException {
+    return new BoundStore(
+        store,
+        fingerprintKey,
+        store instanceof DirectoryStore ? BoundStore.Latency.LOW : BoundStore.Latency.HIGH);
+  }
+
   public static boolean isS3Uri(String uri) {
     return uri.startsWith(S3Location.SCHEME);
   }

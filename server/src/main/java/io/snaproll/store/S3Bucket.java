@@ -1,10 +1,11 @@
 package io.snaproll.store;
 
+import java.io.FilterInputStream;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -29,6 +30,12 @@ record S3Bucket(S3Client client, S3Location location) {
   /** Returns false if S3 refused the write because of a condition in {@code request}. */
   boolean putObject(String key, PutObjectRequest.Builder request, byte[] content)
       throws IOException {
+    return putObject(key, request, content, () -> {});
+  }
+
+  /** Runs {@code onSent} each time that an attempt has taken the last byte of {@code content}. */
+  boolean putObject(String key, PutObjectRequest.Builder request, byte[] content, Runnable onSent)
+      throws IOException {
     request
         .bucket(location.bucket())
         .key(location.toObjectKey(key))
@@ -37,7 +44,7 @@ record S3Bucket(S3Client client, S3Location location) {
             "PreconditionFailed",
             "write",
             key,
-            () -> client.putObject(request.build(), wrapContent(content)))
+            () -> client.putObject(request.build(), wrapContent(content, onSent)))
         != null;
   }
 
@@ -51,15 +58,14 @@ record S3Bucket(S3Client client, S3Location location) {
     return sendUnless("NoSuchKey", "read", key, () -> client.getObject(request.build(), reader));
   }
 
-  /** Returns the user metadata of an object, which must exist. */
-  Map<String, String> getMetadata(String key) throws IOException {
+  /** Returns the metadata of an object, which must exist. */
+  HeadObjectResponse headObject(String key) throws IOException {
     return send(
             "read",
             key,
             () ->
                 client.headObject(
-                    request -> request.bucket(location.bucket()).key(location.toObjectKey(key))))
-        .metadata();
+                    request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
   }
 
   /** Sends a request for each 1,000 keys. */
@@ -116,7 +122,7 @@ record S3Bucket(S3Client client, S3Location location) {
                             .partNumber(partNumber)
                             .checksumAlgorithm(ChecksumAlgorithm.CRC32)
                             .overrideConfiguration(S3Clients.limitUploadTime(content.length)),
-                    wrapContent(content)));
+                    wrapContent(content, () -> {})));
     return CompletedPart.builder()
         .partNumber(partNumber)
         .eTag(response.eTag())
@@ -198,8 +204,26 @@ record S3Bucket(S3Client client, S3Location location) {
   }
 
   /** {@link RequestBody#fromBytes} would copy the array. */
-  private static RequestBody wrapContent(byte[] content) {
+  private static RequestBody wrapContent(byte[] content, Runnable onSent) {
     return RequestBody.fromContentProvider(
-        () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+        () -> new ContentStream(content, onSent), content.length, "application/octet-stream");
+  }
+
+  private static final class ContentStream extends FilterInputStream {
+    private final Runnable onEnd;
+
+    ContentStream(byte[] content, Runnable onEnd) {
+      super(new ByteArrayInputStream(content));
+      this.onEnd = onEnd;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      int byteCount = super.read(target, offset, length);
+      if (byteCount > 0 && available() == 0) {
+        onEnd.run();
+      }
+      return byteCount;
+    }
   }
 }

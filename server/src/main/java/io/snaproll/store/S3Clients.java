@@ -33,8 +33,8 @@ final class S3Clients {
 
   private record DelayInterceptor(Runnable delay) implements ExecutionInterceptor {
     @Override
-    public void beforeTransmission(
-        Context.BeforeTransmission context, ExecutionAttributes attributes) {
+    public void afterTransmission(
+        Context.AfterTransmission context, ExecutionAttributes attributes) {
       delay.run();
     }
   }
@@ -44,7 +44,7 @@ final class S3Clients {
   /**
    * Takes the endpoint, region and credentials from the SDK's standard settings.
    *
-   * @param delay runs before each request, to imitate a distant endpoint
+   * @param delay runs before each response, to imitate a distant endpoint
    */
   static S3Client createClient(@Nullable Runnable delay) {
     S3Client client;

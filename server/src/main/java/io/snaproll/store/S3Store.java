@@ -1,5 +1,7 @@
 package io.snaproll.store;
 
+import software.amazon.awssdk.services.s3.model.ReplicationStatus;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -38,7 +40,7 @@ final class S3Store implements ObjectStore {
     markers = new S3Markers(bucket, ObjectStore.super::findLastMarker);
   }
 
-  /** Sends no request to S3. {@code delay} runs before each later one. */
+  /** Sends no request to S3. {@code delay} runs in each later one. */
   static S3Store open(String uri, @Nullable Runnable delay) {
     S3Location location = S3Location.parse(uri);
     return new S3Store(new S3Bucket(S3Clients.createClient(delay), location));
@@ -47,6 +49,15 @@ final class S3Store implements ObjectStore {
   @Override
   public void put(String key, byte[] content) throws IOException {
     bucket.putObject(key, PutObjectRequest.builder(), content);
+  }
+
+  @Override
+  public void put(String key, byte[] content, Runnable onRouted) throws IOException {
+    if (content.length == 0) {
+      ObjectStore.super.put(key, content, onRouted);
+    } else {
+      bucket.putObject(key, PutObjectRequest.builder(), content, onRouted);
+    }
   }
 
   @Override
@@ -70,7 +81,7 @@ final class S3Store implements ObjectStore {
     String writeId = UUID.randomUUID().toString();
     var request = PutObjectRequest.builder().ifNoneMatch("*").metadata(Map.of(WRITE_ID, writeId));
     return bucket.putObject(key, request, content)
-        || writeId.equals(bucket.getMetadata(key).get(WRITE_ID));
+        || writeId.equals(bucket.headObject(key).metadata().get(WRITE_ID));
   }
 
   @Override
@@ -166,6 +177,13 @@ final class S3Store implements ObjectStore {
     for (S3Bucket.Upload upload : bucket.listUploadsBefore(cutoff)) {
       bucket.abortUpload(upload);
     }
+  }
+
+  /** A copy has its own time. Bucket replication keeps the time, but labels the object. */
+  @Override
+  public String readFingerprint(String key) throws IOException {
+    HeadObjectResponse object = bucket.headObject(key);
+    return object.lastModified() + " " + (object.replicationStatus() == ReplicationStatus.REPLICA);
   }
 
   @Override

@@ -26,7 +26,8 @@ class PeersTest {
       throws Exception {
     Lake lake = Lake.create(DirectoryStore.create(directory), LakeConfigs.create(1));
     try (SystemEnvironment environment = new SystemEnvironment(Throwable::printStackTrace)) {
-      Peers peers = new Cluster(environment, network.connect(self), lake, self).peers();
+      LogFollower follower = new Cluster(environment, network.connect(self), lake, self).log();
+      Peers peers = new Peers(environment, network.connect(self), follower, self);
       Member peer = createMember(2);
       Member lastSender = createMember(3);
 

@@ -1,5 +1,9 @@
 package io.snaproll.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.snaproll.store.FaultProxy.LOST_RESPONSE;
 import static io.snaproll.store.FaultProxy.TRUNCATED_RESPONSE;
 import static io.snaproll.store.FaultProxy.respond;
@@ -50,6 +54,77 @@ class S3StoreFaultTest {
     peerBucket = new S3Bucket(server.getClient(), MinioServer.allocateLocation());
     store = new S3Store(new S3Bucket(client, peerBucket.location()));
     peer = new S3Store(peerBucket);
+  }
+
+  @Test
+  void boundStoreChecksOnceDuringAWrite() throws IOException {
+    BoundStore bound = bindStore();
+    CountDownLatch checked = new CountDownLatch(2);
+    proxy.inject(
+        "^(HEAD|GET)",
+        2,
+        request -> {
+          checked.countDown();
+          return request.forward();
+        });
+    proxy.inject(
+        "^PUT",
+        ALWAYS,
+        request -> {
+          checked.await();
+          return request.forward();
+        });
+    proxy.takeRequestLines();
+
+    bound.put("data/a", new byte[300_000]);
+
+    assertThat(proxy.takeRequestLines()).hasSize(3);
+  }
+
+  @Test
+  void writeIsNotReportedAsRoutedWithoutAConnection() throws IOException {
+    proxy.close();
+    AtomicInteger reportCount = new AtomicInteger();
+
+    assertThatIOException()
+        .isThrownBy(() -> store.put("data/a", new byte[1], reportCount::incrementAndGet));
+    assertThat(reportCount).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Last-Modified: [^\\r]+|Last-Modified: Fri, 01 Jan 2021 00:00:00 GMT",
+        "Accept-Ranges: bytes|x-amz-replication-status: REPLICA"
+      })
+  void boundStoreFailsAWriteWhoseRetryReachesAReplica(String header, String replicaHeader)
+      throws IOException {
+    BoundStore bound = bindStore();
+    proxy.inject(
+        "^PUT",
+        1,
+        _ -> {
+          proxy.inject(
+              "^HEAD",
+              ALWAYS,
+              request ->
+                  new String(request.forward(), ISO_8859_1)
+                      .replaceFirst(header, replicaHeader)
+                      .getBytes(ISO_8859_1));
+          return new byte[0];
+        });
+
+    assertThatIOException()
+        .isThrownBy(() -> bound.put("data/a", new byte[1]))
+        .withMessageContaining("no longer the store");
+  }
+
+  private BoundStore bindStore() throws IOException {
+    store.put("config", new byte[1]);
+    BoundStore bound = ObjectStores.bind(store, "config");
+    bound.renewSentinel();
+    return bound;
   }
 
   @Test

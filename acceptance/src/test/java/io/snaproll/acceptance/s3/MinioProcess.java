@@ -63,6 +63,14 @@ final class MinioProcess implements AutoCloseable {
     }
   }
 
+  int getPort() {
+    return ports.getHttpPort(0);
+  }
+
+  Path getBucketDirectory() {
+    return directory.resolve("data").resolve(BUCKET);
+  }
+
   void killProcess() {
     Launcher.killProcessTree(process);
   }
