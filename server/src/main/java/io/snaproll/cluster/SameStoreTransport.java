@@ -272,7 +272,8 @@ final class SameStoreTransport implements Transport {
   private static String formatChallengeKey(Member writer, long nonce) {
     HexFormat hex = HexFormat.of();
     return "%schallenge-%s-%s"
-        .formatted(BoundStore.PREFIX, hex.toHexDigits(writer.incarnation()), hex.toHexDigits(nonce));
+        .formatted(
+            BoundStore.PREFIX, hex.toHexDigits(writer.incarnation()), hex.toHexDigits(nonce));
   }
 
   private static String formatMissKey(Member writer, long nonce) {

@@ -1,5 +1,6 @@
 package io.snaproll.datafile;
 
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Pack;
@@ -19,11 +20,15 @@ import java.util.TreeMap;
 /**
  * Builds a pack of level 0: at most one file for each table, and an index. The files stay in
  * memory, compressed, so the caller bounds the range of snapshots. One thread at a time may use it.
+ *
+ * <p>A pack becomes the only copy of its events, so each file is read back from the store, decoded
+ * and compared with the appended rows.
  */
 public final class PackWriter {
   private final Lake lake;
   private final Schema schema;
   private final Map<Integer, EventFileWriter> writersByTableId = new TreeMap<>();
+  private final Map<Integer, RowDigest> digestsByTableId = new TreeMap<>();
 
   /** The files get the columns of the current schema, so no row may be from a later one. */
   public PackWriter(Lake lake) {
@@ -43,6 +48,7 @@ public final class PackWriter {
               schema.tables().get(rows.table().id()), FileLayout.PACKED, rows.rowCount());
       writersByTableId.put(rows.table().id(), writer);
     }
+    getDigest(rows.table().id()).addRows(rows, _ -> snapshotId);
     writer.append(rows, snapshotId);
   }
 
@@ -54,6 +60,7 @@ public final class PackWriter {
       Table table = schema.tables().get(entry.getKey());
       String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
       files.add(entry.getValue().finish(lake.store(), key));
+      checkStoredRows(files.getLast());
     }
     Segment segment =
         new Segment(
@@ -72,5 +79,21 @@ public final class PackWriter {
         files.stream().mapToLong(EventFile::rowCount).sum(),
         indexKey,
         files);
+  }
+
+  private RowDigest getDigest(int tableId) {
+    return digestsByTableId.computeIfAbsent(tableId, _ -> new RowDigest());
+  }
+
+  private void checkStoredRows(EventFile file) throws IOException {
+    String location = lake.store().locate(file.key());
+    try {
+      long digest = new PackedFileCursor(lake, new Slice(0, file)).computeDigest();
+      if (digest != getDigest(file.tableId()).getValue()) {
+        throw new CorruptDataException(location + " does not decode to the rows that were packed");
+      }
+    } catch (RuntimeException e) {
+      throw new CorruptDataException(location + " cannot be decoded", e);
+    }
   }
 }

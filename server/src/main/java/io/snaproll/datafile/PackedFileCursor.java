@@ -45,6 +45,21 @@ final class PackedFileCursor {
     return batch;
   }
 
+  /** Returns the digest of the rows that {@link #read} finds, decoding one row group at a time. */
+  long computeDigest() throws IOException {
+    RowDigest digest = new RowDigest();
+    for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
+      RowGroup rowGroup = rowGroups.get(groupIndex);
+      EventFileReader.Rows rows = decodeRowGroup(groupIndex);
+      long[] snapshotIds = rows.origins();
+      if (mayContain(rowGroup, snapshotIds[0])
+          && mayContain(rowGroup, snapshotIds[snapshotIds.length - 1])) {
+        digest.addRows(rows.batch(), i -> snapshotIds[i]);
+      }
+    }
+    return digest.getValue();
+  }
+
   private EventFileReader.Rows decodeRowGroup(int groupIndex) throws IOException {
     if (decoded == null || decodedRowGroupIndex != groupIndex) {
       decoded = reader.decode(List.of(rowGroups.get(groupIndex)));

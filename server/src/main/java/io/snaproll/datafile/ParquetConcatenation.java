@@ -12,12 +12,14 @@ import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.RowGroup;
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -28,10 +30,15 @@ import org.jspecify.annotations.Nullable;
  * Joins Parquet files of one schema without decoding a page: it copies each file whole and appends
  * a footer that lists all their row groups. Any Parquet reader sees one file, and each source
  * remains a valid file at its offset, which a node reads alone under its original checksum.
+ *
+ * <p>The sources are deleted later, so the result is read back: each copy under its checksum, and
+ * the footer, whose row groups must address the same bytes as the copies' own footers.
  */
 final class ParquetConcatenation implements ObjectStore.PartSource {
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
   private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
+
+  private record ChunkRange(long startOffset, long dataOffset, long sizeBytes, long rowCount) {}
 
   private final ObjectStore store;
   private final Iterator<Slice> sources;
@@ -52,6 +59,7 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
       throws IOException {
     ParquetConcatenation content = new ParquetConcatenation(store, sources);
     store.putParts(key, content);
+    List<Slice> copies = new ArrayList<>();
     long offset = 0;
     for (Slice source : sources) {
       EventFile file = source.file();
@@ -63,9 +71,11 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
               file.sizeBytes(),
               file.checksum(),
               file.columnCount());
-      copyListener.accept(source, new Slice(offset, copy));
+      copies.add(new Slice(offset, copy));
+      copyListener.accept(source, copies.getLast());
       offset += file.sizeBytes();
     }
+    content.checkStoredFile(key, copies, offset);
     return new EventFile(
         sources.getFirst().file().tableId(),
         key,
@@ -89,17 +99,50 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
 
   private byte[] readSource(Slice source) throws IOException {
     byte[] content = EventFileReader.fetchSlice(store, source);
-    ByteBuffer buffer = ByteBuffer.wrap(content).order(LITTLE_ENDIAN);
-    int footerEnd = content.length - TRAILER_BYTES;
-    int footerLength = buffer.getInt(footerEnd);
-    sourceFooter =
-        FileMetaDataReader.read(
-            new ThriftCompactReader(buffer.slice(footerEnd - footerLength, footerLength)));
+    sourceFooter = decodeFooter(content);
     for (RowGroup rowGroup : sourceFooter.rowGroups()) {
       List<ColumnChunk> chunks = rowGroup.columns().stream().map(this::relocateChunk).toList();
       rowGroups.add(new RowGroup(chunks, rowGroup.totalByteSize(), rowGroup.numRows()));
     }
     return content;
+  }
+
+  private void checkStoredFile(String key, List<Slice> copies, long footerOffset)
+      throws IOException {
+    List<ChunkRange> expectedRanges = new ArrayList<>();
+    for (Slice copy : copies) {
+      expectedRanges.addAll(listRanges(EventFileReader.fetchSlice(store, copy), copy.offset()));
+    }
+    byte[] footer = encodeFooter();
+    if (!Arrays.equals(footer, store.getRange(key, footerOffset, footer.length + 1))
+        || !listRanges(footer, 0).equals(expectedRanges)) {
+      throw new CorruptDataException(
+          store.locate(key) + " has a footer that does not match its row groups");
+    }
+  }
+
+  private static List<ChunkRange> listRanges(byte[] content, long offset) throws IOException {
+    List<ChunkRange> ranges = new ArrayList<>();
+    for (RowGroup rowGroup : decodeFooter(content).rowGroups()) {
+      for (ColumnChunk chunk : rowGroup.columns()) {
+        ranges.add(
+            new ChunkRange(
+                offset + chunk.chunkStartOffset(),
+                offset + chunk.metaData().dataPageOffset(),
+                chunk.metaData().totalCompressedSize(),
+                rowGroup.numRows()));
+      }
+    }
+    return ranges;
+  }
+
+  /** Decodes the footer with which {@code content} ends. */
+  private static FileMetaData decodeFooter(byte[] content) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(content).order(LITTLE_ENDIAN);
+    int footerEnd = content.length - TRAILER_BYTES;
+    int footerLength = buffer.getInt(footerEnd);
+    return FileMetaDataReader.read(
+        new ThriftCompactReader(buffer.slice(footerEnd - footerLength, footerLength)));
   }
 
   /** Page indexes hold offsets of their own, so the new footer does not refer to any. */

@@ -1,10 +1,12 @@
 package io.snaproll.lake;
 
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -34,16 +36,25 @@ public record PackIndex(List<Pack> children, List<Segment> segments) {
   /** A complete Parquet file that starts at {@code offset} in the object {@code file.key()}. */
   public record Slice(long offset, EventFile file) {}
 
+  /** Also reads the index back, because a pack's events cannot be found without it. */
   public void write(ObjectStore store, String key) throws IOException {
-    store.put(key, Json.encode(FORMAT, this));
+    byte[] object = Json.encode(FORMAT, this);
+    store.put(key, object);
+    if (!Arrays.equals(object, Json.encode(FORMAT, read(store, key)))) {
+      throw new CorruptDataException(store.locate(key) + " differs from what was written");
+    }
   }
 
   public static PackIndex read(ObjectStore store, Pack pack) throws IOException {
-    byte[] object = store.get(pack.indexKey());
+    return read(store, pack.indexKey());
+  }
+
+  private static PackIndex read(ObjectStore store, String key) throws IOException {
+    byte[] object = store.get(key);
     if (object == null) {
-      throw new IOException(store.locate(pack.indexKey()) + " does not exist");
+      throw new IOException(store.locate(key) + " does not exist");
     }
-    return Json.decode(FORMAT, pack.indexKey(), object, PackIndex.class);
+    return Json.decode(FORMAT, key, object, PackIndex.class);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.snaproll.server;
 
-import io.snaproll.store.BoundStore;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -18,6 +17,7 @@ import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.runtime.Logging;
 import io.snaproll.runtime.ShutdownHook;
 import io.snaproll.runtime.SystemEnvironment;
+import io.snaproll.store.BoundStore;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,8 +44,7 @@ public final class NodeProcess {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     PrometheusRegistry registry = new PrometheusRegistry();
     Lake unbound = Lake.open(ObjectStores.open(options.lakeUri()));
-    BoundStore store =
-        ObjectStores.bind(unbound.store(), Lake.CONFIG_KEY);
+    BoundStore store = ObjectStores.bind(unbound.store(), Lake.CONFIG_KEY);
     store.startRenewals();
     Lake lake = new Lake(MeteredStore.wrap(store, registry), unbound.config(), unbound.catalog());
     lake.store().checkConditionalWrites();

@@ -1,18 +1,18 @@
 package io.snaproll.store;
 
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executors;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -69,8 +69,7 @@ public final class BoundStore implements ObjectStore {
    * Binds to the present target of {@code store} without writing to it. The object {@code
    * fingerprintKey} must never change.
    */
-  BoundStore(ObjectStore store, String fingerprintKey, Latency latency)
-      throws IOException {
+  BoundStore(ObjectStore store, String fingerprintKey, Latency latency) throws IOException {
     this.store = store;
     this.fingerprintKey = fingerprintKey;
     this.latency = latency;

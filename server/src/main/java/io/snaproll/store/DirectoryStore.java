@@ -1,6 +1,5 @@
 package io.snaproll.store;
 
-import java.nio.file.attribute.BasicFileAttributes;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -14,6 +13,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * step and syncs the parent directory. Put-if-absent is a hard link, because a rename replaces its
  * target. A missing root is an error, never an empty store, so an unmounted lake is not mistaken
  * for one without new commits.
+ *
+ * <p>An NFS client remembers that a name was missing for up to a minute, or until its directory is
+ * opened. So a key counts as missing only after the directories on its path were opened.
  */
 public final class DirectoryStore implements ObjectStore {
   private static final Duration TEMPORARY_FILE_MAX_AGE = Duration.ofHours(1);
@@ -92,23 +95,18 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    try {
-      return Files.readAllBytes(root.resolve(key));
-    } catch (NoSuchFileException e) {
-      checkRootExists();
-      return null;
-    }
+    return readIfExists(key, Files::readAllBytes);
   }
 
   @Override
   public byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
-    try (InputStream input = Files.newInputStream(root.resolve(key))) {
+    try (InputStream input = readIfExists(key, Files::newInputStream)) {
+      if (input == null) {
+        return null;
+      }
       byte[] content = new byte[length];
       int count = input.skip(offset) == offset ? input.readNBytes(content, 0, length) : 0;
       return count == length ? content : Arrays.copyOf(content, count);
-    } catch (NoSuchFileException e) {
-      checkRootExists();
-      return null;
     }
   }
 
@@ -123,16 +121,7 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public boolean getFile(String key, Path target) throws IOException {
-    try {
-      Files.copy(root.resolve(key), target);
-      return true;
-    } catch (NoSuchFileException e) {
-      checkRootExists();
-      if (Files.exists(root.resolve(key))) {
-        throw e;
-      }
-      return false;
-    }
+    return readIfExists(key, source -> Files.copy(source, target)) != null;
   }
 
   @Override
@@ -178,6 +167,37 @@ public final class DirectoryStore implements ObjectStore {
     void writeTo(Path file) throws IOException;
   }
 
+  private interface PathReader<T> {
+    T readFrom(Path path) throws IOException;
+  }
+
+  private <T> @Nullable T readIfExists(String key, PathReader<T> reader) throws IOException {
+    Path path = root.resolve(key);
+    try {
+      return reader.readFrom(path);
+    } catch (NoSuchFileException _) {
+      checkRootExists();
+    }
+    try {
+      revalidateDirectory(getParent(path));
+      return reader.readFrom(path);
+    } catch (NoSuchFileException e) {
+      checkRootExists();
+      if (!path.startsWith(e.getFile())) {
+        throw e; // The reader's target is missing, not the object.
+      }
+      return null;
+    }
+  }
+
+  /** Opens each directory from below the root down to {@code directory}. */
+  private void revalidateDirectory(Path directory) throws IOException {
+    if (directory.getNameCount() > root.getNameCount()) {
+      revalidateDirectory(getParent(directory));
+      try (var _ = Files.newDirectoryStream(directory)) {}
+    }
+  }
+
   private boolean publish(String key, boolean replace, ContentWriter writer) throws IOException {
     Path target = root.resolve(key);
     Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
@@ -214,8 +234,12 @@ public final class DirectoryStore implements ObjectStore {
     }
   }
 
+  @SuppressWarnings("StreamResourceLeak") // readIfExists returns the stream to the try statement.
   private void collectKeys(String prefix, List<String> keys) throws IOException {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(prefix))) {
+    try (DirectoryStream<Path> children = readIfExists(prefix, Files::newDirectoryStream)) {
+      if (children == null) {
+        return;
+      }
       for (Path child : children) {
         String key = prefix + child.getFileName();
         if (Files.isDirectory(child)) {
@@ -224,8 +248,6 @@ public final class DirectoryStore implements ObjectStore {
           keys.add(key);
         }
       }
-    } catch (NoSuchFileException e) {
-      checkRootExists();
     } catch (DirectoryIteratorException e) {
       throw e.getCause();
     }

@@ -1,8 +1,7 @@
 package io.snaproll.store;
 
-import java.io.FilterInputStream;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +15,7 @@ import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
@@ -61,11 +61,11 @@ record S3Bucket(S3Client client, S3Location location) {
   /** Returns the metadata of an object, which must exist. */
   HeadObjectResponse headObject(String key) throws IOException {
     return send(
-            "read",
-            key,
-            () ->
-                client.headObject(
-                    request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
+        "read",
+        key,
+        () ->
+            client.headObject(
+                request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
   }
 
   /** Sends a request for each 1,000 keys. */

@@ -1,7 +1,5 @@
 package io.snaproll.store;
 
-import software.amazon.awssdk.services.s3.model.ReplicationStatus;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -17,7 +15,9 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.ReplicationStatus;
 
 /**
  * An object store under a prefix of an S3 bucket. S3 shows an object only once it is durable, and

@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.hardwood.metadata.RowGroup;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.datafile.SmallFiles.RequestBatch;
@@ -25,6 +26,7 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import io.snaproll.store.DirectoryStore;
+import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -230,6 +232,47 @@ class EventFilesTest {
     assertThat(lake.store().list("data/samples/packed/")).containsExactly(key);
   }
 
+  @ParameterizedTest
+  @CsvSource({"packed/0/,10", "_index/0/,10", "packed/1/,10", "packed/1/,-20", "_index/1/,10"})
+  void packThatTheStoreCorruptedIsNotCommitted(String keyPart, int byteIndex) throws IOException {
+    ObjectStore store = lake.store();
+    ObjectStore corrupting =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(store, arguments);
+              String key = (String) arguments[0];
+              if (method.getName().startsWith("put") && key.contains(keyPart)) {
+                byte[] content = store.get(key);
+                content[Math.floorMod(byteIndex, content.length)] ^= 1;
+                store.put(key, content);
+              }
+              return result;
+            });
+    lake = new Lake(corrupting, lake.config(), lake.catalog());
+    append(commitFiles(writeFile(createRows(samples, 10, 0, random))));
+
+    assertThatThrownBy(this::packAndMerge)
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageContaining(keyPart);
+  }
+
+  /** The open row group shares its strings, so changing one has the effect of an encoder bug. */
+  @Test
+  void packThatDecodesToOtherRowsIsNotCommitted() throws IOException {
+    RowBatch rows = createRows(samples, 10, 0, random);
+    append(commitFiles(writeFile(rows)));
+    byte[] note = {'a'};
+    rows.setBytes(samples.columns().size() - 1, 9, note);
+    PackWriter writer = new PackWriter(lake);
+    writer.append(1, rows);
+    note[0] = 'b';
+
+    assertThatThrownBy(() -> writer.finish(List.of(state.getLatest()), 0, 1))
+        .isInstanceOf(CorruptDataException.class)
+        .hasMessageEndingWith("does not decode to the rows that were packed");
+  }
+
   @Test
   void findAsOfCoversPackedAndRetainedSnapshots() throws IOException {
     while (state.getLatest().id() < 100) {
@@ -303,6 +346,12 @@ class EventFilesTest {
     Pack pack = writer.finish(snapshots, 0, random.nextLong());
     append(new Command.AddPack(pack));
     return pack;
+  }
+
+  private void packAndMerge() throws IOException {
+    packThrough(1);
+    packThrough(2);
+    mergePairs();
   }
 
   /** Merges the last two packs while they have the same level, and deletes the replaced files. */

@@ -1,9 +1,5 @@
 package io.snaproll.store;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.snaproll.store.FaultProxy.LOST_RESPONSE;
 import static io.snaproll.store.FaultProxy.TRUNCATED_RESPONSE;
 import static io.snaproll.store.FaultProxy.respond;
@@ -11,6 +7,7 @@ import static io.snaproll.store.FaultProxy.respondWithError;
 import static io.snaproll.store.ObjectStoreContract.createContent;
 import static io.snaproll.store.ObjectStoreContract.formatMarker;
 import static io.snaproll.store.S3Transfers.PART_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -21,11 +18,14 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** {@code store} reaches MinIO through a proxy that injects faults, and {@code peer} directly. */
