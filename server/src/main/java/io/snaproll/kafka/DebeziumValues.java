@@ -1,5 +1,6 @@
 package io.snaproll.kafka;
 
+import io.snaproll.kafka.ConnectJsonReader.Message;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
@@ -21,13 +22,24 @@ final class DebeziumValues {
   private static final String UNAVAILABLE_VALUE = "__debezium_unavailable_value";
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
   private static final int MAX_DECIMAL_TEXT_LENGTH = 100;
+  private static final int FLOAT_DIGIT_COUNT = 6;
+  private static final int DOUBLE_DIGIT_COUNT = 15;
+
+  /** A double with more integer digits prints with an exponent. */
+  private static final int MAX_PLAIN_DOUBLE_DIGIT_COUNT = 7;
 
   private DebeziumValues() {}
 
-  /** {@code field} is the value's Kafka Connect schema, or a missing node. */
-  static JsonNode convert(Column column, JsonNode value, JsonNode field) {
+  static JsonNode convert(Column column, JsonNode value, Message message) {
     try {
-      return value.isNull() ? value : convertValue(column.type(), value, field);
+      if (column.type().isNumeric() && value.isNumber() && mayBeRounded(column, value, message)) {
+        throw new IllegalArgumentException(
+            "a floating-point number of this size may be rounded; set the connector's"
+                + " decimal.handling.mode=precise");
+      }
+      return value.isNull()
+          ? value
+          : convertValue(column.type(), value, message.getField(column.name()));
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw new IllegalArgumentException(
           "column %s, value %s: %s"
@@ -39,6 +51,26 @@ final class DebeziumValues {
     }
   }
 
+  /** Returns whether a float or a double has fewer reliable digits than the column needs for it. */
+  private static boolean mayBeRounded(Column column, JsonNode value, Message message) {
+    String fieldType = message.getField(column.name()).path("type").asString("");
+    boolean declaredBinary = fieldType.startsWith("float") || fieldType.equals("double");
+    if (!declaredBinary && (!fieldType.isEmpty() || value.isIntegralNumber())) {
+      return false;
+    }
+    BigDecimal number = value.decimalValue();
+    long integerDigitCount = (long) number.precision() - number.scale();
+    int reliableDigitCount = fieldType.equals("float") ? FLOAT_DIGIT_COUNT : DOUBLE_DIGIT_COUNT;
+    if (number.signum() == 0 || integerDigitCount + column.type().scale() <= reliableDigitCount) {
+      return false;
+    }
+    return declaredBinary
+        || number.scale() < column.type().scale()
+        || (integerDigitCount <= MAX_PLAIN_DOUBLE_DIGIT_COUNT
+            ? BigDecimal.valueOf(number.doubleValue()).compareTo(number) == 0
+            : message.hasDoubleNotation(column.name()));
+  }
+
   private static JsonNode convertValue(ColumnType type, JsonNode value, JsonNode field) {
     String name = field.path("name").asString("");
     if (type.isNumeric()) {
@@ -47,7 +79,7 @@ final class DebeziumValues {
     if (type.isTemporal()) {
       return convertTime(type, value, name);
     }
-    if (value.isString() && value.stringValue().equals(UNAVAILABLE_VALUE)) {
+    if (value.isString() && value.stringValue().contains(UNAVAILABLE_VALUE)) {
       throw new IllegalArgumentException(
           "the connector omitted the value; set REPLICA IDENTITY FULL on the source table");
     }
@@ -110,8 +142,10 @@ final class DebeziumValues {
     }
     ChronoUnit unit =
         switch (name) {
-          case "io.debezium.time.Timestamp", "org.apache.kafka.connect.data.Timestamp" ->
-              ChronoUnit.MILLIS;
+          case "io.debezium.time.Timestamp" -> ChronoUnit.MILLIS;
+          case "org.apache.kafka.connect.data.Timestamp" ->
+              throw new IllegalArgumentException(
+                  "time.precision.mode=connect drops microseconds; use the connector's default");
           case "io.debezium.time.MicroTimestamp" -> ChronoUnit.MICROS;
           case "io.debezium.time.NanoTimestamp" -> ChronoUnit.NANOS;
           case "" ->

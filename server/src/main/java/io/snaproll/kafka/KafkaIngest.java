@@ -146,7 +146,7 @@ public final class KafkaIngest implements AutoCloseable {
   /** To the consumer, an unreachable broker or a missing topic looks like an idle topic. */
   private void probeTopics() {
     try {
-      settings.sourcesByTopic().keySet().forEach(partitions::fetchTopicId);
+      settings.sourcesByTopic().keySet().forEach(partitions::fetchTopic);
     } catch (KafkaException e) {
       reportFailure(e);
     }

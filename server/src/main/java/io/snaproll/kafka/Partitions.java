@@ -21,6 +21,8 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -41,7 +43,9 @@ final class Partitions {
   /** The body of {@code POST /v1/kafka/skips}. */
   private record Skip(String table, String topic, int partition, long offset) {}
 
-  private record Stop(KafkaPosition position, String reason, long retryMillis) {}
+  record Topic(String id, int partitionCount) {}
+
+  private record Stop(long offset, String reason, long retryMillis) {}
 
   private final Cluster cluster;
   private final KafkaSettings settings;
@@ -51,8 +55,8 @@ final class Partitions {
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
 
-  /** The id that each topic had when its first current reader was opened. */
-  private final Map<String, String> topicIds = new HashMap<>();
+  /** Each topic as it was when its first current reader was opened. */
+  private final Map<String, Topic> topicsByName = new HashMap<>();
 
   Partitions(
       Cluster cluster,
@@ -70,7 +74,7 @@ final class Partitions {
   /** Forgets all progress, so that each partition starts again at its cursor. */
   void closeReaders() {
     readers.clear();
-    topicIds.clear();
+    topicsByName.clear();
     consumer.pause(consumer.assignment());
   }
 
@@ -90,8 +94,7 @@ final class Partitions {
       if (reader == null) {
         openReader(partition);
       } else if (stop != null && !reader.hasProgress() && nowMillis >= stop.retryMillis) {
-        stops.put(
-            partition, new Stop(stop.position, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS));
+        stops.put(partition, new Stop(stop.offset, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS));
         openReader(partition);
       }
     }
@@ -101,26 +104,38 @@ final class Partitions {
     KafkaSettings.Source source = requireNonNull(settings.sourcesByTopic().get(partition.topic()));
     String cursorName =
         KafkaPosition.formatCursorName(source.table(), partition.topic(), partition.partition());
-    String topicId = topicIds.computeIfAbsent(partition.topic(), this::fetchTopicId);
+    Topic topic = topicsByName.computeIfAbsent(partition.topic(), this::fetchTopic);
     String stored = cluster.state().findCursorPosition(cursorName);
-    KafkaPosition committed = stored == null ? null : KafkaPosition.decode(stored);
-    KafkaPosition start =
-        committed != null
-            ? committed
-            : new KafkaPosition(
-                topicId, fetchFirstOffset(partition), SourceVersions.INITIAL, false);
-    PartitionReader reader = new PartitionReader(cursorName, source, deadLetters, committed, start);
-    readers.put(partition, reader);
+    KafkaPosition position =
+        stored == null
+            ? KafkaPosition.createInitial(topic.id, fetchFirstOffset(partition))
+            : KafkaPosition.decode(stored);
+    readers.put(
+        partition,
+        new PartitionReader(
+            cursorName, source, topic.partitionCount, deadLetters, stored, position));
     advance(
         partition,
-        _ -> {
-          if (!start.topicId().equals(topicId)) {
+        reader -> {
+          if (!position.topicId.equals(topic.id)) {
             reader.skipOrStop(
-                "the topic was recreated: its id is %s, not %s".formatted(topicId, start.topicId()),
-                topicId,
+                "the topic was recreated: its id is %s, not %s"
+                    .formatted(topic.id, position.topicId),
+                topic.id,
                 fetchFirstOffset(partition));
           }
-          consumer.seek(partition, reader.getPosition().offset());
+          OffsetAndMetadata start = reader.findFetchStart(() -> fetchFirstOffset(partition));
+          // A fetch from before the position does not notice that the partition ends before it.
+          if (position.divergentOffset == null
+              && start.offset() < position.offset
+              && fetchEndOffset(partition) < position.offset) {
+            position.divergentOffset = fetchFirstOffset(partition);
+          }
+          if (position.divergentOffset == null) {
+            consumer.seek(partition, start);
+          } else {
+            handleTruncation(partition, reader, position.divergentOffset);
+          }
           consumer.resume(Set.of(partition));
         });
   }
@@ -131,7 +146,7 @@ final class Partitions {
     try {
       records = consumer.poll(timeout);
     } catch (OffsetOutOfRangeException e) {
-      e.offsetOutOfRangePartitions().forEach(this::handleMissingOffset);
+      e.partitions().forEach(partition -> handleMissingOffset(partition, e));
       return;
     }
     for (TopicPartition partition : records.partitions()) {
@@ -146,26 +161,49 @@ final class Partitions {
         .forEach(
             (partition, next) -> {
               if (!paused.contains(partition)) {
-                advance(partition, reader -> reader.passGap(next.offset()));
+                advance(
+                    partition,
+                    reader -> reader.passGap(next.offset(), next.leaderEpoch().orElse(null)));
               }
             });
   }
 
-  private void handleMissingOffset(TopicPartition partition, long offset) {
+  private void handleMissingOffset(TopicPartition partition, OffsetOutOfRangeException failure) {
+    long offset = requireNonNull(failure.offsetOutOfRangePartitions().get(partition));
     long firstOffset = fetchFirstOffset(partition);
-    checkTopicIds();
+    checkTopics();
+    // Drops the leader epoch, whose validation would fail every poll, even while paused.
+    consumer.seek(partition, firstOffset);
     advance(
         partition,
         reader -> {
-          reader.passGap(offset);
-          reader.skipOrStop(
-              offset < firstOffset
-                  ? "the broker has deleted offsets %d to %d".formatted(offset, firstOffset - 1)
-                  : "the partition no longer reaches offset " + offset,
-              reader.getPosition().topicId(),
-              firstOffset);
-          consumer.seek(partition, firstOffset);
+          if (failure instanceof LogTruncationException truncation) {
+            OffsetAndMetadata divergent = truncation.divergentOffsets().get(partition);
+            handleTruncation(
+                partition, reader, divergent == null ? firstOffset : divergent.offset());
+          } else if (offset >= firstOffset) {
+            handleTruncation(partition, reader, firstOffset);
+          } else if (reader.getPosition().offset < firstOffset) {
+            reader.passGap(offset, null);
+            reader.skipOrStop(
+                "the broker has deleted offsets %d to %d".formatted(offset, firstOffset - 1),
+                reader.getPosition().topicId,
+                firstOffset);
+          }
         });
+  }
+
+  /** Marks the cursor, so that the partition stays stopped when it grows past the offset again. */
+  private void handleTruncation(
+      TopicPartition partition, PartitionReader reader, long divergentOffset) {
+    KafkaPosition position = reader.getPosition();
+    position.divergentOffset = divergentOffset;
+    reader.skipOrStop(
+        "the partition was truncated below offset %d, and may have other records from offset %d on"
+            .formatted(position.offset, divergentOffset),
+        position.topicId,
+        divergentOffset);
+    consumer.seek(partition, divergentOffset);
   }
 
   /** Runs {@code step}, and records whether it has stopped the partition or passed its stop. */
@@ -175,24 +213,28 @@ final class Partitions {
       return;
     }
     Stop previous = stops.get(partition);
+    KafkaPosition position = reader.getPosition();
+    boolean skipRequested = position.skipRequested;
     try {
       step.accept(reader);
-      if (previous != null && !previous.position.equals(reader.getPosition())) {
+      if (previous != null
+          && (previous.offset != position.offset || skipRequested != position.skipRequested)) {
         stops.remove(partition);
       }
     } catch (PartitionStoppedException e) {
       consumer.pause(Set.of(partition));
-      KafkaPosition position = reader.getPosition();
       String reason = String.valueOf(e.getMessage());
       stops.put(
           partition,
           new Stop(
-              position, reason, cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS));
+              position.offset,
+              reason,
+              cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS));
       if (previous == null
-          || !previous.position.equals(position)
+          || previous.offset != position.offset
           || !previous.reason.equals(reason)) {
         String table = requireNonNull(settings.sourcesByTopic().get(partition.topic())).table();
-        Skip skip = new Skip(table, partition.topic(), partition.partition(), position.offset());
+        Skip skip = new Skip(table, partition.topic(), partition.partition(), position.offset);
         LOG.atError()
             .addKeyValue("error", reason)
             .addKeyValue("position", Json.MAPPER.writeValueAsString(skip))
@@ -212,17 +254,17 @@ final class Partitions {
       }
     }
     if (!updates.isEmpty()) {
-      checkTopicIds();
+      checkTopics();
     }
     return updates;
   }
 
   /** The consumer would continue in a recreated topic at the offsets of the old one. */
-  private void checkTopicIds() {
-    topicIds.forEach(
-        (topic, topicId) -> {
-          if (!fetchTopicId(topic).equals(topicId)) {
-            throw new KafkaException("topic " + topic + " was recreated");
+  private void checkTopics() {
+    topicsByName.forEach(
+        (name, topic) -> {
+          if (!fetchTopic(name).equals(topic)) {
+            throw new KafkaException("topic " + name + " was recreated or has new partitions");
           }
         });
   }
@@ -237,16 +279,21 @@ final class Partitions {
             .sum());
   }
 
-  String fetchTopicId(String topic) {
+  Topic fetchTopic(String topic) {
     DescribeTopicsOptions options =
         new DescribeTopicsOptions().timeoutMs((int) REQUEST_TIMEOUT.toMillis());
     try {
       Map<String, TopicDescription> topics =
           Futures.getUnchecked(admin.describeTopics(Set.of(topic), options).allTopicNames());
-      return requireNonNull(requireNonNull(topics).get(topic)).topicId().toString();
+      TopicDescription description = requireNonNull(requireNonNull(topics).get(topic));
+      return new Topic(description.topicId().toString(), description.partitions().size());
     } catch (UncheckedExecutionException e) {
       throw new KafkaException("cannot describe topic " + topic + ": " + e.getCause(), e);
     }
+  }
+
+  private long fetchEndOffset(TopicPartition partition) {
+    return requireNonNull(consumer.endOffsets(Set.of(partition), REQUEST_TIMEOUT).get(partition));
   }
 
   private long fetchFirstOffset(TopicPartition partition) {

@@ -8,6 +8,7 @@ public final class Table {
   private final String name;
   private final int schemaVersion;
   private final List<Column> columns;
+  private final int initialColumnCount;
   private final List<Integer> keyColumnIndexes;
   private final int versionColumnIndex;
   private final List<Check> checks;
@@ -17,6 +18,7 @@ public final class Table {
       String name,
       int schemaVersion,
       List<Column> columns,
+      int initialColumnCount,
       List<Integer> keyColumnIndexes,
       int versionColumnIndex,
       List<Check> checks) {
@@ -24,6 +26,7 @@ public final class Table {
     this.name = name;
     this.schemaVersion = schemaVersion;
     this.columns = List.copyOf(columns);
+    this.initialColumnCount = initialColumnCount;
     this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
     this.versionColumnIndex = versionColumnIndex;
     this.checks = List.copyOf(checks);
@@ -44,12 +47,25 @@ public final class Table {
   }
 
   Table withSchemaVersion(int version) {
-    return new Table(id, name, version, columns, keyColumnIndexes, versionColumnIndex, checks);
+    return new Table(
+        id,
+        name,
+        version,
+        columns,
+        initialColumnCount,
+        keyColumnIndexes,
+        versionColumnIndex,
+        checks);
   }
 
   /** Returns the columns. A later schema only appends to them. */
   public List<Column> columns() {
     return columns;
+  }
+
+  /** Returns the number of columns in CREATE TABLE. */
+  public int initialColumnCount() {
+    return initialColumnCount;
   }
 
   /** Returns the primary key's columns in declaration order; there is at least one. */

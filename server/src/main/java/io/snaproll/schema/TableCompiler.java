@@ -65,6 +65,7 @@ final class TableCompiler {
         table.name(),
         table.schemaVersion(),
         compiler.columns,
+        table.initialColumnCount(),
         table.keyColumnIndexes(),
         table.versionColumnIndex(),
         compiler.checks);
@@ -97,7 +98,7 @@ final class TableCompiler {
 
     ExpressionCompiler compiler = new ExpressionCompiler(name, columns, zones);
     conditions.forEach(condition -> checks.add(compiler.compileCheck(condition)));
-    return new Table(id, name, 0, columns, keyIndexes, versionIndex, checks);
+    return new Table(id, name, 0, columns, columns.size(), keyIndexes, versionIndex, checks);
   }
 
   private void addElement(TableElement element) {

@@ -31,12 +31,13 @@ final class KafkaEndpoints {
       throw new RequestException(ErrorCode.NOT_FOUND, "the lake has no cursor " + name);
     }
     KafkaPosition position = KafkaPosition.decode(stored);
-    if (position.offset() != offset) {
+    if (position.getOffset() != offset) {
       throw new RequestException(
           ErrorCode.CONFLICT,
-          "cursor %s is at offset %d, not %d".formatted(name, position.offset(), offset));
+          "cursor %s is at offset %d, not %d".formatted(name, position.getOffset(), offset));
     }
-    CursorUpdate update = new CursorUpdate(name, stored, position.requestSkip().encode());
+    position.requestSkip();
+    CursorUpdate update = new CursorUpdate(name, stored, position.encode());
     return IngestPath.submitFromKafka(node, List.of(), List.of(update))
         .thenApply(_ -> ApiResponse.ofNoContent());
   }

@@ -50,7 +50,7 @@ final class PartitionReaderTest {
 
     assertThatThrownBy(() -> reader.readRecords(records, SCHEMA, this::addRows))
         .hasMessageContaining("truncated");
-    assertThat(reader.getPosition().offset()).isEqualTo(8);
+    assertThat(reader.getPosition().getOffset()).isEqualTo(8);
     String rest = " 1.500 2027-01-05 2027-01-05T09:15:00.000001Z 2027-01-05T10:15:00.500Z true é";
     assertThat(rows)
         .containsExactly(
@@ -74,7 +74,7 @@ final class PartitionReaderTest {
 
       assertThatThrownBy(() -> reader.readRecords(records, SCHEMA, this::addRows))
           .isInstanceOf(PartitionStoppedException.class);
-      assertThat(reader.getPosition().offset()).isEqualTo(5);
+      assertThat(reader.getPosition().getOffset()).isEqualTo(5);
       assertThat(rows).isEmpty();
     }
   }
@@ -83,9 +83,10 @@ final class PartitionReaderTest {
     return new PartitionReader(
         "cursor",
         new KafkaSettings.Source("t", debezium),
+        1,
         null,
         null,
-        new KafkaPosition("id", 0, SourceVersions.INITIAL, false));
+        KafkaPosition.createInitial("id", 0));
   }
 
   /** Formats the values after the version that are not NULL. */

@@ -1,9 +1,11 @@
 package io.snaproll.acceptance.kafka;
 
+import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.PortRange;
 import java.io.IOException;
 import java.io.Writer;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.jspecify.annotations.Nullable;
 
 /** A real broker process from this module's class path, on loopback, which requires SASL. */
 final class KafkaBroker implements AutoCloseable {
@@ -29,11 +32,20 @@ final class KafkaBroker implements AutoCloseable {
   private final PortRange ports = PortRange.reserveRange();
   private final Path directory = Launcher.createRunDirectory("kafka-broker");
   private final Properties clientProperties = new Properties();
-  private final Process process;
+  private final Path configFile = directory.resolve("server.properties");
+  private final Path dataDirectory = directory.resolve("kafka");
   private final Admin admin;
+  private Process process;
 
   KafkaBroker() throws IOException {
-    Path configFile = directory.resolve("server.properties");
+    this(null);
+  }
+
+  /** {@code archive} is a zip file with a broker's data directory in {@code kafka/}. */
+  KafkaBroker(@Nullable Path archive) throws IOException {
+    if (archive != null) {
+      Directories.extractArchive(archive, directory);
+    }
     Files.writeString(
         configFile,
         """
@@ -59,23 +71,11 @@ final class KafkaBroker implements AutoCloseable {
         transaction.state.log.num.partitions=1
         transaction.state.log.replication.factor=1
         """
-            .formatted(
-                ports.getHttpPort(0), ports.getHttpPort(1), directory.resolve("data"), LOGIN));
-    Launcher.Result result =
-        Launcher.runToCompletion(
-            buildCommand(
-                "kafka.tools.StorageTool",
-                "format",
-                "--cluster-id=" + Uuid.randomUuid(),
-                "--config=" + configFile));
-    if (result.exitCode() != 0) {
-      throw new IOException("cannot format the broker's storage: " + result);
+            .formatted(ports.getHttpPort(0), ports.getHttpPort(1), dataDirectory, LOGIN));
+    if (archive == null) {
+      formatStorage();
     }
-    process =
-        buildCommand("kafka.Kafka", configFile.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("broker.log").toFile())
-            .start();
+    startProcess();
     clientProperties.putAll(
         Map.of(
             "bootstrap.servers", "127.0.0.1:" + ports.getHttpPort(0),
@@ -85,6 +85,36 @@ final class KafkaBroker implements AutoCloseable {
             "enable.metrics.push", "false",
             "default.api.timeout.ms", "180000"));
     admin = Admin.create(clientProperties);
+  }
+
+  private void formatStorage() throws IOException {
+    Launcher.Result result =
+        Launcher.runToCompletion(
+            buildJavaCommand(
+                "kafka.tools.StorageTool",
+                "format",
+                "--cluster-id=" + Uuid.randomUuid(),
+                "--config=" + configFile));
+    if (result.exitCode() != 0) {
+      throw new IOException("cannot format the broker's storage: " + result);
+    }
+  }
+
+  void startProcess() throws IOException {
+    process =
+        buildJavaCommand("kafka.Kafka", configFile.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(directory.resolve("broker.log").toFile()))
+            .start();
+  }
+
+  void terminateProcess() {
+    process.destroy();
+    process.onExit().join();
+  }
+
+  Path getDataDirectory() {
+    return dataDirectory;
   }
 
   Admin getAdmin() {
@@ -127,7 +157,7 @@ final class KafkaBroker implements AutoCloseable {
     }
   }
 
-  private static ProcessBuilder buildCommand(String... arguments) {
+  static ProcessBuilder buildJavaCommand(String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(Launcher.SMALL_JVM_OPTIONS);

@@ -18,9 +18,13 @@ import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,7 +57,8 @@ class KafkaIngestTest {
   static void startBrokerAndCluster() throws IOException {
     broker = new KafkaBroker();
     Cluster.Builder builder = Cluster.builder("kafka").addNodes(1);
-    for (String topic : List.of("invalid", "transactions", "deleted", "recreated")) {
+    for (String topic :
+        List.of("invalid", "transactions", "deleted", "recreated", "shortened", "regrown")) {
       broker.createTopic(topic, 2, Map.of());
       builder.addNodeArguments("--kafka-json", topic + "=orders");
     }
@@ -171,6 +176,36 @@ class KafkaIngestTest {
     skipAndWaitForTotal("recreated", 1, 5, 212);
   }
 
+  /** The broker returns without its last records, as after an unclean leader election. */
+  @Test
+  void truncatedPartitionsStayStoppedWhenTheyGrowPastTheirCursors() throws IOException {
+    Map<Path, Long> sizesBySegment = new HashMap<>();
+    for (String topic : List.of("shortened", "regrown")) {
+      produce(topic, 0, createOrder(topic + "a", 1));
+      Path segment = broker.getDataDirectory().resolve(topic + "-0/00000000000000000000.log");
+      sizesBySegment.put(segment, Files.size(segment));
+      produce(topic, 0, createOrder(topic + "b", 1));
+    }
+    waitForTotal(client, 4, 4);
+    assertThat(cluster.getNode(0).terminateProcess()).isZero();
+    broker.terminateProcess();
+    for (Map.Entry<Path, Long> entry : sizesBySegment.entrySet()) {
+      try (FileChannel segment = FileChannel.open(entry.getKey(), StandardOpenOption.WRITE)) {
+        segment.truncate(entry.getValue());
+      }
+    }
+    broker.startProcess();
+    produce("regrown", 0, createOrder("c", 10), createOrder("d", 10));
+    cluster.startAllNodes();
+    waitForStopCount(2);
+    produce("shortened", 0, createOrder("e", 100), createOrder("f", 100));
+
+    waitUntil("the skip is accepted", () -> postSkip("regrown", 2).status() == 204);
+    waitForTotal(client, 6, 24);
+    waitForStop("shortened", 2, "truncated below offset 2");
+    skipAndWaitForTotal("shortened", 2, 8, 224);
+  }
+
   @Test
   void appliesDebeziumChangesOfACompactedTopicAndStopsAtATruncate() {
     produceChange("a", "r", 500, 1);
@@ -273,17 +308,19 @@ class KafkaIngestTest {
     waitUntil(
         "the log has " + position + " and " + error,
         () -> readLog().lines().anyMatch(line -> line.contains(position) && line.contains(error)));
+    waitForStopCount(1);
+  }
+
+  private static void waitForStopCount(int partitionCount) {
     waitUntil(
-        "a partition is stopped",
-        () -> readMetric(client, "snaproll_kafka_stopped_partitions") == 1);
+        partitionCount + " partitions are stopped",
+        () -> readMetric(client, "snaproll_kafka_stopped_partitions") == partitionCount);
   }
 
   private void skipAndWaitForTotal(String topic, long offset, int orderCount, long cents) {
     waitUntil("the skip is accepted", () -> postSkip(topic, offset).status() == 204);
     waitForTotal(client, orderCount, cents);
-    waitUntil(
-        "no partition is stopped",
-        () -> readMetric(client, "snaproll_kafka_stopped_partitions") == 0);
+    waitForStopCount(0);
   }
 
   private static Response postSkip(String topic, long offset) {
