@@ -11,8 +11,8 @@ import java.util.Arrays;
 
 /**
  * Sums the contributions of rows by group, and encodes the sums in the format that {@link Changes}
- * describes, in the order of their first contribution. The output and {@link #estimateSizeBytes}
- * depend on the sequence of calls alone. One thread owns it.
+ * describes, in the order of their first contribution. The output and the sizes depend on the
+ * sequence of calls alone. One thread owns it.
  */
 public final class ChangeWriter {
   private static final Hasher64 KEY_HASHER = Hashing.komihash5_0();
@@ -81,11 +81,13 @@ public final class ChangeWriter {
     return seriesKey.size() + addends.length * Long.BYTES;
   }
 
-  /**
-   * Estimates the heap that the sums occupy, which exceeds their encoding in all but rare cases.
-   */
-  public long estimateSizeBytes() {
-    return seriesKeys.size() + (long) entriesEnd * Long.BYTES;
+  /** Returns the heap that the groups occupy without their series keys. */
+  public long getSumBytes() {
+    return (long) entriesEnd * Long.BYTES;
+  }
+
+  public long getKeyBytes() {
+    return seriesKeys.size();
   }
 
   /** Returns and forgets the sums. A group whose sums are all zero gets no record. */

@@ -2,6 +2,7 @@ package io.snaproll.cluster;
 
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.EventFile;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
@@ -13,6 +14,7 @@ import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.concurrent.Executor;
  */
 final class Sequencer {
   private static final int MAX_QUEUED_PROPOSAL_COUNT = 10_000;
+  private static final int ENTRY_HEAP_DIVISOR = 32;
   private static final long RETRY_DELAY_MILLIS = 100;
 
   /**
@@ -118,11 +121,29 @@ final class Sequencer {
       return;
     }
     if (isLeader()) {
-      append(List.copyOf(queuedById.values()));
-      queuedById.clear();
+      append(takeQueued());
     } else if (follower.getState().getLatest().id() >= newestProposerSnapshotId) {
       queuedById.clear();
     }
+  }
+
+  /** The merge holds a snapshot's rows together, so large commits get an entry each. */
+  private List<Proposal> takeQueued() {
+    List<Proposal> proposals = new ArrayList<>();
+    long entryBytes = 0;
+    for (Iterator<Proposal> queued = queuedById.values().iterator();
+        queued.hasNext();
+        queued.remove()) {
+      Proposal proposal = queued.next();
+      if (proposal.command() instanceof Command.CommitEvents commit) {
+        entryBytes += commit.files().stream().mapToLong(EventFile::estimateDecodedBytes).sum();
+        if (entryBytes > environment.heapBytes() / ENTRY_HEAP_DIVISOR && !proposals.isEmpty()) {
+          break;
+        }
+      }
+      proposals.add(proposal);
+    }
+    return proposals;
   }
 
   private void append(List<Proposal> proposals) {

@@ -42,6 +42,8 @@ final class EventFileWriter {
   /** The size of the open row group is checked after this many rows at most. */
   private static final int MAX_SLICE_ROW_COUNT = 1 << 10;
 
+  private static final long MAX_SLICE_BYTES = 1 << 20;
+
   private final Table table;
   private final FileLayout layout;
   private final FileSchema schema;
@@ -51,6 +53,7 @@ final class EventFileWriter {
   private final LongArrayList openOrigins;
   private long openBytes;
   private long encodedRowCount;
+  private long decodedBytes;
 
   /** {@code expectedRowCount} only sizes buffers. */
   EventFileWriter(Table table, FileLayout layout, long expectedRowCount) {
@@ -70,10 +73,15 @@ final class EventFileWriter {
     while (start < rows.rowCount()) {
       int freeCount = MAX_ROW_GROUP_ROW_COUNT - openRows.rowCount();
       int end = Math.min(rows.rowCount(), start + Math.min(freeCount, MAX_SLICE_ROW_COUNT));
+      long sliceBytes = rows.estimateSizeBytes(start, end);
+      while (sliceBytes > MAX_SLICE_BYTES && end - start > 1) {
+        end = (start + end) / 2;
+        sliceBytes = rows.estimateSizeBytes(start, end);
+      }
       int firstIndex = openRows.appendRows(rows, start, end);
       openOrigins.size(openRows.rowCount());
       Arrays.fill(openOrigins.elements(), firstIndex, openRows.rowCount(), origin);
-      openBytes += rows.estimateSizeBytes(start, end);
+      openBytes += sliceBytes;
       if (openRows.rowCount() == MAX_ROW_GROUP_ROW_COUNT || openBytes >= MAX_ROW_GROUP_BYTES) {
         writeRowGroup();
       }
@@ -95,7 +103,8 @@ final class EventFileWriter {
         encodedRowCount,
         content.length,
         computeChecksum(content),
-        table.columns().size());
+        table.columns().size(),
+        decodedBytes);
   }
 
   static int computeChecksum(byte[] content) {
@@ -128,6 +137,7 @@ final class EventFileWriter {
     rowGroups.add(new RowGroup(chunks, sizeBytes, rowCount));
     encodedRowCount += rowCount;
     openRows.clear();
+    decodedBytes += openBytes;
     openBytes = 0;
   }
 

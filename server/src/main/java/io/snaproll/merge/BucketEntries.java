@@ -35,6 +35,11 @@ final class BucketEntries {
     return overlay;
   }
 
+  long getSealedBytes() {
+    Overlay sealed = sealedOverlay;
+    return sealed == null ? 0 : sealed.estimateSizeBytes();
+  }
+
   long getDiskReadCount() {
     return diskReadCount;
   }

@@ -27,6 +27,7 @@ final class BucketMerger {
   private static final int MAX_EXPECTED_GROUP_COUNT = 4096;
 
   private final int bucketId;
+  private final int bucketCount;
   private final int shardCount;
   private final KeyIndex index;
   private final BucketEntries entries;
@@ -38,28 +39,34 @@ final class BucketMerger {
   /** The overlay must not be sealed until it is finished. */
   final class Merge {
     private final List<SnapshotEvents> snapshots;
-    private final SnapshotMerge.Context context;
+    private SnapshotMerge.@Nullable Context context;
     private int snapshotIndex;
     private @Nullable SnapshotMerge current;
 
     private Merge(List<SnapshotEvents> snapshots) {
       this.snapshots = snapshots;
+    }
+
+    private SnapshotMerge.Context createContext() {
       KeyBatch keys = collectKeys(snapshots);
       int groupCount = Math.min(keys.size() / snapshots.size(), MAX_EXPECTED_GROUP_COUNT);
-      context =
-          new SnapshotMerge.Context(
-              entries.getOverlay(),
-              new StoredValues(entries, keys),
-              new ChunkWriter(
-                  bucketId,
-                  snapshots.getFirst().snapshotId(),
-                  new ChangeWriter(shardCount, groupCount)),
-              codecsByTableId,
-              staleEventCount);
+      return new SnapshotMerge.Context(
+          entries.getOverlay(),
+          new StoredValues(entries, keys),
+          new ChunkWriter(
+              bucketId,
+              bucketCount,
+              snapshots.getFirst().snapshotId(),
+              new ChangeWriter(shardCount, groupCount)),
+          codecsByTableId,
+          staleEventCount);
     }
 
     /** Returns the next changes, possibly none. After an exception the merger is invalid. */
     ChangeRange resume() throws IOException {
+      if (context == null) {
+        context = createContext();
+      }
       for (; !isFinished(); snapshotIndex++, current = null) {
         if (current == null) {
           SnapshotEvents snapshot = snapshots.get(snapshotIndex);
@@ -83,6 +90,7 @@ final class BucketMerger {
     this.index = index;
     this.staleEventCount = staleEventCount;
     entries = new BucketEntries(index);
+    bucketCount = lake.config().bucketCount();
     shardCount = lake.config().shardCount();
     catalog = lake.catalog();
   }

@@ -9,6 +9,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -87,9 +88,14 @@ final class BucketReplica {
     return countFlushableBytes() >= bufferBytes;
   }
 
-  /** Returns whether the last merge has yielded, and needs {@link #resumeMerge}. */
+  /** Returns whether the last merge needs {@link #resumeMerges}. */
   boolean hasUnfinishedMerge() {
     return unfinishedMerge != null;
+  }
+
+  /** Returns the size of the overlay that a flush is writing. */
+  long getSealedBytes() {
+    return entries.getSealedBytes();
   }
 
   boolean isFlushing() {
@@ -128,21 +134,34 @@ final class BucketReplica {
   }
 
   /**
-   * Begins to merge consecutive {@code snapshots}, which include the next one. The result runs on a
-   * worker and returns the step that publishes the changes on the coordinator.
+   * Prepares {@link #resumeMerges} for consecutive {@code snapshots}, which include the next one.
    */
-  Supplier<Runnable> beginMerge(List<SnapshotEvents> snapshots) {
-    merging = true;
+  void beginMerge(List<SnapshotEvents> snapshots) {
     int firstIndex = Math.toIntExact(getSnapshotId() + 1 - snapshots.getFirst().snapshotId());
-    List<SnapshotEvents> unmerged = snapshots.subList(firstIndex, snapshots.size());
-    return () -> runMerge(merger.beginMerge(unmerged));
+    unfinishedMerge = merger.beginMerge(snapshots.subList(firstIndex, snapshots.size()));
   }
 
-  /** Like {@link #beginMerge}, for the merge that has yielded. */
-  Supplier<Runnable> resumeMerge() {
-    merging = true;
-    BucketMerger.Merge merge = requireNonNull(unfinishedMerge);
-    return () -> runMerge(merge);
+  /**
+   * Returns a task for a worker, which continues the merges of {@code replicas} in turn until one
+   * yields, so that only one holds buffers. The task returns the step that publishes the changes on
+   * the coordinator.
+   */
+  static Supplier<Runnable> resumeMerges(List<BucketReplica> replicas) {
+    replicas.forEach(replica -> replica.merging = true);
+    return () -> {
+      List<Runnable> results = new ArrayList<>();
+      for (BucketReplica replica : replicas) {
+        BucketMerger.Merge merge = requireNonNull(replica.unfinishedMerge);
+        results.add(replica.runMerge(merge));
+        if (!merge.isFinished()) {
+          break;
+        }
+      }
+      return () -> {
+        replicas.forEach(replica -> replica.merging = false);
+        results.forEach(Runnable::run);
+      };
+    };
   }
 
   private Runnable runMerge(BucketMerger.Merge merge) {
@@ -152,7 +171,6 @@ final class BucketReplica {
       List<Command.ReportBackfill> reports =
           merger.listBackfillReports(range.end().snapshotId() - 1);
       return () -> {
-        merging = false;
         unfinishedMerge = merge.isFinished() ? null : merge;
         reports.forEach(this::propose);
         diskBound = entries.getDiskReadCount() > diskReadCount;
@@ -160,10 +178,7 @@ final class BucketReplica {
         unsealedChangeBytes += range.estimateSizeBytes();
       };
     } catch (IOException e) {
-      return () -> {
-        merging = false;
-        fail(e);
-      };
+      return () -> fail(e);
     }
   }
 

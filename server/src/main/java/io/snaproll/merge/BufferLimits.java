@@ -11,8 +11,11 @@ import io.snaproll.runtime.Environment;
  *     tail, each
  * @param subscriptionBytes the changes of one bucket that a subscription has not returned
  * @param prefetchBytes the events that one pipeline has read and not begun to merge
+ * @param maxOverlappedBytes the largest snapshot whose events may be in memory beside another's of
+ *     that size
  */
-record BufferLimits(long replicaBytes, long subscriptionBytes, long prefetchBytes) {
+record BufferLimits(
+    long replicaBytes, long subscriptionBytes, long prefetchBytes, long maxOverlappedBytes) {
   private static final long MAX_SCALED_HEAP_BYTES = 3L << 30;
   private static final long MAX_REPLICA_BYTES = 8L << 20;
 
@@ -21,6 +24,7 @@ record BufferLimits(long replicaBytes, long subscriptionBytes, long prefetchByte
     return new BufferLimits(
         Math.min(MAX_REPLICA_BYTES, heapBytes / 32 / config.bucketCount()),
         heapBytes / 64 / config.bucketCount(),
-        heapBytes / 64);
+        heapBytes / 64,
+        environment.heapBytes() / 32);
   }
 }

@@ -14,12 +14,18 @@ import java.util.List;
  */
 final class ChunkWriter {
   private static final long MAX_SUM_BYTES = 1L << 20;
-  private static final long YIELD_OUTPUT_BYTES = 512L << 10;
+
+  /** A subscription may hold a chunk of every bucket, so more buckets cut smaller ones. */
+  private static final long MAX_SUM_BYTES_OF_ALL_BUCKETS = 12L << 20;
+
+  /** Typical sums shrink by this factor when they are encoded, and keys do not. */
+  private static final int KEY_WEIGHT = 4;
 
   /** About 10 ms of work, after which a merge leaves the coordinator and can be stopped. */
   private static final long YIELD_INPUT_BYTES = 8L << 20;
 
   private final int bucketId;
+  private final long maxSumBytes;
   private final ChangeWriter changes;
   private List<ChangeChunk> chunks = new ArrayList<>();
   private ChangePosition start;
@@ -27,9 +33,10 @@ final class ChunkWriter {
   private long inputBytes;
   private long outputBytes;
 
-  ChunkWriter(int bucketId, long firstSnapshotId, ChangeWriter changes) {
+  ChunkWriter(int bucketId, int bucketCount, long firstSnapshotId, ChangeWriter changes) {
     this.bucketId = bucketId;
     this.changes = changes;
+    maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / bucketCount);
     start = ChangePosition.startOf(firstSnapshotId);
     position = start;
   }
@@ -37,7 +44,7 @@ final class ChunkWriter {
   /** See {@link ChangeWriter#append}. */
   void append(View view, Contribution contribution, boolean retraction) {
     recordInput(changes.append(view, contribution, retraction));
-    if (changes.estimateSizeBytes() >= MAX_SUM_BYTES) {
+    if (changes.getSumBytes() + KEY_WEIGHT * changes.getKeyBytes() >= maxSumBytes) {
       finishChunk(false);
     }
   }
@@ -50,9 +57,9 @@ final class ChunkWriter {
     inputBytes += sizeBytes;
   }
 
-  /** Returns whether the merge should return {@link #takeRange} before its next row. */
+  /** Returns whether the merge should return {@link #takeRange} before its next change. */
   boolean shouldYield() {
-    return outputBytes >= YIELD_OUTPUT_BYTES || inputBytes >= YIELD_INPUT_BYTES;
+    return outputBytes >= maxSumBytes / KEY_WEIGHT || inputBytes >= YIELD_INPUT_BYTES;
   }
 
   /** Removes the finished chunks. */

@@ -7,6 +7,8 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.SchemaHistory;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,24 +21,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads consecutive snapshots ahead of a pipeline, within a memory bound. Small files are read in
- * parallel, to hide the store's latency; packs are read by one sequential reader. The coordinator
- * thread owns it.
+ * parallel, to hide the store's latency; packs are read by one sequential reader. A snapshot that
+ * is large for the heap is read only when it is next, and nothing is read while it is merged. The
+ * coordinator thread owns it.
  */
 final class EventPrefetcher {
   private static final int MAX_RUNNING_READ_COUNT = 32;
   private static final int BATCHES_PER_BUFFER = 3;
-  private static final long ESTIMATED_ROW_BYTES = 256;
+  private static final long ESTIMATED_KEY_BYTES = 64;
+
+  /** The rows of a merge are in memory as events and as overlay entries. */
+  private static final int MERGED_ROW_COPY_COUNT = 2;
 
   private final MergeContext context;
   private final Cluster cluster;
   private final int bucketCount;
-  private final long maxBufferedBytes;
+  private final BufferLimits limits;
+  private final MemoryAccount.Reservation largeBatchReservation;
   private final long targetBatchBytes;
   private final Map<Long, SnapshotEvents> buffered = new HashMap<>();
   private EventReader packReader;
   private long nextTakeSnapshotId;
   private long nextReadSnapshotId;
   private long bufferedBytes;
+  private long mergingBytes;
+  private long accountedBytes;
   private int runningReadCount;
   private boolean readingPack;
   private boolean closed;
@@ -45,9 +54,10 @@ final class EventPrefetcher {
     this.context = context;
     cluster = context.cluster();
     bucketCount = cluster.lake().config().bucketCount();
-    maxBufferedBytes =
-        BufferLimits.of(cluster.environment(), cluster.lake().config()).prefetchBytes();
-    targetBatchBytes = maxBufferedBytes / BATCHES_PER_BUFFER;
+    limits = BufferLimits.of(cluster.environment(), cluster.lake().config());
+    largeBatchReservation =
+        cluster.memory().openReservation(MemoryPool.WRITES, EventPrefetcher.class);
+    targetBatchBytes = limits.prefetchBytes() / BATCHES_PER_BUFFER;
     packReader = createReader();
     nextTakeSnapshotId = firstSnapshotId;
     nextReadSnapshotId = firstSnapshotId;
@@ -64,7 +74,8 @@ final class EventPrefetcher {
 
   /**
    * Removes and returns the next snapshots that have been read, up to the size of a batch. A
-   * backfill step ends a batch, since it yields as many changes as one.
+   * backfill step ends a batch, since it yields as many changes as one. The previous batch must
+   * have been merged.
    */
   List<SnapshotEvents> take() {
     List<SnapshotEvents> taken = new ArrayList<>();
@@ -79,6 +90,8 @@ final class EventPrefetcher {
       nextTakeSnapshotId++;
     }
     bufferedBytes -= takenBytes;
+    mergingBytes = takenBytes;
+    updateReservation();
     return taken;
   }
 
@@ -86,7 +99,7 @@ final class EventPrefetcher {
     LakeState state = cluster.state();
     while (!readingPack
         && runningReadCount < MAX_RUNNING_READ_COUNT
-        && bufferedBytes < maxBufferedBytes
+        && canAdmit(0)
         && nextReadSnapshotId <= state.getLatest().id()) {
       // In this order: a snapshot leaves the state only after it has been packed.
       Snapshot snapshot = state.findSnapshot(nextReadSnapshotId);
@@ -99,9 +112,17 @@ final class EventPrefetcher {
       } else if (snapshot.files().isEmpty()) {
         add(SnapshotEvents.partition(nextReadSnapshotId++, List.of(), bucketCount));
       } else {
-        long reservedBytes = countRows(snapshot) * ESTIMATED_ROW_BYTES;
+        long reservedBytes =
+            countRows(snapshot) * ESTIMATED_KEY_BYTES
+                + snapshot.files().stream()
+                    .mapToLong(file -> file.file().estimateDecodedBytes())
+                    .sum();
+        if (!canAdmit(reservedBytes)) {
+          return;
+        }
         runningReadCount++;
         bufferedBytes += reservedBytes;
+        updateReservation();
         new SnapshotRead(executor, snapshot, reservedBytes).start();
         nextReadSnapshotId++;
       }
@@ -110,6 +131,25 @@ final class EventPrefetcher {
 
   void close() {
     closed = true;
+    largeBatchReservation.close();
+  }
+
+  private boolean canAdmit(long sizeBytes) {
+    return mergingBytes <= limits.maxOverlappedBytes()
+        && (nextReadSnapshotId == nextTakeSnapshotId
+            || (bufferedBytes < limits.prefetchBytes()
+                && sizeBytes <= limits.maxOverlappedBytes()));
+  }
+
+  /** While the merge holds more than its own share, the node admits fewer new events. */
+  private void updateReservation() {
+    long heldBytes = bufferedBytes + mergingBytes;
+    long sizeBytes =
+        heldBytes > limits.maxOverlappedBytes() ? MERGED_ROW_COPY_COUNT * heldBytes : 0;
+    if (sizeBytes != accountedBytes) {
+      accountedBytes = sizeBytes;
+      largeBatchReservation.setSizeBytes(sizeBytes);
+    }
   }
 
   private void readPack(Executor executor, long firstSnapshotId, long lastSnapshotId) {

@@ -20,8 +20,8 @@ import java.util.List;
  */
 final class LegacySegmentReader {
   private static final StoredFormat FORMAT = new StoredFormat("change-log", 1);
-  private static final int CHUNK_BYTES = 512 << 10;
-  private static final long RANGE_BYTES = 2L << 20;
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final long RANGE_BYTES = 1L << 20;
   private static final int SECOND_CHUNK_INDEX = 1 << 30;
 
   /** The garbage collector frees the native memory of one that is abandoned within a snapshot. */

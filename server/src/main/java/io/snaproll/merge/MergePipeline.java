@@ -1,6 +1,5 @@
 package io.snaproll.merge;
 
-import com.google.common.collect.Lists;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.SchemaHistory;
 import java.util.ArrayList;
@@ -27,6 +26,9 @@ final class MergePipeline {
   /** A bucket waits for the disk once in a step, and only those of different tasks overlap. */
   private static final int MIN_ROWS_PER_DISK_BOUND_TASK = 256;
 
+  /** Each task may hold the buffers of one unfinished merge. */
+  private static final int MAX_TASK_COUNT = 16;
+
   /** More rows would leave the cache before they are merged. */
   private static final int MAX_PREFETCH_ROW_COUNT = 65_536;
 
@@ -34,6 +36,7 @@ final class MergePipeline {
   private final List<BucketReplica> replicas = new ArrayList<>();
   private final List<Runnable> completions = new ArrayList<>();
   private final long createMillis;
+  private final long maxSealedBytes;
   private EventPrefetcher prefetcher;
   private int runningTaskCount;
   private boolean live;
@@ -41,6 +44,10 @@ final class MergePipeline {
   MergePipeline(MergeContext context, BucketReplica replica) {
     this.context = context;
     createMillis = context.getNowMillis();
+    maxSealedBytes =
+        2
+            * BufferLimits.of(context.cluster().environment(), context.cluster().lake().config())
+                .maxOverlappedBytes();
     replicas.add(replica);
     prefetcher = new EventPrefetcher(context, replica.getSnapshotId() + 1);
   }
@@ -94,9 +101,9 @@ final class MergePipeline {
     }
     MergeContext.Workers workers =
         live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
-    if (runningTaskCount == 0 && replicas.stream().noneMatch(BucketReplica::isFull)) {
+    if (runningTaskCount == 0 && !mustWaitForFlush()) {
       if (hasUnfinishedMerge()) {
-        resumeMerges(workers.mergeExecutor());
+        startTasks(MAX_TASK_COUNT, List.of(), workers.mergeExecutor());
       } else {
         skipMergedSnapshots();
         prefetcher.startReads(workers.readExecutor());
@@ -131,12 +138,15 @@ final class MergePipeline {
     return false;
   }
 
-  private void resumeMerges(Executor workerExecutor) {
+  private boolean mustWaitForFlush() {
+    long sealedBytes = 0;
     for (BucketReplica replica : replicas) {
-      if (replica.hasUnfinishedMerge()) {
-        startTask(List.of(replica.resumeMerge()), List.of(), workerExecutor);
+      if (replica.isFull()) {
+        return true;
       }
+      sealedBytes += replica.getSealedBytes();
     }
+    return sealedBytes > maxSealedBytes;
   }
 
   private void skipMergedSnapshots() {
@@ -148,10 +158,9 @@ final class MergePipeline {
   }
 
   private void startMerge(List<SnapshotEvents> snapshots, Executor workerExecutor) {
-    List<Supplier<Runnable>> merges = new ArrayList<>();
     for (BucketReplica replica : replicas) {
       if (replica.getSnapshotId() < snapshots.getLast().snapshotId()) {
-        merges.add(replica.beginMerge(snapshots));
+        replica.beginMerge(snapshots);
       }
     }
     SchemaHistory history = context.cluster().lake().catalog().getVersions().history();
@@ -159,29 +168,37 @@ final class MergePipeline {
     for (SnapshotEvents snapshot : snapshots) {
       rowCount += snapshot.rowCount();
     }
-    int taskCount = Math.clamp(rowCount / MIN_ROWS_PER_TASK, 1, merges.size());
-    if (replicas.stream().anyMatch(BucketReplica::isDiskBound)) {
-      taskCount = Math.clamp(rowCount / MIN_ROWS_PER_DISK_BOUND_TASK, 1, merges.size());
-    }
-    Executor executor = live && taskCount == 1 ? Runnable::run : workerExecutor;
-    for (var task : Lists.partition(merges, Math.ceilDiv(merges.size(), taskCount))) {
-      startTask(task, rowCount <= MAX_PREFETCH_ROW_COUNT ? snapshots : List.of(), executor);
+    boolean isDiskBound = replicas.stream().anyMatch(BucketReplica::isDiskBound);
+    long taskCount = rowCount / (isDiskBound ? MIN_ROWS_PER_DISK_BOUND_TASK : MIN_ROWS_PER_TASK);
+    startTasks(
+        Math.clamp(taskCount, 1, MAX_TASK_COUNT),
+        rowCount <= MAX_PREFETCH_ROW_COUNT ? snapshots : List.of(),
+        live && taskCount <= 1 ? Runnable::run : workerExecutor);
+  }
+
+  /** Assigns the unfinished merges round-robin, so that those which have yielded come first. */
+  private void startTasks(int maxTaskCount, List<SnapshotEvents> prefetched, Executor executor) {
+    List<BucketReplica> unfinished =
+        replicas.stream().filter(BucketReplica::hasUnfinishedMerge).toList();
+    int taskCount = Math.min(maxTaskCount, unfinished.size());
+    runningTaskCount = taskCount;
+    for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+      List<BucketReplica> assigned = new ArrayList<>();
+      for (int i = taskIndex; i < unfinished.size(); i += taskCount) {
+        assigned.add(unfinished.get(i));
+      }
+      Supplier<Runnable> task = BucketReplica.resumeMerges(assigned);
+      executor.execute(
+          () -> {
+            prefetched.forEach(SnapshotEvents::prefetchRows);
+            Runnable result = task.get();
+            context.coordinator().execute(() -> finishTask(result));
+          });
     }
   }
 
-  private void startTask(
-      List<Supplier<Runnable>> merges, List<SnapshotEvents> prefetched, Executor executor) {
-    runningTaskCount++;
-    executor.execute(
-        () -> {
-          prefetched.forEach(SnapshotEvents::prefetchRows);
-          List<Runnable> results = merges.stream().map(Supplier::get).toList();
-          context.coordinator().execute(() -> finishTask(results));
-        });
-  }
-
-  private void finishTask(List<Runnable> results) {
-    completions.addAll(results);
+  private void finishTask(Runnable result) {
+    completions.add(result);
     if (--runningTaskCount == 0) {
       completions.forEach(Runnable::run);
       completions.clear();

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
  * between equal versions a delete wins, and otherwise the later event. It first stores the winners
  * and retracts the rows that they replace, then adds the rows that are still current, and then runs
  * the backfill steps. So a row that the same snapshot replaces reaches no view. It can yield after
- * any row. One thread at a time uses it.
+ * any change. One thread at a time uses it.
  */
 final class SnapshotMerge {
   /** What the snapshots of one merge share. */
@@ -66,7 +66,7 @@ final class SnapshotMerge {
    */
   boolean resume() throws IOException {
     while (phase != Phase.BACKFILLING) {
-      if (!visitEvents()) {
+      if (!views.resumeRow(chunks) || !visitEvents() || chunks.shouldYield()) {
         return false;
       }
       phase = phase == Phase.STORING ? Phase.ADDING : Phase.BACKFILLING;

@@ -44,10 +44,14 @@ final class ViewProjector {
     }
   }
 
+  private record UnfinishedRow(
+      RowBatch rows, int rowIndex, long keyHash, boolean retraction, int nextTargetIndex) {}
+
   private final int schemaVersion;
   private final BucketEntries entries;
   private final Target[][] targetsByTableId;
   private final List<Target> backfilledTargets = new ArrayList<>();
+  private @Nullable UnfinishedRow unfinishedRow;
 
   ViewProjector(Schema schema, SchemaHistory history, BucketEntries entries) {
     schemaVersion = schema.version();
@@ -89,14 +93,51 @@ final class ViewProjector {
     }
   }
 
-  /** Appends the addition of a row to each view that covers its key, or its retraction. */
+  /**
+   * Appends the addition of a row to each view that covers its key, or its retraction. After {@link
+   * ChunkWriter#shouldYield} it leaves the rest to {@link #resumeRow}, until which the row must not
+   * change.
+   */
   void appendChanges(
       RowBatch rows, int rowIndex, long keyHash, boolean retraction, ChunkWriter changes) {
-    for (Target target : targetsByTableId[rows.table().id()]) {
-      if (target.coveredKeys.containsHash(keyHash)) {
-        appendChange(target, rows, rowIndex, retraction, changes);
+    appendChanges(rows, rowIndex, keyHash, retraction, 0, changes);
+  }
+
+  private void appendChanges(
+      RowBatch rows,
+      int rowIndex,
+      long keyHash,
+      boolean retraction,
+      int firstTargetIndex,
+      ChunkWriter changes) {
+    Target[] targets = targetsByTableId[rows.table().id()];
+    for (int i = firstTargetIndex; i < targets.length; i++) {
+      if (changes.shouldYield()) {
+        unfinishedRow = new UnfinishedRow(rows, rowIndex, keyHash, retraction, i);
+        return;
+      }
+      if (targets[i].coveredKeys.containsHash(keyHash)) {
+        appendChange(targets[i], rows, rowIndex, retraction, changes);
       }
     }
+  }
+
+  /**
+   * Continues the row at which {@link #appendChanges} yielded, and returns whether none is left.
+   */
+  boolean resumeRow(ChunkWriter changes) {
+    UnfinishedRow row = unfinishedRow;
+    unfinishedRow = null;
+    if (row != null) {
+      appendChanges(
+          row.rows(),
+          row.rowIndex(),
+          row.keyHash(),
+          row.retraction(),
+          row.nextTargetIndex(),
+          changes);
+    }
+    return unfinishedRow == null;
   }
 
   /**

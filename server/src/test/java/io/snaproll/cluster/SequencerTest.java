@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfigs;
@@ -17,6 +18,7 @@ import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -108,6 +110,24 @@ class SequencerTest {
 
     LogEntry entry = new CommitLog(lake).read(snapshotId + 2, 1).entries().getFirst();
     assertThat(entry.proposals().size()).isEqualTo(10_000);
+  }
+
+  @Test
+  void largeCommitsThatWaitTogetherGetAnEntryEach() throws Exception {
+    CountDownLatch writeAllowed = new CountDownLatch(1);
+    nextFault.set(write -> writeAllowed.await(1, TimeUnit.MINUTES) && write.call());
+    long snapshotId = node.state().getLatest().id();
+    EventFile file = new EventFile(0, "data/file", 1, 1, 0, 1, node.environment().heapBytes() / 8);
+    Command commit = new Command.CommitEvents(List.of(file), 1, List.of());
+    for (int id = 0; id < 4; id++) {
+      node.transport().send(node.self(), new Proposer.Propose(new Proposal(id, 0, commit), 0));
+    }
+    node.log().sync(_ -> writeAllowed.countDown());
+    waitUntil(() -> node.state().getLatest().id() >= snapshotId + 4, TIMEOUT);
+
+    assertThat(new CommitLog(lake).read(snapshotId + 1, 4).entries())
+        .extracting(entry -> entry.proposals().stream().map(Proposal::id).toList())
+        .containsExactly(List.of(0L), List.of(1L), List.of(2L), List.of(3L));
   }
 
   @Test

@@ -26,8 +26,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Snapshots of many chunks. Each subscriber compares its sums with the model's. */
 final class ChunkedMergeTest {
   private static final int KEY_BYTES = 20_000;
-  private static final int ROW_COUNT = 600;
-  private static final int MAX_CHUNK_BYTES = (1 << 20) + 2 * KEY_BYTES;
+  private static final int ROW_COUNT = 250;
+  private static final int MAX_CHUNK_BYTES = (256 << 10) + 2 * KEY_BYTES;
   private static final long TAIL_EXPIRY_MILLIS = 20_000;
 
   @ParameterizedTest(name = "seed {0}")
@@ -67,7 +67,7 @@ final class ChunkedMergeTest {
     fixture.commit(createWideRows(1));
     fixture.cluster.runFor(TAIL_EXPIRY_MILLIS);
     List<String> keys =
-        fixture.store.list("changelog/").stream().filter(key -> key.endsWith(".2")).toList();
+        fixture.store.list("changelog/").stream().filter(key -> key.endsWith(".3")).toList();
     assertThat(keys).hasSize(MergeModel.BUCKET_COUNT);
     keys.forEach(fixture.store::delete);
 
