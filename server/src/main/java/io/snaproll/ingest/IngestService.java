@@ -37,7 +37,6 @@ public final class IngestService {
   private static final long MAX_LINGER_ROW_COUNT = 2_000;
   private static final int MAX_IN_FLIGHT_GROUP_COUNT = 8;
   private static final long MAX_GROUP_ROW_COUNT = 20_000;
-  private static final long MAX_WAITING_WINDOW_COUNT = 2;
   private static final long MAX_GROUP_BYTES = 16 << 20;
   private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
 
@@ -48,10 +47,10 @@ public final class IngestService {
     long startMillis;
 
     /** A request that moves cursors, or is beyond the limits, gets a group of its own. */
-    boolean canAdd(IngestRequest request) {
+    boolean canAdd(IngestRequest request, long maxRowCount) {
       return request.cursorUpdates().isEmpty()
           && requests.getFirst().cursorUpdates().isEmpty()
-          && rowCount + request.rowCount() <= MAX_GROUP_ROW_COUNT
+          && rowCount + request.rowCount() <= Math.min(maxRowCount, MAX_GROUP_ROW_COUNT)
           && sizeBytes + request.sizeBytes() <= MAX_GROUP_BYTES;
     }
 
@@ -171,7 +170,8 @@ public final class IngestService {
   }
 
   private void addToGroup(IngestRequest request) {
-    if (waitingGroups.isEmpty() || !waitingGroups.getLast().canAdd(request)) {
+    if (waitingGroups.isEmpty()
+        || !waitingGroups.getLast().canAdd(request, lag.getWindow().getMaxGroupRowCount())) {
       waitingGroups.add(new Group());
     }
     Group group = waitingGroups.getLast();
@@ -193,7 +193,7 @@ public final class IngestService {
     backlogged =
         waitingGroups.size() > 1
             && waitingGroups.stream().mapToLong(group -> group.rowCount).sum()
-                > MAX_WAITING_WINDOW_COUNT * lag.getWindowRowCount();
+                > lag.getWindow().getMaxWaitingRowCount();
   }
 
   /**

@@ -30,8 +30,8 @@ final class VisibilityLag {
     window = new AdmissionWindow(cluster.environment().monotonicMillis());
   }
 
-  long getWindowRowCount() {
-    return window.getMaxWaitingRowCount() / 2;
+  AdmissionWindow getWindow() {
+    return window;
   }
 
   /** Returns how many more rows fit the window; negative if it is exceeded. */
