@@ -52,6 +52,8 @@ final class MergeServiceTest {
       restored.commitRandomRows(10);
     }
     restored.cluster.runFor(10_000);
+    // A newer checkpoint would replace the abandoned index, with or without the check.
+    restored.deleteAll("index/");
     restored.disks.put("a", abandoned.disks.get("a"));
     restored.cluster.waitUntil(restored.start("a")::isCaughtUp);
     restored.cluster.kill("b");

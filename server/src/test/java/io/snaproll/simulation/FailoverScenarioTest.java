@@ -61,13 +61,13 @@ class FailoverScenarioTest {
   }
 
   @ScriptedTest
-  void leaderWithoutTheStoreIsReplacedWithinThreeSeconds(long seed) {
+  void leaderWithoutTheStoreIsReplacedAfterTwoSeconds(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
       long startMicros = cluster.scheduler.getNowMicros();
       cluster.getNode(0).cutStore(Long.MAX_VALUE);
 
       cluster.commitRequest(cluster.getNode(1));
-      assertThat(cluster.scheduler.getNowMicros() - startMicros).isLessThan(3 * SECOND);
+      assertThat(cluster.scheduler.getNowMicros() - startMicros).isLessThan(2_500 * MILLISECOND);
     }
   }
 
