@@ -33,6 +33,12 @@ final class QueryEndpoints {
 
   CompletableFuture<ApiResponse> getRollup(ApiRequest request, String queryText) {
     ServeService serve = node.getServe();
+    return node.getSchemaRetry()
+        .run(request.eventLoop(), () -> readRollup(serve, request, queryText));
+  }
+
+  private CompletableFuture<ApiResponse> readRollup(
+      ServeService serve, ApiRequest request, String queryText) {
     Query query = serve.parse(request.caller(), queryText);
     if (query.options().csv() && request.head().method().equals(HttpMethod.HEAD)) {
       throw RequestException.invalid("format=csv needs GET");
@@ -53,6 +59,11 @@ final class QueryEndpoints {
   CompletableFuture<ApiResponse> postQueries(ApiRequest request) {
     ServeService serve = node.getServe();
     JsonNode body = request.readObject(PAGE_FIELDS);
+    return node.getSchemaRetry().run(request.eventLoop(), () -> readPage(serve, request, body));
+  }
+
+  private static CompletableFuture<ApiResponse> readPage(
+      ServeService serve, ApiRequest request, JsonNode body) {
     List<String> queryTexts = readQueryTexts(body.path("queries"));
     List<Query> queries = new ArrayList<>();
     long minSnapshot = 0;

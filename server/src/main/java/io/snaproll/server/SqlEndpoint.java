@@ -10,6 +10,7 @@ import io.snaproll.query.ReadOptions;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
+import io.snaproll.serve.SchemaRetry;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.JsonNode;
@@ -35,9 +37,11 @@ final class SqlEndpoint {
       Set.of("query", "parameters", "min_snapshot", "snapshot", "tag", "max_staleness_ms");
 
   private final SqlService sql;
+  private final SchemaRetry schemaRetry;
   private final Environment environment;
 
-  SqlEndpoint(SqlService sql, Environment environment) {
+  SqlEndpoint(SqlService sql, SchemaRetry schemaRetry, Environment environment) {
+    this.schemaRetry = schemaRetry;
     this.sql = sql;
     this.environment = environment;
   }
@@ -50,8 +54,7 @@ final class SqlEndpoint {
     }
     RequestContext context = request.context().get();
     return completedFuture(body.path("query"))
-        .thenCompose(
-            query -> sql.prepare(request.caller(), readText(query), List.of(), request.eventLoop()))
+        .thenCompose(query -> prepareStatements(request, readText(query)))
         .thenCompose(
             statements -> select(request, context, statements, body.path("parameters"), options))
         .exceptionally(SqlEndpoint::encodeRefusal);
@@ -75,6 +78,20 @@ final class SqlEndpoint {
             environment.currentTimeMillis(),
             request.eventLoop())
         .thenApply(result -> encodeResult(request, context, statement.columns(), result));
+  }
+
+  private CompletableFuture<List<Prepared>> prepareStatements(ApiRequest request, String text) {
+    Supplier<CompletableFuture<List<Prepared>>> attempt =
+        () -> sql.prepare(request.caller(), text, List.of(), request.eventLoop());
+    return attempt
+        .get()
+        .exceptionallyCompose(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              return error.state() == SqlState.UNDEFINED_TABLE
+                  ? schemaRetry.retryAfterSync(request.eventLoop(), attempt)
+                  : CompletableFuture.failedFuture(error);
+            });
   }
 
   private static ApiResponse encodeRefusal(Throwable failure) {
