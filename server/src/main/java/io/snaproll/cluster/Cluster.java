@@ -36,6 +36,7 @@ public final class Cluster {
     follower =
         new LogFollower(
             environment, transport, commitLog, commitLog.loadLatestState(), self, logExecutor);
+    lake.catalog().startEagerCompilation();
     proposer = new Proposer(environment, transport, follower, logExecutor);
     peers = new Peers(environment, transport, follower, self);
     sequencer =

@@ -47,6 +47,7 @@ public final class SchemaCatalog {
 
   private final List<Schema> compiledSchemas = new ArrayList<>();
   private volatile Versions versions;
+  private boolean compilesEagerly;
 
   public SchemaCatalog(Schema initial) {
     checkArgument(initial.version() == 0, "version=%s is not the first schema", initial.version());
@@ -56,6 +57,15 @@ public final class SchemaCatalog {
 
   public Versions getVersions() {
     return versions;
+  }
+
+  /**
+   * Compiles the current views, and from now on each new one before it is published, so that no
+   * query waits for the compiler.
+   */
+  public synchronized void startEagerCompilation() {
+    compilesEagerly = true;
+    var _ = versions.getLatest().views();
   }
 
   /** Returns the last version of {@code history}. */
@@ -71,6 +81,9 @@ public final class SchemaCatalog {
   synchronized void publish(SchemaHistory history) {
     if (history.snapshotId() > versions.history().snapshotId()) {
       int version = compile(history).version();
+      if (compilesEagerly) {
+        var _ = compiledSchemas.get(version).views();
+      }
       versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1)));
     }
   }

@@ -51,6 +51,14 @@ public record SchemaHistory(
     return backfill == null ? 0 : backfill.readySnapshotId();
   }
 
+  /** Returns the length of the DDL of the changes that lead to {@code version}. */
+  public long sumDdlLength(int version) {
+    return changes.stream()
+        .limit(version)
+        .mapToLong(change -> change.definition().ddl().length())
+        .sum();
+  }
+
   /** Returns whether some backfill has a step at {@code id}. */
   public boolean hasStep(long id) {
     for (Backfill backfill : backfills.values()) {

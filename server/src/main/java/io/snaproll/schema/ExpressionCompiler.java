@@ -158,11 +158,14 @@ final class ExpressionCompiler {
     Expression left = node.getLeftExpression();
     Expression right = node.getRightExpression();
     String operator = node.getStringExpression();
+    if (operator.equals("AND") || operator.equals("OR")) {
+      List<TypedExpression> operands =
+          listOperands(node).stream().map(this::compileCondition).toList();
+      return operator.equals("AND") ? Logic.and(operands) : Logic.or(operands);
+    }
     requireForm(node, left + " " + operator + " " + right);
     int firstReference = references.size();
     return switch (operator) {
-      case "AND" -> Logic.and(List.of(compileCondition(left), compileCondition(right)));
-      case "OR" -> Logic.or(List.of(compileCondition(left), compileCondition(right)));
       case "+" ->
           Arithmetic.add(compileNumber(left), compileNumber(right), describe(node, firstReference));
       case "-" ->
@@ -181,6 +184,19 @@ final class ExpressionCompiler {
           throw new SchemaException(
               "operator " + operator.strip() + " in " + node + " is not supported");
     };
+  }
+
+  /** Flattens a chain of one operator, so that evaluating it needs no stack for each operand. */
+  private static List<Expression> listOperands(BinaryExpression chain) {
+    List<Expression> operands = new ArrayList<>();
+    Expression rest = chain;
+    while (rest instanceof BinaryExpression link
+        && link.getStringExpression().equals(chain.getStringExpression())) {
+      operands.add(link.getRightExpression());
+      rest = link.getLeftExpression();
+    }
+    operands.add(rest);
+    return operands.reversed();
   }
 
   private TypedExpression compare(Expression left, Expression right, IntPredicate accepts) {

@@ -1,40 +1,41 @@
 package io.snaproll.schema;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * One version of the compiled tables and views of a lake. An id is never reused, and a view is the
- * same instance in every version that has it. Immutable.
+ * same instance in every version that has it. The views are compiled on first use, so a dropped one
+ * is compiled only for a replay of its time. Immutable.
  */
 public final class Schema {
+  private record CompiledViews(List<View> all, List<View> granted, List<List<View>> byTableId) {}
+
   private final int version;
   private final List<Table> tables;
-  private final List<View> views;
-  private final List<View> sellerViews;
-  private final List<List<View>> viewsByTableId;
+  private final List<DeclaredView> declaredViews;
+  private final Set<DeclaredView> declaredSellerViews;
+  private final Supplier<CompiledViews> compiledViews = Suppliers.memoize(this::compileViews);
   private final int nextViewId;
   private final Map<String, ZoneDefinition> zones;
 
   Schema(
       int version,
       List<Table> tables,
-      List<View> views,
-      Set<View> sellerViews,
+      List<DeclaredView> views,
+      Set<DeclaredView> sellerViews,
       int nextViewId,
       Map<String, ZoneDefinition> zones) {
     this.version = version;
     this.nextViewId = nextViewId;
     this.zones = Map.copyOf(zones);
     this.tables = List.copyOf(tables);
-    this.views = List.copyOf(views);
-    this.sellerViews = views.stream().filter(sellerViews::contains).toList();
-    this.viewsByTableId =
-        tables.stream()
-            .map(table -> views.stream().filter(view -> view.table().id() == table.id()).toList())
-            .toList();
+    declaredViews = List.copyOf(views);
+    declaredSellerViews = Set.copyOf(sellerViews);
   }
 
   /** Returns the number of changes since the lake was created. */
@@ -58,16 +59,16 @@ public final class Schema {
 
   /** Returns the views that are not dropped, by ascending id. */
   public List<View> views() {
-    return views;
+    return compiledViews.get().all();
   }
 
   /** Returns those of {@link #views} that are granted to the role seller. */
   public List<View> sellerViews() {
-    return sellerViews;
+    return compiledViews.get().granted();
   }
 
   public boolean isGrantedToSellers(View view) {
-    return sellerViews.contains(view);
+    return sellerViews().contains(view);
   }
 
   public Optional<Table> findTable(String name) {
@@ -75,7 +76,7 @@ public final class Schema {
   }
 
   public Optional<View> findView(String name) {
-    for (View view : views) {
+    for (View view : views()) {
       if (view.name().equals(name)) {
         return Optional.of(view);
       }
@@ -84,10 +85,31 @@ public final class Schema {
   }
 
   public Optional<View> findView(int viewId) {
-    return views.stream().filter(view -> view.id() == viewId).findFirst();
+    return views().stream().filter(view -> view.id() == viewId).findFirst();
   }
 
   public List<View> viewsOf(Table table) {
-    return viewsByTableId.get(table.id());
+    return compiledViews.get().byTableId().get(table.id());
+  }
+
+  List<DeclaredView> declaredViews() {
+    return declaredViews;
+  }
+
+  Set<DeclaredView> declaredSellerViews() {
+    return declaredSellerViews;
+  }
+
+  private CompiledViews compileViews() {
+    List<View> all = declaredViews.stream().map(DeclaredView::compileView).toList();
+    return new CompiledViews(
+        all,
+        declaredViews.stream()
+            .filter(declaredSellerViews::contains)
+            .map(DeclaredView::compileView)
+            .toList(),
+        tables.stream()
+            .map(table -> all.stream().filter(view -> view.table().id() == table.id()).toList())
+            .toList());
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,13 +36,24 @@ final class SchemaCompiler {
   private static final Pattern DROP_VIEW =
       Pattern.compile("DROP MATERIALIZED VIEW " + NAME, Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern CREATE_VIEW =
+      Pattern.compile("CREATE MATERIALIZED VIEW ?" + NAME, Pattern.CASE_INSENSITIVE);
+
+  private enum Origin {
+    /** The DDL is validated, and must be within the {@link DdlLimits}. */
+    USER,
+    /** The DDL is known to be valid, so a view is parsed only when it is needed. */
+    LAKE
+  }
+
+  private final Origin origin;
   private final int version;
   private final int ddlVersion;
   private final List<Table> tables = new ArrayList<>();
-  private final List<View> views = new ArrayList<>();
+  private final List<DeclaredView> views = new ArrayList<>();
 
   /** Holds instances, not names, so a view that takes a dropped view's name has no grant. */
-  private final Set<View> sellerViews = new HashSet<>();
+  private final Set<DeclaredView> sellerViews = new HashSet<>();
 
   private final Map<String, ZoneDefinition> zonesByName = new TreeMap<>();
   private final Function<String, ZoneDefinition> zones;
@@ -49,39 +61,55 @@ final class SchemaCompiler {
 
   /** {@code newZones} gives the rules of the zones that {@code base} does not have. */
   private SchemaCompiler(
-      @Nullable Schema base, int ddlVersion, Function<String, ZoneDefinition> newZones) {
+      Origin origin,
+      @Nullable Schema base,
+      int ddlVersion,
+      Function<String, ZoneDefinition> newZones) {
+    this.origin = origin;
     this.ddlVersion = ddlVersion;
     version = base == null ? 0 : base.version() + 1;
     zones = name -> zonesByName.computeIfAbsent(name, newZones);
     if (base != null) {
       tables.addAll(base.tables());
-      views.addAll(base.views());
-      sellerViews.addAll(base.sellerViews());
+      views.addAll(base.declaredViews());
+      sellerViews.addAll(base.declaredSellerViews());
       zonesByName.putAll(base.zones());
       nextViewId = base.nextViewId();
     }
   }
 
-  static Schema compile(
-      @Nullable Schema base,
-      String ddl,
-      int ddlVersion,
-      Function<String, ZoneDefinition> newZones) {
+  static void validateDdl(
+      @Nullable Schema base, String ddl, Function<String, ZoneDefinition> newZones) {
+    SchemaCompiler compiler =
+        new SchemaCompiler(Origin.USER, base, SchemaDefinition.CURRENT_DDL_VERSION, newZones);
+    CompilerThread.runCompiler(() -> compiler.compileScript(ddl));
+  }
+
+  static Schema compile(@Nullable Schema base, SchemaDefinition definition) {
+    int ddlVersion = definition.ddlVersion();
     if (ddlVersion > SchemaDefinition.CURRENT_DDL_VERSION) {
       throw new SchemaException(
           "ddl_version=%d is above this release's %d; use a newer release"
               .formatted(ddlVersion, SchemaDefinition.CURRENT_DDL_VERSION));
     }
-    return new SchemaCompiler(base, ddlVersion, newZones).compileScript(ddl);
+    SchemaCompiler compiler =
+        new SchemaCompiler(Origin.LAKE, base, ddlVersion, definition::findZone);
+    definition.zones().forEach(compiler.zonesByName::putIfAbsent);
+    return CompilerThread.runCompiler(() -> compiler.compileScript(definition.ddl()));
   }
 
   private Schema compileScript(String ddl) {
     List<SqlScript.Statement> statements = SqlScript.split(ddl);
+    if (origin == Origin.USER) {
+      DdlLimits.checkScript(ddl, statements.size());
+    }
     for (SqlScript.Statement statement : statements) {
       try {
-        compileStatement(statement.sql());
-        SqlSyntax.requireDistinct(
-            Stream.concat(tables.stream().map(Table::name), views.stream().map(View::name)));
+        if (origin == Origin.USER) {
+          validateStatement(statement.sql());
+        } else {
+          declareStatement(statement.sql());
+        }
       } catch (SchemaException e) {
         throw new SchemaException(
             "statement at line " + statement.lineNumber() + ": " + e.getMessage());
@@ -97,6 +125,30 @@ final class SchemaCompiler {
     return new Schema(version, tables, views, sellerViews, nextViewId, zonesByName);
   }
 
+  private void validateStatement(String sql) {
+    DdlLimits.checkStatement(sql);
+    compileStatement(sql);
+    SqlSyntax.requireDistinct(
+        Stream.concat(tables.stream().map(Table::name), views.stream().map(DeclaredView::name)));
+  }
+
+  private void declareStatement(String sql) {
+    Matcher createView = CREATE_VIEW.matcher(sql);
+    if (!createView.lookingAt()) {
+      compileStatement(sql);
+      return;
+    }
+    int viewId = nextViewId++;
+    List<Table> visibleTables = List.copyOf(tables);
+    Supplier<View> compiler =
+        () ->
+            ViewCompiler.compile(
+                viewId, (CreateView) SqlSyntax.parseStatement(sql), sql, visibleTables, zones);
+    addView(
+        new DeclaredView(
+            SqlSyntax.parseName(createView.group(1)), () -> CompilerThread.runCompiler(compiler)));
+  }
+
   private void compileStatement(String sql) {
     Matcher addColumn = ADD_COLUMN.matcher(sql);
     Matcher dropView = DROP_VIEW.matcher(sql);
@@ -107,8 +159,10 @@ final class SchemaCompiler {
     } else {
       switch (SqlSyntax.parseStatement(sql)) {
         case CreateTable table -> tables.add(TableCompiler.compile(tables.size(), table, zones));
-        case CreateView view ->
-            addView(ViewCompiler.compile(nextViewId++, view, sql, tables, zones));
+        case CreateView statement -> {
+          View view = ViewCompiler.compile(nextViewId++, statement, sql, tables, zones);
+          addView(new DeclaredView(view.name(), () -> view));
+        }
         case Grant grant ->
             sellerViews.addAll(resolveGrantedViews(grant, grant.getClause(), "GRANT", "TO"));
         case Revoke revoke ->
@@ -126,7 +180,7 @@ final class SchemaCompiler {
     }
   }
 
-  private void addView(View view) {
+  private void addView(DeclaredView view) {
     views.add(view);
     if (ddlVersion == SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION) {
       sellerViews.add(view);
@@ -134,7 +188,7 @@ final class SchemaCompiler {
   }
 
   /** Refuses any privilege but SELECT, any role but seller, and any option. */
-  private List<View> resolveGrantedViews(
+  private List<DeclaredView> resolveGrantedViews(
       Statement statement, PrivilegeClause clause, String keyword, String preposition) {
     List<String> names =
         clause.getTarget() == null
@@ -153,7 +207,7 @@ final class SchemaCompiler {
     return names.stream().map(SqlSyntax::parseName).map(this::getView).toList();
   }
 
-  private View getView(String name) {
+  private DeclaredView getView(String name) {
     return views.stream()
         .filter(view -> view.name().equalsIgnoreCase(name))
         .findFirst()

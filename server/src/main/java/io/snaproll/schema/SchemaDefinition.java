@@ -37,24 +37,21 @@ public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones, In
   /** Like {@link #capture(String)}, for a change of {@code base} unless that is null. */
   public static SchemaDefinition capture(@Nullable Schema base, String ddl) {
     Map<String, ZoneDefinition> zones = new TreeMap<>();
-    SchemaCompiler.compile(
-        base,
-        ddl,
-        CURRENT_DDL_VERSION,
-        name -> zones.computeIfAbsent(name, ZoneDefinition::capture));
+    SchemaCompiler.validateDdl(
+        base, ddl, name -> zones.computeIfAbsent(name, ZoneDefinition::capture));
     return new SchemaDefinition(ddl, zones);
   }
 
   public Schema compile() {
-    return SchemaCompiler.compile(null, ddl, ddlVersion, this::findZone);
+    return SchemaCompiler.compile(null, this);
   }
 
   /** Returns the schema that follows {@code base}, for which this change was captured. */
   public Schema compileChange(Schema base) {
-    return SchemaCompiler.compile(base, ddl, ddlVersion, this::findZone);
+    return SchemaCompiler.compile(base, this);
   }
 
-  private ZoneDefinition findZone(String name) {
+  ZoneDefinition findZone(String name) {
     ZoneDefinition zone = zones.get(name);
     if (zone == null) {
       throw new SchemaException("the stored schema has no rules for time zone '" + name + "'");

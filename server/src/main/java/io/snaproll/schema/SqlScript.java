@@ -2,6 +2,7 @@ package io.snaproll.schema;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -54,6 +55,15 @@ final class SqlScript {
       lineNumber += (int) token.chars().filter(character -> character == '\n').count();
     }
     return statements;
+  }
+
+  static List<String> listTokens(String sql) {
+    return TOKEN
+        .matcher(sql)
+        .results()
+        .filter(token -> token.group("blank") == null)
+        .map(MatchResult::group)
+        .toList();
   }
 
   /** Returns a statement's text from its first SELECT keyword on. */

@@ -9,6 +9,7 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SchemaHistory;
+import io.snaproll.schema.DdlLimits;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.SchemaException;
@@ -96,6 +97,8 @@ final class SchemaEndpoints {
     SchemaDefinition definition;
     List<String> warnings;
     try {
+      DdlLimits.checkHistory(
+          cluster.lake().catalog().getVersions().history().sumDdlLength(baseVersion), ddl);
       definition = SchemaDefinition.capture(schemas.get(baseVersion), ddl);
       warnings = Recompute.checkViews(definition.compileChange(schemas.get(baseVersion)));
     } catch (SchemaException | IOException e) {

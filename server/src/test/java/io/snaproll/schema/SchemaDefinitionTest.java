@@ -107,7 +107,7 @@ class SchemaDefinitionTest {
     Contribution contribution = new Contribution(view);
     assertThat(view.evaluate(rows, 0, contribution)).isTrue();
     assertThat(contribution.getLong(0)).isEqualTo(7_000_000);
-    assertThatThrownBy(() -> new SchemaDefinition(ddl, Map.of()).compile())
+    assertThatThrownBy(() -> new SchemaDefinition(ddl, Map.of()).compile().views())
         .hasMessageContaining("no rules for time zone 'Asia/Tokyo'");
   }
 

@@ -1,0 +1,160 @@
+package io.snaproll.schema;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Bounds the stack, time and memory that new DDL costs every node and DuckDB. It counts tokens
+ * without recursion, before anything parses them, so the same DDL always gets the same answer.
+ * Stored DDL is never checked again, so a release may change a limit.
+ */
+public final class DdlLimits {
+  static final int MAX_SCRIPT_LENGTH = 1 << 20;
+  static final int MAX_STATEMENT_COUNT = 1_000;
+  static final int MAX_STATEMENT_LENGTH = 1 << 18;
+  static final int MAX_CONNECTIVE_COUNT = 2_000;
+  static final int MAX_DEPTH = 200;
+  static final int MAX_OPERATION_COUNT = 200_000;
+
+  /** The operand is evaluated twice, but DuckDB takes minutes to plan 15 nested BETWEENs. */
+  private static final int BETWEEN_WEIGHT = 8;
+
+  private static final long MAX_HISTORY_LENGTH = 16 << 20;
+
+  /**
+   * A change this short is never refused for the history's length, so views can still be dropped.
+   */
+  private static final int SMALL_CHANGE_LENGTH = 1_000;
+
+  /** An open statement, parenthesis or CASE. Its items lie between separators such as OR. */
+  private static final class Group {
+    private enum Kind {
+      STATEMENT,
+      PARENTHESES,
+      IN_LIST,
+      CASE
+    }
+
+    private final Kind kind;
+    private int depth;
+    private long operationCount;
+    private int itemCount;
+    private long firstItemOperationCount;
+    private int itemOperatorCount;
+    private int itemOperandDepth;
+    private long itemOperationCount;
+
+    Group(Kind kind) {
+      this.kind = kind;
+    }
+
+    void addToken(String token, String previousToken) {
+      switch (token) {
+        case ",", "and", "or", "then", "else", "select", "where", "by", "check" -> endItem();
+        // The subject of a CASE is evaluated for each WHEN.
+        case "when" -> {
+          endItem();
+          operationCount += firstItemOperationCount;
+        }
+        case "between" -> itemOperationCount *= BETWEEN_WEIGHT;
+        case "+", "-", "*", "not", "at" -> itemOperatorCount++;
+        case ":" -> itemOperatorCount += previousToken.equals(":") ? 1 : 0;
+        default -> itemOperationCount++;
+      }
+      checkLimits();
+    }
+
+    void addGroup(Group child) {
+      child.endItem();
+      if (child.kind == Kind.IN_LIST) {
+        itemOperationCount *= child.itemCount;
+      }
+      itemOperationCount += child.operationCount;
+      itemOperandDepth = Math.max(itemOperandDepth, child.depth + 1);
+      checkLimits();
+    }
+
+    private void endItem() {
+      if (itemCount++ == 0) {
+        firstItemOperationCount = itemOperationCount;
+      }
+      depth = Math.max(depth, itemOperatorCount + itemOperandDepth);
+      operationCount += itemOperationCount + itemOperatorCount;
+      itemOperatorCount = 0;
+      itemOperandDepth = 0;
+      itemOperationCount = 0;
+    }
+
+    private void checkLimits() {
+      checkDepth(itemOperatorCount + itemOperandDepth);
+      requireAtMost(
+          operationCount + itemOperationCount,
+          MAX_OPERATION_COUNT,
+          "operations for each row; simplify the operands of IN, BETWEEN and CASE");
+    }
+  }
+
+  private DdlLimits() {}
+
+  /** Every manifest holds all changes, whose DDL has {@code historyLength} characters so far. */
+  public static void checkHistory(long historyLength, String ddl) {
+    if (historyLength + ddl.length() > MAX_HISTORY_LENGTH) {
+      requireAtMost(
+          ddl.length(),
+          SMALL_CHANGE_LENGTH,
+          "characters, which applies once a lake's changes total %d; shorten or split it"
+              .formatted(MAX_HISTORY_LENGTH));
+    }
+  }
+
+  static void checkScript(String ddl, int statementCount) {
+    requireAtMost(ddl.length(), MAX_SCRIPT_LENGTH, "characters; split it into several changes");
+    requireAtMost(statementCount, MAX_STATEMENT_COUNT, "statements; split it into several changes");
+  }
+
+  static void checkStatement(String sql) {
+    requireAtMost(
+        sql.length(), MAX_STATEMENT_LENGTH, "characters in a statement; shorten its lists");
+    Deque<Group> groups = new ArrayDeque<>();
+    groups.push(new Group(Group.Kind.STATEMENT));
+    int connectiveCount = 0;
+    String previousToken = "";
+    for (String token : SqlScript.listTokens(SqlSyntax.toLowerCase(sql))) {
+      if (token.equals("case")) {
+        groups.push(new Group(Group.Kind.CASE));
+      } else if (token.equals("(") || token.equals("[")) {
+        groups.push(
+            new Group(previousToken.equals("in") ? Group.Kind.IN_LIST : Group.Kind.PARENTHESES));
+      } else if (closesGroup(token, groups.getFirst().kind)) {
+        Group child = groups.pop();
+        groups.getFirst().addGroup(child);
+      } else {
+        groups.getFirst().addToken(token, previousToken);
+      }
+      checkDepth(groups.size() - 1);
+      connectiveCount += token.equals("and") || token.equals("or") ? 1 : 0;
+      previousToken = token;
+    }
+    requireAtMost(
+        connectiveCount, MAX_CONNECTIVE_COUNT, "AND and OR operators in a statement; use IN (...)");
+  }
+
+  private static boolean closesGroup(String token, Group.Kind kind) {
+    return switch (kind) {
+      case STATEMENT -> false;
+      case CASE -> token.equals("end");
+      case PARENTHESES, IN_LIST -> token.equals(")") || token.equals("]");
+    };
+  }
+
+  private static void checkDepth(int depth) {
+    requireAtMost(
+        depth, MAX_DEPTH, "levels of nested operators and parentheses; flatten the expression");
+  }
+
+  private static void requireAtMost(long value, int limit, String unitAndRemedy) {
+    if (value > limit) {
+      throw new SchemaException("the DDL exceeds the limit of " + limit + " " + unitAndRemedy);
+    }
+  }
+}
