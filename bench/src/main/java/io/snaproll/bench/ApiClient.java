@@ -51,7 +51,7 @@ final class ApiClient implements AutoCloseable {
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(2))
-            .sslContext(credentials.tlsContext().context())
+            .sslContext(credentials.jdkContext())
             .build();
     this.nodeUrls = nodeUrls;
     activeUrls = nodeUrls;

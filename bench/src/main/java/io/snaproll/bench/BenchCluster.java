@@ -1,5 +1,7 @@
 package io.snaproll.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -15,8 +17,15 @@ import picocli.CommandLine.Option;
  *
  * @param lake null if unknown, which rules out {@code verify}
  * @param localNodes empty for a cluster that the benchmark did not start
+ * @param minio null unless the benchmark started the lake's server
  */
-record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<LocalNode> localNodes) {
+record BenchCluster(
+    ClusterEndpoints endpoints,
+    @Nullable String lake,
+    List<LocalNode> localNodes,
+    @Nullable LocalMinio minio) {
+
+  private static final int MINIO_PORT_OFFSET = 3;
 
   /** Options of a cluster that the benchmark starts. */
   static final class Options {
@@ -40,25 +49,45 @@ record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<Loca
         description = "HTTP port of the first node; the others follow in steps of 10.",
         converter = Main.PositiveInt.class)
     int firstPort = 9310;
+
+    /** The URL of an auxiliary server, on a port between those of the first two nodes. */
+    URI findFreeUrl(int portOffset) {
+      return ProcessGroup.listFreeNodeUrls(firstPort + portOffset, 1).getFirst();
+    }
   }
 
   /**
-   * Creates a lake and starts its nodes, then confines this process to the remaining cores.
+   * Creates a lake and starts its nodes. This process and MinIO get the remaining cores.
    *
+   * @param requestedLake null for a temporary one
    * @param proxy if not null, carries the traffic between the nodes
    */
   static BenchCluster start(
       Options options,
-      String lake,
+      WorkloadKind workloadKind,
+      @Nullable String requestedLake,
       @Nullable PartitionProxy proxy,
       Path launcher,
       ProcessGroup processes,
       PrintWriter out)
       throws IOException, InterruptedException {
     List<URI> nodeUrls = ProcessGroup.listFreeNodeUrls(options.firstPort, options.nodeCount);
+    CpuPinning pinning = new CpuPinning(options.nodeCount, options.coresPerNode);
+    pinning.pinGenerator(processes, out);
+    String lake =
+        requireNonNullElse(requestedLake, processes.getDirectory().resolve("lake").toString());
+    LocalSecrets secrets = null;
+    LocalMinio minio = null;
+    if (workloadKind == WorkloadKind.PRODUCTION) {
+      secrets = LocalSecrets.createFiles(processes);
+      processes.addEnvironment(secrets.createClientEnvironment());
+      if (requestedLake == null) {
+        minio = LocalMinio.start(options.findFreeUrl(MINIO_PORT_OFFSET), processes);
+        lake = LocalMinio.LAKE;
+      }
+    }
     createLake(options, lake, launcher, processes);
 
-    CpuPinning pinning = new CpuPinning(options.nodeCount, options.coresPerNode);
     List<LocalNode> nodes = new ArrayList<>();
     for (int index = 0; index < options.nodeCount; index++) {
       String nodeId = "node" + (index + 1);
@@ -67,6 +96,10 @@ record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<Loca
       Path dataDirectory = processes.getDirectory().resolve(nodeId);
       command.addAll(List.of("--data-dir", dataDirectory.toString()));
       command.addAll(List.of("--port", Integer.toString(nodeUrls.get(index).getPort())));
+      if (secrets != null) {
+        command.addAll(List.of("--secret-file", secrets.secretFile().toString()));
+        command.addAll(secrets.listTlsOptions());
+      }
       String javaOptions = options.nodeJavaOptions;
       if (proxy != null) {
         command.addAll(List.of("--advertise-host", PartitionProxy.getHostName(index)));
@@ -74,12 +107,20 @@ record BenchCluster(ClusterEndpoints endpoints, @Nullable String lake, List<Loca
         Files.write(hostsFile, proxy.listenForNode(index, nodeUrls));
         javaOptions += " -Djdk.net.hosts.file=" + hostsFile;
       }
-      ProcessBuilder builder = new ProcessBuilder(command);
+      ProcessBuilder builder = processes.createCommand(command);
+      if (proxy != null && minio != null) {
+        builder
+            .environment()
+            .put(LocalMinio.ENDPOINT_VARIABLE, proxy.listenForLake(index, minio.url()).toString());
+      }
       builder.environment().put("JAVA_OPTS", javaOptions);
       nodes.add(new LocalNode(nodeId, index, dataDirectory, builder, processes));
     }
-    pinning.pinGenerator(processes, out);
-    return new BenchCluster(ClusterEndpoints.createForLocalCluster(nodeUrls), lake, nodes);
+    ClusterEndpoints endpoints =
+        secrets == null
+            ? ClusterEndpoints.createForLocalCluster(nodeUrls)
+            : secrets.createEndpoints(nodeUrls);
+    return new BenchCluster(endpoints, lake, nodes, minio);
   }
 
   private static void createLake(

@@ -28,7 +28,12 @@ import picocli.CommandLine.Spec;
         "Runs the standard workload, checks the answers and finds the highest query rate.",
     showDefaultValues = true,
     sortOptions = false,
-    subcommands = {EventsCommand.class, TilesCommand.class, ReportCommand.class})
+    subcommands = {
+      EventsCommand.class,
+      TilesCommand.class,
+      ReportCommand.class,
+      FixedBodyServer.class
+    })
 final class BenchCommand implements Callable<Integer> {
   @Spec
   @SuppressWarnings("NullAway.Init")
@@ -106,8 +111,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--connections",
       description =
-          "Keep-alive connections for tiles, over all nodes. Default: 6000, or what suits"
-              + " a database.",
+          "Keep-alive connections for tiles, over all nodes. Default: 6000, 300 for http2, or what"
+              + " suits a database.",
       converter = Main.PositiveInt.class)
   private @Nullable Integer connectionCount;
 
@@ -148,12 +153,17 @@ final class BenchCommand implements Callable<Integer> {
       converter = Main.PositiveInt.class)
   private int overloadRate = 600_000;
 
+  @Option(names = "--skip-verify", description = "Does not run verify at the end.")
+  private boolean skipsVerify;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
     PrintWriter out = spec.commandLine().getOut();
     Marketplace.Definition definition = marketplaceOptions.createDefinition(spec);
-    out.printf("%s, %s%n", definition, serverKind);
+    out.printf(
+        "%s, %s, %s workload, %s%n",
+        definition, serverKind, marketplaceOptions.workloadKind, protocol);
     RunMonitor monitor = new RunMonitor();
     SplittableRandom random = new SplittableRandom(definition.seed()).split();
     Marketplace marketplace = definition.createMarketplace();
@@ -162,7 +172,12 @@ final class BenchCommand implements Callable<Integer> {
         ProcessGroup processes = new ProcessGroup(monitor);
         Server server = startServer(marketplace, proxy, processes, out);
         Workload workload =
-            new Workload(server.getEventSink(), marketplace, historyEventCount, random, monitor)) {
+            new Workload(
+                server.getEventSink(),
+                marketplace,
+                marketplaceOptions.getHistorySize(historyEventCount),
+                random,
+                monitor)) {
       server.loadHistory(workload, out);
       if (amendsUniformly) {
         workload.generator.amendUniformly();
@@ -197,13 +212,20 @@ final class BenchCommand implements Callable<Integer> {
       case PINOT ->
           new PinotServer(
               clusterOptions, launcher.getPath(), processes, eventOptions.eventRate > 0, out);
-      case NETTY -> new NettyServer(clusterOptions, processes, tileMix);
+      case NETTY -> {
+        if (!spec.commandLine().getParseResult().hasMatchedOption("--nodes")) {
+          clusterOptions.nodeCount = 1;
+        }
+        yield new NettyServer(
+            clusterOptions, processes, tileMix, protocol, marketplaceOptions.workloadKind);
+      }
       case SNAPROLL -> {
         BenchCluster cluster =
             nodeUrls.isEmpty()
                 ? BenchCluster.start(
                     clusterOptions,
-                    requireNonNullElse(lake, processes.getDirectory().resolve("lake").toString()),
+                    marketplaceOptions.workloadKind,
+                    lake,
                     drills.stream().anyMatch(Drill::needsProxy) ? proxy : null,
                     launcher.getPath(),
                     processes,
@@ -211,17 +233,37 @@ final class BenchCommand implements Callable<Integer> {
                 : new BenchCluster(
                     ClusterEndpoints.createForRunningCluster(nodeUrls, ingestUrls),
                     lake,
-                    List.of());
-        yield new SnaprollServer(cluster, launcher, processes, marketplace, protocol);
+                    List.of(),
+                    null);
+        yield new SnaprollServer(
+            cluster,
+            launcher,
+            processes,
+            marketplace,
+            new SnaprollServer.Settings(protocol, marketplaceOptions.getPinCount(), skipsVerify));
       }
     };
   }
 
   private void validateOptions() throws IOException {
     eventOptions.validateRates(spec);
+    boolean isSnaproll = serverKind == Server.Kind.SNAPROLL;
+    boolean isProduction = marketplaceOptions.isProduction();
     requireOption(
-        protocol == TileProtocol.HTTP || (serverKind == Server.Kind.SNAPROLL && nodeUrls.isEmpty()),
-        "--protocol=" + protocol + " needs --server=snaproll, and no --url");
+        !protocol.isSql() || (isSnaproll && nodeUrls.isEmpty() && !isProduction),
+        "--protocol=" + protocol + " needs --server=snaproll, --workload=standard, and no --url");
+    requireOption(
+        isSnaproll
+            || serverKind == Server.Kind.NETTY
+            || (protocol == TileProtocol.HTTP && !isProduction),
+        "--server=" + serverKind + " needs --protocol=http and --workload=standard");
+    requireOption(
+        !isProduction || nodeUrls.isEmpty(),
+        "--workload=production excludes --url; use bench events and bench tiles on a running"
+            + " cluster");
+    requireOption(
+        !isProduction || !isSnaproll || lake != null || ProcessGroup.isOnPath("minio"),
+        "--workload=production needs minio on the PATH, or --lake");
     requireOption(
         ingestRequestSizes.stream().allMatch(size -> size <= MAX_EVENTS_PER_REQUEST),
         "--ingest=%s must be at most %d".formatted(ingestRequestSizes, MAX_EVENTS_PER_REQUEST));
@@ -289,17 +331,17 @@ final class BenchCommand implements Callable<Integer> {
         requireNonNullElse(connectionCount, server.getDefaultConnectionCount(eventRate));
     var settings =
         new SessionGroup.Settings(
-            server,
+            server.getTileServer(),
             workload.marketplace,
             tileMix,
             SessionGroup.Routing.RANDOM,
             SessionGroup.Sampling.DENSE,
             workload.checker::submitSample,
             workload.monitor);
-    out.printf(
-        "load: %s tiles over %,d connections, %,d events/s in %,d requests/s%n",
-        tileMix, connections, eventRate, eventRate == 0 ? 0 : requestRate);
     try (QueryLoad queryLoad = new QueryLoad(settings, 1, connections, random)) {
+      out.printf(
+          "load: %s tiles over %,d connections, %,d events/s in %,d requests/s%n",
+          tileMix, queryLoad.getConnectionCount(), eventRate, eventRate == 0 ? 0 : requestRate);
       queryLoad.awaitConnections();
       if (eventRate > 0) {
         workload.events.start(eventRate, requestRate);
@@ -307,7 +349,8 @@ final class BenchCommand implements Callable<Integer> {
       StepRunner runner = new StepRunner(workload, queryLoad, eventRate, server, out);
       int warmUpRate = queryRate == null ? startRate : queryRate;
       out.printf("%nwarm-up at %,d queries/s%n", warmUpRate);
-      runner.runStep(warmUpRate, warmUpDuration, Mode.HOLD);
+      server.warmUp(
+          workload, warmUpDuration, () -> runner.runStep(warmUpRate, warmUpDuration, Mode.HOLD));
       if (!drills.isEmpty()) {
         out.printf("%ndrills at %,d queries/s%n", warmUpRate);
         var drillSettings = new DrillRunner.Settings(warmUpRate, overloadRate, stepDuration);

@@ -67,6 +67,12 @@ final class ClusterClient implements EventSink, FinalStateCheck.Exporter, AutoCl
   }
 
   @Override
+  public int getConcurrency() {
+    return Math.min(
+        Runtime.getRuntime().availableProcessors(), 4 * servingClient.getNodeUrls().size());
+  }
+
+  @Override
   public void close() {
     servingClient.close();
     ingestClient.close();

@@ -1,6 +1,5 @@
 package io.snaproll.bench;
 
-import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,15 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a snaproll cluster takes queries and events, and what the benchmark presents there.
  *
- * @param sellerTokens if not null, a tile of one seller carries that seller's token
+ * @param sellerTokens if not null, a request for one seller carries that seller's token
  */
 record ClusterEndpoints(
     List<URI> servingUrls,
     List<URI> ingestUrls,
     Credentials credentials,
-    @Nullable SellerTokens sellerTokens)
-    implements TileServer {
-
+    @Nullable SellerTokens sellerTokens) {
   static ClusterEndpoints createForLocalCluster(List<URI> nodeUrls) {
     return new ClusterEndpoints(nodeUrls, nodeUrls, Credentials.NONE, null);
   }
@@ -34,24 +31,28 @@ record ClusterEndpoints(
     return new ClusterEndpoints(servingUrls, ingestUrls, credentials, tokens);
   }
 
-  @Override
-  public List<URI> getTileUrls() {
-    return servingUrls;
+  ClusterEndpoints withLoadBalancer(URI url) {
+    return new ClusterEndpoints(List.of(url), List.of(url), credentials, sellerTokens);
   }
 
-  @Override
-  public SslContext getTlsContext() {
-    return credentials.tlsContext();
-  }
-
-  @Override
-  public TileCodec createCodec(URI tileUrl) {
-    return new HttpTileCodec(tileUrl, this::chooseToken);
-  }
-
-  private @Nullable String chooseToken(Tile tile) {
-    return sellerTokens != null && tile.sellerIds().length == 1
-        ? sellerTokens.getToken(tile.sellerIds()[0])
-        : credentials.token();
+  /**
+   * The token of one request, whose {@code tiles} belong to one page. A seller may not read other
+   * sellers, so a page that mixes both has an analyst's token that is unique to its seller.
+   */
+  @Nullable String chooseToken(List<Tile> tiles) {
+    int sellerId = 0;
+    int sellerTileCount = 0;
+    for (Tile tile : tiles) {
+      if (tile.sellerIds().length == 1) {
+        sellerId = tile.sellerIds()[0];
+        sellerTileCount++;
+      }
+    }
+    if (sellerTokens == null || sellerTileCount == 0) {
+      return credentials.token();
+    }
+    return sellerTileCount == tiles.size()
+        ? sellerTokens.getToken(sellerId)
+        : sellerTokens.getAnalystToken(sellerId);
   }
 }

@@ -1,13 +1,8 @@
 package io.snaproll.bench;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -17,12 +12,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's keep-alive connections to one node. A connection carries one request at a time;
- * requests wait in arrival order when none is free. Every submitted request gets exactly one
- * callback. Owned by the event loop.
+ * One event loop's keep-alive connections to one node. Requests wait in arrival order when none has
+ * capacity. Every submitted request gets exactly one callback. Owned by the event loop.
  */
 final class ConnectionPool {
   private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -32,9 +25,10 @@ final class ConnectionPool {
   interface Request {
     long getDueNanos();
 
-    void writeRequest(TileCodec codec, ByteBuf output);
+    /** Called once, when the request is written. */
+    TileQuery createQuery();
 
-    void handleResponse(TileCodec response);
+    void handleResponse(TileResponse response);
 
     /** The request timed out or lost its connection. */
     void handleFailure();
@@ -45,10 +39,11 @@ final class ConnectionPool {
   private final RunMonitor monitor;
   private final int size;
   private final TileServer server;
-  private final List<Connection> connections = new ArrayList<>();
-  private final ArrayDeque<Connection> idleConnections = new ArrayDeque<>();
+  private final List<TileConnection> connections = new ArrayList<>();
+  private final ArrayDeque<TileConnection> availableConnections = new ArrayDeque<>();
   private final ArrayDeque<Request> waitingRequests = new ArrayDeque<>();
   private int activeCount;
+  private int sentRequestCount;
 
   ConnectionPool(
       Bootstrap bootstrap, TileServer server, URI nodeUrl, int size, RunMonitor monitor) {
@@ -72,15 +67,69 @@ final class ConnectionPool {
 
   /** The requests that wait for a connection or for their response. */
   int getOpenRequestCount() {
-    return waitingRequests.size() + activeCount - idleConnections.size();
+    return waitingRequests.size() + sentRequestCount;
   }
 
   void submit(Request request) {
-    Connection connection = idleConnections.pollLast();
-    if (connection == null) {
-      waitingRequests.add(request);
-    } else {
-      connection.send(request);
+    TileConnection connection = availableConnections.pollLast();
+    waitingRequests.add(request);
+    if (connection != null) {
+      offerCapacity(connection);
+    }
+  }
+
+  /** Sends waiting requests over {@code connection}, which must not be listed as available. */
+  void offerCapacity(TileConnection connection) {
+    while (connection.hasCapacity()) {
+      Request request = waitingRequests.poll();
+      if (request == null) {
+        availableConnections.addLast(connection);
+        return;
+      }
+      sentRequestCount++;
+      connection.sendRequest(request);
+    }
+  }
+
+  /** Makes {@code connection} the last choice for the next request. */
+  void rotateConnection(TileConnection connection) {
+    if (availableConnections.removeLastOccurrence(connection)) {
+      availableConnections.addFirst(connection);
+    }
+  }
+
+  void addConnection(TileConnection connection) {
+    activeCount++;
+    offerCapacity(connection);
+  }
+
+  void removeConnection(TileConnection connection) {
+    activeCount--;
+    availableConnections.remove(connection);
+  }
+
+  void completeRequest(Request request, TileResponse response) {
+    sentRequestCount--;
+    try {
+      request.handleResponse(response);
+    } catch (RuntimeException e) {
+      // Netty's HTTP/2 codec would only log it.
+      monitor.reportFailure(e);
+    }
+  }
+
+  void failRequest(Request request) {
+    sentRequestCount--;
+    request.handleFailure();
+  }
+
+  /** Fails the run, unless {@code cause} only means that a connection is lost. */
+  void reportException(Throwable cause) {
+    if (cause.getCause() instanceof SSLException failure) {
+      monitor.reportFailure("TLS with " + nodeUrl + " failed: " + failure.getMessage());
+    } else if (!(cause instanceof IOException)) {
+      monitor.reportFailure(
+          cause instanceof RuntimeException failure ? failure : new IllegalStateException(cause));
     }
   }
 
@@ -90,22 +139,18 @@ final class ConnectionPool {
         && nowNanos - waitingRequests.element().getDueNanos() > QUEUE_TIMEOUT_NANOS) {
       waitingRequests.remove().handleFailure();
     }
-    for (Connection connection : connections) {
-      if (connection.request != null && nowNanos - connection.sentNanos > RESPONSE_TIMEOUT_NANOS) {
-        connection.close();
-      }
-    }
-    connections.removeIf(connection -> connection.channel != null && !connection.channel.isOpen());
+    connections.forEach(connection -> connection.expireRequests(nowNanos - RESPONSE_TIMEOUT_NANOS));
+    connections.removeIf(connection -> !connection.getChannel().isOpen());
     int targetCount = Math.min(size, activeCount + (isReachable() ? 32 : 1));
     while (connections.size() < targetCount) {
-      Connection connection = new Connection();
-      connection.channel =
-          bootstrap.clone().handler(createInitializer(connection)).connect().channel();
+      TileConnection connection = server.createConnection(nodeUrl, this);
+      connection.setChannel(
+          bootstrap.clone().handler(createInitializer(connection)).connect().channel());
       connections.add(connection);
     }
   }
 
-  private ChannelInitializer<Channel> createInitializer(Connection connection) {
+  private ChannelInitializer<Channel> createInitializer(TileConnection connection) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -118,76 +163,5 @@ final class ConnectionPool {
         channel.pipeline().addLast(connection);
       }
     };
-  }
-
-  private final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-    private final TileCodec codec = server.createCodec(nodeUrl);
-    private @Nullable Channel channel;
-    private @Nullable Request request;
-    private long sentNanos;
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      channel = context.channel();
-      activeCount++;
-      takeNextRequest();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      activeCount--;
-      idleConnections.remove(this);
-      if (request != null) {
-        request.handleFailure();
-        request = null;
-      }
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
-      if (request == null) {
-        close();
-      } else if (codec.readResponse(bytes)) {
-        request.handleResponse(codec);
-        request = null;
-        takeNextRequest();
-      }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (cause.getCause() instanceof SSLException failure) {
-        monitor.reportFailure("TLS with " + nodeUrl + " failed: " + failure.getMessage());
-      } else if (!(cause instanceof IOException)) {
-        monitor.reportFailure(
-            cause instanceof RuntimeException failure ? failure : new IllegalStateException(cause));
-      }
-      close();
-    }
-
-    private void takeNextRequest() {
-      Request next = waitingRequests.poll();
-      if (next == null) {
-        idleConnections.addLast(this);
-      } else {
-        send(next);
-      }
-    }
-
-    // A failed write closes the channel, which fails the request.
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void send(Request next) {
-      request = next;
-      sentNanos = System.nanoTime();
-      Channel open = requireNonNull(channel);
-      ByteBuf output = open.alloc().ioBuffer();
-      next.writeRequest(codec, output);
-      open.writeAndFlush(output, open.voidPromise());
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // channelInactive follows.
-    private void close() {
-      requireNonNull(channel).close();
-    }
   }
 }

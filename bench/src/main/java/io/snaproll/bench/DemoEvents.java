@@ -30,7 +30,7 @@ final class DemoEvents {
     private int amendedCount;
 
     Day(LocalDate date) {
-      orders = new Orders(random.nextLong(), createMarketplace(date), 0);
+      orders = new Orders(random.nextLong(), createMarketplace(date), HistorySize.EMPTY);
     }
 
     byte[] encodeNextEvent() {

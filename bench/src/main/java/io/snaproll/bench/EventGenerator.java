@@ -13,14 +13,15 @@ final class EventGenerator {
   private static final int DELAYED_EVENT_COUNT = 128;
 
   private final SplittableRandom random;
-  private final BytePerOrder amendmentCounts = new BytePerOrder();
+  private final BytePerOrder amendmentCounts;
   private final LongArrayFIFOQueue delayedEvents = new LongArrayFIFOQueue();
   private final long[] recentEvents = new long[1 << 15];
   private long eventCount;
   private int orderCount;
   private boolean amendsUniformly;
 
-  EventGenerator(SplittableRandom random) {
+  EventGenerator(SplittableRandom random, HistorySize history) {
+    amendmentCounts = new BytePerOrder(history);
     this.random = random;
   }
 

@@ -35,7 +35,7 @@ final class EventReplay {
         new PriorityQueue<>(Comparator.comparingLong(Recording.Acknowledgement::snapshotId));
     this.acknowledgements.addAll(acknowledgements);
     generator = source.createGenerator();
-    historyOrderCount = source.historyOrderCount();
+    historyOrderCount = source.history().countOrders();
   }
 
   /** Applies the requests up to {@code snapshotId}. */

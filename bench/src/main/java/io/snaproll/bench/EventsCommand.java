@@ -1,5 +1,7 @@
 package io.snaproll.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.PrintWriter;
 import java.net.URI;
 import java.time.Duration;
@@ -26,6 +28,8 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true,
     sortOptions = false)
 final class EventsCommand implements Callable<Integer> {
+  private static final Duration PIN_CREATION_PERIOD = Duration.ofSeconds(30);
+
   @Spec
   @SuppressWarnings("NullAway.Init")
   private CommandSpec spec;
@@ -60,7 +64,10 @@ final class EventsCommand implements Callable<Integer> {
     Marketplace.Definition definition = options.createDefinition(spec);
     Marketplace marketplace = definition.createMarketplace();
     var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, ingestUrls);
-    var source = new Recording.EventSource(new SplittableRandom().nextLong(), historyEventCount);
+    var source =
+        new Recording.EventSource(
+            new SplittableRandom().nextLong(),
+            options.marketplaceOptions.getHistorySize(historyEventCount));
     PrintWriter out = spec.commandLine().getOut();
     RunMonitor monitor = new RunMonitor();
     CompletableFuture<?> completion = new CompletableFuture<>();
@@ -72,15 +79,27 @@ final class EventsCommand implements Callable<Integer> {
                 source.createOrders(marketplace),
                 source.createGenerator(),
                 new CommitRecorder(recording),
+                monitor);
+        PinnedReads pins =
+            new PinnedReads(
+                options.marketplaceOptions.getPinCount(),
+                client.servingClient,
+                marketplace,
+                (tile, snapshotId, body) ->
+                    recording.appendEntry(
+                        new Recording.Sample(null, tile, snapshotId, new String(body, UTF_8))),
                 monitor)) {
       recording.appendEntry(source);
       client.awaitReadiness(monitor);
       if (historyEventCount > 0) {
-        out.println(events.loadHistory(historyEventCount, client.getHistoryRequestCount()));
+        out.println(
+            events.loadHistory(source.history().countOrders(), client.getHistoryRequestCount()));
       }
       if (eventOptions.eventRate > 0) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndWait(completion)));
+        pins.start(PIN_CREATION_PERIOD);
         sendLiveEvents(events, recording, monitor, out);
+        pins.printReport(out);
       }
     } finally {
       completion.complete(null);

@@ -1,10 +1,14 @@
 package io.snaproll.bench;
 
-import static java.util.stream.Collectors.joining;
-
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FinalStateCheck {
   private static final int SELLERS_PER_SLICE = 2000;
+  private static final int SELLERS_PER_DENSE_SLICE = 250;
 
   /** The groups of one view and an inclusive range of sellers. */
   record Slice(ViewModel view, int index, long minSellerId, long maxSellerId, long snapshotId) {}
@@ -21,35 +26,75 @@ final class FinalStateCheck {
   /** Reads a slice from the server as CSV lines with a header, in the API's default order. */
   interface Exporter {
     List<String> exportSlice(Slice slice) throws InterruptedException;
+
+    /** The number of slices that may be exported at once. */
+    default int getConcurrency() {
+      return 1;
+    }
   }
 
-  private FinalStateCheck() {}
+  private final Exporter exporter;
+  private final ViewModel view;
+  private final long[] storedKeys;
+  private final int sellerCount;
+  private final int sellersPerSlice;
+  private final int sliceCount;
+  private final long snapshotId;
+
+  private FinalStateCheck(Exporter exporter, ViewModel view, int sellerCount, long snapshotId) {
+    this.exporter = exporter;
+    this.view = view;
+    this.sellerCount = sellerCount;
+    this.snapshotId = snapshotId;
+    storedKeys = view.listStoredKeys();
+    sellersPerSlice = view.hasDenseHistory() ? SELLERS_PER_DENSE_SLICE : SELLERS_PER_SLICE;
+    sliceCount = Math.ceilDiv(sellerCount, sellersPerSlice);
+  }
 
   /** Returns a report. The model must be at rest at {@code snapshotId}. */
   static String compareViews(Exporter exporter, Model model, int sellerCount, long snapshotId)
       throws InterruptedException {
-    int sliceCount = Math.ceilDiv(sellerCount, SELLERS_PER_SLICE);
-    long groupCount = 0;
-    for (ViewModel view : model.getViews()) {
-      for (int sliceIndex = 0; sliceIndex < sliceCount; sliceIndex++) {
-        groupCount += compareSlice(exporter, view, sliceIndex, sliceCount, snapshotId);
+    long startNanos = System.nanoTime();
+    ExecutorService executor =
+        Executors.newFixedThreadPool(
+            exporter.getConcurrency(), Thread.ofPlatform().daemon().factory());
+    try {
+      List<Future<Integer>> sliceSizes = new ArrayList<>();
+      for (ViewModel view : model.getViews()) {
+        FinalStateCheck check = new FinalStateCheck(exporter, view, sellerCount, snapshotId);
+        IntStream.range(0, check.sliceCount)
+            .forEach(index -> sliceSizes.add(executor.submit(() -> check.compareSlice(index))));
       }
+      long groupCount = 0;
+      for (Future<Integer> sliceSize : sliceSizes) {
+        groupCount += sliceSize.get();
+      }
+      return "final state: all %,d groups at snapshot %d equal the model (%.1f s)"
+          .formatted(groupCount, snapshotId, (System.nanoTime() - startNanos) / 1e9);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : new IllegalStateException(e);
+    } finally {
+      executor.shutdownNow();
     }
-    return "final state: all %,d groups at snapshot %d equal the model"
-        .formatted(groupCount, snapshotId);
   }
 
   static List<String> formatCsvLines(ViewModel view, List<List<@Nullable Object>> rows) {
-    return Stream.concat(Stream.of(view.getColumnNames(view.getDimensions())), rows.stream())
-        .map(row -> row.stream().map(value -> Objects.toString(value, "")).collect(joining(",")))
-        .toList();
+    List<String> lines = new ArrayList<>(rows.size() + 1);
+    lines.add(String.join(",", view.getColumnNames(view.getDimensions())));
+    StringBuilder line = new StringBuilder();
+    for (List<@Nullable Object> row : rows) {
+      line.setLength(0);
+      row.forEach(value -> line.append(Objects.toString(value, "")).append(','));
+      lines.add(line.substring(0, line.length() - 1));
+    }
+    return lines;
   }
 
-  private static long compareSlice(
-      Exporter exporter, ViewModel view, int sliceIndex, int sliceCount, long snapshotId)
-      throws InterruptedException {
-    int firstSellerId = sliceIndex * SELLERS_PER_SLICE + 1;
-    int lastSellerId = firstSellerId + SELLERS_PER_SLICE - 1;
+  private int compareSlice(int sliceIndex) throws InterruptedException {
+    int firstSellerId = sliceIndex * sellersPerSlice + 1;
+    int lastSellerId = Math.min(sellerCount, firstSellerId + sellersPerSlice - 1);
     Slice slice =
         new Slice(
             view,
@@ -58,13 +103,21 @@ final class FinalStateCheck {
             sliceIndex == sliceCount - 1 ? Long.MAX_VALUE : lastSellerId,
             snapshotId);
     ViewModel.Aggregation aggregation = view.startAggregation(view.getDimensions());
-    aggregation.includeAllDays(
-        key -> (Dimension.SELLER.unpack(key) - 1) / SELLERS_PER_SLICE == sliceIndex);
+    Arrays.stream(storedKeys, findFirstKey(firstSellerId), findFirstKey(lastSellerId + 1))
+        .forEach(aggregation::includeStoredGroup);
+    for (int sellerId = firstSellerId; sellerId <= lastSellerId; sellerId++) {
+      aggregation.includeDenseGroups(sellerId, 0, Integer.MAX_VALUE);
+    }
     List<String> expectedLines = formatCsvLines(view, aggregation.toRows());
     String query =
         "the export of %s for sellers %d to %d at snapshot %d"
             .formatted(view.getName(), firstSellerId, lastSellerId, snapshotId);
     AnswerChecker.requireEqualRows(query, expectedLines, exporter.exportSlice(slice));
-    return expectedLines.size() - 1L;
+    return expectedLines.size() - 1;
+  }
+
+  private int findFirstKey(int sellerId) {
+    int index = Arrays.binarySearch(storedKeys, Dimension.SELLER.pack(sellerId));
+    return index >= 0 ? index : -index - 1;
   }
 }

@@ -20,7 +20,7 @@ final class GeneratorOptions {
       description = "The recording to create.")
   private Path outputFile;
 
-  @Mixin private final MarketplaceOptions marketplaceOptions = new MarketplaceOptions();
+  @Mixin final MarketplaceOptions marketplaceOptions = new MarketplaceOptions();
 
   Marketplace.Definition createDefinition(CommandSpec spec) {
     Main.requireOption(

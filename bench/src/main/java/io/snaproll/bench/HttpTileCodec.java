@@ -5,45 +5,57 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import java.net.URI;
 import java.util.Arrays;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tiles over HTTP/1.1. It frames responses without allocating, and reads only the status, {@code
- * Content-Length} and {@code Snapshot-Id}. The buffer holds at most one response.
+ * Content-Length}, {@code Connection} and {@code Snapshot-Id}. The buffer holds at most one
+ * response.
  */
-final class HttpTileCodec implements TileCodec {
+class HttpTileCodec implements TileCodec {
   private static final int STATUS_OFFSET = "HTTP/1.1 ".length();
 
   private final String requestSuffix;
-  private final Function<Tile, @Nullable String> tokenChooser;
+  private final TileQuery.TokenChooser tokenChooser;
   private byte[] buffer = new byte[1024];
   private int length;
   private int lineStart;
   private int bodyStart = -1;
   private long contentLength = -1;
   private long snapshotId = -1;
+  private boolean isLastResponse;
 
-  /** {@code tokenChooser} returns the bearer token of a tile, or null for none. */
-  HttpTileCodec(URI nodeUrl, Function<Tile, @Nullable String> tokenChooser) {
+  HttpTileCodec(URI nodeUrl, TileQuery.TokenChooser tokenChooser) {
     requestSuffix = " HTTP/1.1\r\nHost: " + nodeUrl.getAuthority() + "\r\n";
     this.tokenChooser = tokenChooser;
   }
 
   @Override
-  public void writeRequest(Tile tile, long minSnapshotId, boolean isSampled, ByteBuf output) {
+  public void writeRequest(TileQuery query, ByteBuf output) {
     length = 0;
     lineStart = 0;
     bodyStart = -1;
     contentLength = -1;
     snapshotId = -1;
-    StringBuilder request = tile.appendTarget(new StringBuilder(512).append("GET "));
-    request.append("&min_snapshot=").append(minSnapshotId).append(requestSuffix);
-    String token = tokenChooser.apply(tile);
-    if (token != null) {
-      request.append("Authorization: Bearer ").append(token).append("\r\n");
-    }
-    output.writeBytes(request.append("\r\n").toString().getBytes(ISO_8859_1));
+    output.writeBytes(formatRequest(query).toString().getBytes(ISO_8859_1));
+  }
+
+  StringBuilder formatRequest(TileQuery query) {
+    return appendHeaders(query.appendTarget(new StringBuilder(512).append("GET ")), query)
+        .append("\r\n");
+  }
+
+  /** Ends the request line, and appends the headers that every request has. */
+  final StringBuilder appendHeaders(StringBuilder request, TileQuery query) {
+    request.append(requestSuffix);
+    String token = tokenChooser.chooseToken(query.tiles());
+    return token == null
+        ? request
+        : request.append("Authorization: Bearer ").append(token).append("\r\n");
+  }
+
+  @Override
+  public boolean isLastResponse() {
+    return isLastResponse;
   }
 
   @Override
@@ -97,17 +109,25 @@ final class HttpTileCodec implements TileCodec {
     }
     contentLength = parseHeader("content-length:", contentLength);
     snapshotId = parseHeader("snapshot-id:", snapshotId);
+    isLastResponse |= startsLine("connection: close");
     lineStart = lineEnd;
   }
 
   /** The line ends in a newline, which matches no name and so bounds the comparison. */
-  private long parseHeader(String lowerCaseName, long defaultValue) {
-    for (int index = 0; index < lowerCaseName.length(); index++) {
-      if (Character.toLowerCase((char) buffer[lineStart + index]) != lowerCaseName.charAt(index)) {
-        return defaultValue;
+  private boolean startsLine(String lowerCasePrefix) {
+    for (int index = 0; index < lowerCasePrefix.length(); index++) {
+      if (Character.toLowerCase((char) buffer[lineStart + index])
+          != lowerCasePrefix.charAt(index)) {
+        return false;
       }
     }
-    return parseNumber(lineStart + lowerCaseName.length());
+    return true;
+  }
+
+  private long parseHeader(String lowerCaseName, long defaultValue) {
+    return startsLine(lowerCaseName)
+        ? parseNumber(lineStart + lowerCaseName.length())
+        : defaultValue;
   }
 
   private long parseNumber(int start) {

@@ -45,7 +45,7 @@ final class LocalNode {
   }
 
   void sendSignal(String signalName) throws IOException, InterruptedException {
-    processes.runCommand("sh", "-c", "kill -s " + signalName + " " + process.pid());
+    processes.sendSignal(process, signalName);
   }
 
   /** The highest resident memory since the process started. Needs Linux. */

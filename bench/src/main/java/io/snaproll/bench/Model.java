@@ -4,11 +4,9 @@ import static io.snaproll.bench.Dimension.CURRENCY;
 import static io.snaproll.bench.Dimension.DAY;
 import static io.snaproll.bench.Dimension.REASON;
 import static io.snaproll.bench.Dimension.SELLER;
-import static java.util.Objects.requireNonNull;
 
 import io.snaproll.bench.Orders.Order;
 import io.snaproll.bench.Orders.Refund;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What both views must hold after the events applied so far. The result depends on the set of
  * events and not on their order, and the state of an order is one byte: a bit for each version that
- * has arrived. Not thread-safe.
+ * has arrived. A {@link DenseHistory} counts as applied from the start. Not thread-safe.
  */
 final class Model {
   private static final List<String> REVENUE_MEASURES =
       List.of("order_count", "gross_cents", "refund_cents", "net_cents");
 
   private final Orders orders;
-  private final BytePerOrder appliedVersions = new BytePerOrder();
+  private final BytePerOrder appliedVersions;
   private final ViewModel revenue;
   private final ViewModel refunds;
 
@@ -41,6 +39,8 @@ final class Model {
     this.orders = orders;
     this.revenue = revenue;
     this.refunds = refunds;
+    appliedVersions = new BytePerOrder(orders.getHistorySize());
+    orders.createDenseHistory().ifPresent(revenue::addDenseHistory);
   }
 
   /** Returns a model that applies the events of {@code otherOrders} to the same views. */
@@ -62,7 +62,8 @@ final class Model {
   void applyEvent(long event) {
     int orderIndex = Orders.getOrderIndex(event);
     int version = Orders.getVersion(event);
-    int versionBits = appliedVersions.get(orderIndex);
+    int initialBits = orderIndex < orders.getHistorySize().denseOrderCount() ? 1 : 0;
+    int versionBits = appliedVersions.get(orderIndex) | initialBits;
     int versionBit = 1 << (version - 1);
     if ((versionBits & versionBit) != 0) {
       return;
@@ -99,26 +100,17 @@ final class Model {
   }
 
   List<List<@Nullable Object>> computeRows(Tile tile) {
-    boolean isTopSellers = tile.type() == TileType.TOP_SELLERS;
     ViewModel.Aggregation aggregation = revenue.startAggregation(tile.type().getGroupBy());
-    for (int day = tile.firstDay(); day <= tile.lastDay(); day++) {
-      if (tile.sellerIds().length == 0) {
-        aggregation.includeDay(
-            day, key -> !isTopSellers || CURRENCY.unpack(key) == tile.currency());
-      }
-      for (int sellerId : tile.sellerIds()) {
-        for (int currency = 0; currency < Marketplace.CURRENCIES.size(); currency++) {
-          aggregation.includeGroup(Dimension.packKey(sellerId, day, currency));
-        }
-      }
+    if (tile.type() == TileType.TOP_SELLERS) {
+      aggregation.includeSellerTotals(tile.firstDay(), tile.lastDay(), tile.currency());
+      return aggregation.toTopRows(Tile.TOP_SELLER_COUNT);
     }
-    if (!isTopSellers) {
-      return aggregation.toRows();
+    if (tile.sellerIds().length == 0) {
+      aggregation.includeDayTotals(tile.firstDay(), tile.lastDay());
     }
-    // The sort is stable, so ties stay in seller order.
-    return aggregation.toRows().stream()
-        .sorted(Comparator.comparingLong(row -> -(Long) requireNonNull(row.getLast())))
-        .limit(Tile.TOP_SELLER_COUNT)
-        .toList();
+    for (int sellerId : tile.sellerIds()) {
+      aggregation.includeSeller(sellerId, tile.firstDay(), tile.lastDay());
+    }
+    return aggregation.toRows();
   }
 }

@@ -2,18 +2,20 @@ package io.snaproll.bench;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The ceiling of any server on Netty's HTTP codec: a {@link FixedBodyServer} process whose body has
+ * The ceiling of any server on Netty's HTTP codec: {@link FixedBodyServer} processes whose body has
  * the mean length of the model's answers. Events reach only the model.
  */
 final class NettyServer implements Server {
@@ -24,15 +26,30 @@ final class NettyServer implements Server {
   private final BenchCluster.Options options;
   private final ProcessGroup processes;
   private final TileMix tileMix;
-  private final List<URI> tileUrls;
+  private final ApiTileServer tileServer;
+  private final List<String> tlsOptions;
   private final AtomicLong snapshotId = new AtomicLong();
-  private @Nullable ProcessHandle process;
+  private final Map<String, ProcessHandle> processesByName = new LinkedHashMap<>();
 
-  NettyServer(BenchCluster.Options options, ProcessGroup processes, TileMix tileMix) {
+  NettyServer(
+      BenchCluster.Options options,
+      ProcessGroup processes,
+      TileMix tileMix,
+      TileProtocol protocol,
+      WorkloadKind workloadKind)
+      throws IOException, InterruptedException {
     this.options = options;
     this.processes = processes;
     this.tileMix = tileMix;
-    tileUrls = ProcessGroup.listFreeNodeUrls(options.firstPort, 1);
+    List<URI> urls = ProcessGroup.listFreeNodeUrls(options.firstPort, options.nodeCount);
+    LocalSecrets secrets =
+        workloadKind == WorkloadKind.PRODUCTION ? LocalSecrets.createFiles(processes) : null;
+    tlsOptions = secrets == null ? List.of() : secrets.listTlsOptions();
+    ClusterEndpoints endpoints =
+        secrets == null
+            ? ClusterEndpoints.createForLocalCluster(urls)
+            : secrets.createEndpoints(urls);
+    tileServer = new ApiTileServer(endpoints, protocol, ApiTileServer.Answers.FIXED_BODY);
   }
 
   @Override
@@ -45,23 +62,34 @@ final class NettyServer implements Server {
       throws IOException, InterruptedException {
     workload.loadHistory(Integer.MAX_VALUE);
     int bodyLength = estimateMeanAnswerLength(workload, workload.checker.catchUp());
-    CpuPinning pinning = new CpuPinning(1, options.coresPerNode);
-    List<String> command = new ArrayList<>(pinning.getCommandPrefix(0));
-    command.add(ProcessGroup.JAVA_COMMAND);
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.addAll(List.of("--sun-misc-unsafe-memory-access=allow", "-XX:+UseParallelGC"));
-    // A small young generation is touched once, during the warm-up, and then stays in the cache.
-    command.addAll(List.of("-Xmn32m", "-Dio.netty.leakDetection.level=disabled"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(FixedBodyServer.class.getName(), "" + options.firstPort));
-    command.add(Integer.toString(bodyLength));
-    process = processes.startServer("netty", new ProcessBuilder(command));
-    pinning.pinGenerator(processes, out);
-    try (ApiClient client = new ApiClient(tileUrls)) {
-      workload.monitor.requireWithin(
-          READY_TIMEOUT, tileUrls + " is ready", client::areAllNodesReady);
+    CpuPinning pinning = new CpuPinning(options.nodeCount, options.coresPerNode);
+    List<URI> urls = tileServer.getTileUrls();
+    for (int index = 0; index < urls.size(); index++) {
+      List<String> command = new ArrayList<>(pinning.getCommandPrefix(index));
+      command.add(ProcessGroup.JAVA_COMMAND);
+      command.add("--enable-native-access=ALL-UNNAMED");
+      command.addAll(List.of("--sun-misc-unsafe-memory-access=allow", "-XX:+UseParallelGC"));
+      // A small young generation is touched once, during the warm-up, and then stays in the cache.
+      command.addAll(List.of("-Xmn32m", "-cp", System.getProperty("java.class.path")));
+      command.addAll(List.of(Main.class.getName(), "bench", "fixed-body"));
+      command.addAll(List.of("--port=" + urls.get(index).getPort(), "--body-bytes=" + bodyLength));
+      command.add("--protocol=" + tileServer.protocol());
+      command.addAll(tlsOptions);
+      String name = urls.size() == 1 ? "netty" : "netty" + (index + 1);
+      processesByName.put(name, processes.startServer(name, new ProcessBuilder(command)));
     }
+    pinning.pinGenerator(processes, out);
+    workload.monitor.requireWithin(
+        READY_TIMEOUT, urls + " listen", () -> urls.stream().allMatch(NettyServer::isListening));
     out.printf("fixed body: %,d bytes, the mean of the model's answers%n", bodyLength);
+  }
+
+  private static boolean isListening(URI url) {
+    try (Socket _ = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private int estimateMeanAnswerLength(Workload workload, long modelSnapshotId) {
@@ -85,23 +113,20 @@ final class NettyServer implements Server {
   }
 
   @Override
-  public List<URI> getTileUrls() {
-    return tileUrls;
+  public TileServer getTileServer() {
+    return tileServer;
   }
 
   @Override
-  public TileCodec createCodec(URI tileUrl) {
-    return new HttpTileCodec(tileUrl, _ -> null);
-  }
-
-  @Override
-  public boolean hasCheckableAnswers() {
-    return false;
+  public int getDefaultConnectionCount(int eventRate) {
+    return tileServer.protocol().getDefaultConnectionCount();
   }
 
   @Override
   public Map<String, Long> readCpuNanos() {
-    return process == null ? Map.of() : Map.of("netty", CpuUsage.readCpuNanos(process));
+    Map<String, Long> cpuNanos = new LinkedHashMap<>();
+    processesByName.forEach((name, process) -> cpuNanos.put(name, CpuUsage.readCpuNanos(process)));
+    return cpuNanos;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -59,13 +60,23 @@ final class Orders {
 
   private final long seed;
   private final Marketplace marketplace;
-  private final int historyOrderCount;
+  private final HistorySize history;
 
-  /** The first {@code historyOrderCount} orders spread over all days; later ones are today's. */
-  Orders(long seed, Marketplace marketplace, int historyOrderCount) {
+  /** The orders of {@code history} spread over all days; later ones are today's. */
+  Orders(long seed, Marketplace marketplace, HistorySize history) {
     this.seed = HashCommon.murmurHash3(seed);
     this.marketplace = marketplace;
-    this.historyOrderCount = historyOrderCount;
+    this.history = history;
+  }
+
+  HistorySize getHistorySize() {
+    return history;
+  }
+
+  Optional<DenseHistory> createDenseHistory() {
+    return history.denseOrderCount() == 0
+        ? Optional.empty()
+        : Optional.of(new DenseHistory(this, marketplace));
   }
 
   static long packEvent(int orderIndex, int version) {
@@ -81,20 +92,39 @@ final class Orders {
   }
 
   Order computeOrder(int orderIndex, int version) {
-    var random =
-        new SplittableRandom(HashCommon.murmurHash3(seed + packEvent(orderIndex, version)));
     return version == 1
-        ? createOrder(orderIndex, random)
-        : amendOrder(computeOrder(orderIndex, version - 1), random);
+        ? createOrder(orderIndex)
+        : amendOrder(computeOrder(orderIndex, version - 1), createRandom(orderIndex, version));
   }
 
-  private Order createOrder(int orderIndex, SplittableRandom random) {
+  /** The first version of the dense history's order of {@code sellerId} on {@code day}. */
+  Order computeDenseOrder(int sellerId, int day) {
+    int orderIndex =
+        (day - marketplace.getFirstDay()) * marketplace.getSellerCount() + sellerId - 1;
+    return drawOrder(createRandom(orderIndex, 1), sellerId, day);
+  }
+
+  private SplittableRandom createRandom(int orderIndex, int version) {
+    return new SplittableRandom(HashCommon.murmurHash3(seed + packEvent(orderIndex, version)));
+  }
+
+  private Order createOrder(int orderIndex) {
+    long skewedIndex = (long) orderIndex - history.denseOrderCount();
+    if (skewedIndex < 0) {
+      int sellerCount = marketplace.getSellerCount();
+      return computeDenseOrder(
+          orderIndex % sellerCount + 1, marketplace.getFirstDay() + orderIndex / sellerCount);
+    }
     long day =
-        orderIndex < historyOrderCount
+        skewedIndex < history.skewedOrderCount()
             ? marketplace.getFirstDay()
-                + (long) orderIndex * marketplace.getDayCount() / historyOrderCount
+                + skewedIndex * marketplace.getDayCount() / history.skewedOrderCount()
             : marketplace.getLastDay();
-    int sellerId = marketplace.drawSellerId(random);
+    SplittableRandom random = createRandom(orderIndex, 1);
+    return drawOrder(random, marketplace.drawSellerId(random), day);
+  }
+
+  private static Order drawOrder(SplittableRandom random, int sellerId, long day) {
     int currency = Marketplace.drawCurrency(random, sellerId);
     return new Order(
         sellerId, drawTime(random, day), currency, State.PLACED, drawAmount(random), 0, null);

@@ -16,9 +16,11 @@ import java.util.function.BooleanSupplier;
  */
 final class PartitionProxy implements AutoCloseable {
   private static final int NO_NODE = -1;
+  private static final int BACKLOG = 1024;
 
   private final List<ServerSocket> listeners = new ArrayList<>();
   private volatile int isolatedNodeIndex = NO_NODE;
+  private volatile int nodeIndexWithoutLake = NO_NODE;
 
   static String getHostName(int nodeIndex) {
     return "node" + (nodeIndex + 1) + ".localhost";
@@ -33,15 +35,34 @@ final class PartitionProxy implements AutoCloseable {
       if (targetIndex != sourceIndex) {
         String address = "127.2.%d.%d".formatted(sourceIndex + 1, targetIndex + 1);
         int clusterPort = nodeUrls.get(targetIndex).getPort() + 1;
-        ServerSocket listener = new ServerSocket(clusterPort, 0, InetAddress.ofLiteral(address));
-        listeners.add(listener);
-        BooleanSupplier isStalled =
-            () -> isolatedNodeIndex == sourceIndex || isolatedNodeIndex == targetIndex;
-        Thread.ofPlatform().daemon().start(() -> acceptConnections(listener, isStalled));
+        openListener(
+            address,
+            clusterPort,
+            () -> isolatedNodeIndex == sourceIndex || isolatedNodeIndex == targetIndex);
         lines.add(address + " " + getHostName(targetIndex));
       }
     }
     return lines;
+  }
+
+  /** Listens for one node's connections to an S3 server on loopback, and returns its endpoint. */
+  URI listenForLake(int nodeIndex, URI lakeUrl) throws IOException {
+    String address = "127.3.0." + (nodeIndex + 1);
+    openListener(address, lakeUrl.getPort(), () -> nodeIndexWithoutLake == nodeIndex);
+    return URI.create("http://" + address + ":" + lakeUrl.getPort());
+  }
+
+  private void openListener(String address, int port, BooleanSupplier isStalled)
+      throws IOException {
+    ServerSocket listener = new ServerSocket(port, BACKLOG, InetAddress.ofLiteral(address));
+    listeners.add(listener);
+    Thread.ofPlatform().daemon().start(() -> acceptConnections(listener, isStalled));
+  }
+
+  /** Stalls the node's traffic with the lake as well as with the other nodes. */
+  void cutOffNode(int nodeIndex) {
+    isolateNode(nodeIndex);
+    nodeIndexWithoutLake = nodeIndex;
   }
 
   void isolateNode(int nodeIndex) {
@@ -50,6 +71,7 @@ final class PartitionProxy implements AutoCloseable {
 
   void healPartition() {
     isolatedNodeIndex = NO_NODE;
+    nodeIndexWithoutLake = NO_NODE;
   }
 
   private static void acceptConnections(ServerSocket listener, BooleanSupplier isStalled) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * services share the server's cores, and Kafka runs on the generator's. The project {@code
  * bench/pinot} holds both processes.
  */
-final class PinotServer implements Server {
+final class PinotServer implements Server, TileServer {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
   private static final int HISTORY_REQUEST_COUNT = 8;
   private static final int CONNECTION_COUNT = 12;
@@ -113,8 +113,13 @@ final class PinotServer implements Server {
   }
 
   @Override
-  public TileCodec createCodec(URI tileUrl) {
-    return new PinotTileCodec(tileUrl);
+  public TileServer getTileServer() {
+    return this;
+  }
+
+  @Override
+  public TileConnection createConnection(URI tileUrl, ConnectionPool pool) {
+    return new SerialConnection(pool, new PinotTileCodec(tileUrl));
   }
 
   @Override

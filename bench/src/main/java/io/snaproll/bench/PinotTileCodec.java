@@ -29,9 +29,10 @@ final class PinotTileCodec implements TileCodec {
   }
 
   @Override
-  public void writeRequest(Tile tile, long minSnapshotId, boolean isSampled, ByteBuf output) {
+  public void writeRequest(TileQuery query, ByteBuf output) {
+    Tile tile = query.tiles().getFirst();
     groupBy = tile.type().getGroupBy();
-    snapshotId = minSnapshotId;
+    snapshotId = query.minSnapshotId();
     String request = PinotQueries.formatTileRequest(tile);
     output.writeCharSequence(
         "POST /query/sql HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"

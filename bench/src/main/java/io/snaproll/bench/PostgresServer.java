@@ -13,7 +13,7 @@ import java.util.Map;
  * range a tile drew; {@link TileMix#WEEKLY_TOP_SELLERS} gets an index by day; ingest alone gets
  * neither.
  */
-final class PostgresServer implements Server {
+final class PostgresServer implements Server, TileServer {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(1);
   private static final int HISTORY_REQUEST_COUNT = 4;
   private static final int READ_ONLY_CONNECTION_COUNT = 36;
@@ -78,8 +78,13 @@ final class PostgresServer implements Server {
   }
 
   @Override
-  public TileCodec createCodec(URI tileUrl) {
-    return new PostgresTileCodec(isTopPrecomputed);
+  public TileServer getTileServer() {
+    return this;
+  }
+
+  @Override
+  public TileConnection createConnection(URI tileUrl, ConnectionPool pool) {
+    return new SerialConnection(pool, new PostgresTileCodec(isTopPrecomputed));
   }
 
   @Override

@@ -35,13 +35,14 @@ final class PostgresTileCodec implements TileCodec {
   }
 
   @Override
-  public void writeRequest(Tile tile, long minSnapshotId, boolean isSampled, ByteBuf output) {
+  public void writeRequest(TileQuery query, ByteBuf output) {
+    Tile tile = query.tiles().getFirst();
     if (this.tile == null) {
       writeStartup(output);
     }
     this.tile = tile;
-    this.isSampled = isSampled;
-    snapshotId = minSnapshotId;
+    this.isSampled = query.isSampled();
+    snapshotId = query.minSnapshotId();
     response.clear();
     sampledRows.clear();
     int[] parameters = new int[PostgresQueries.FIXED_PARAMETER_COUNT + tile.sellerIds().length];

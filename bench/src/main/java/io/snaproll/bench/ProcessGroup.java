@@ -3,6 +3,7 @@ package io.snaproll.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,8 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,7 +40,8 @@ final class ProcessGroup implements AutoCloseable {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(30);
 
-  private final RunMonitor monitor;
+  final RunMonitor monitor;
+  private final Map<String, String> environment = new ConcurrentHashMap<>();
   private final Path directory;
   private final List<Process> children = new ArrayList<>();
   private final Set<ProcessHandle> killedServers = ConcurrentHashMap.newKeySet();
@@ -73,6 +77,27 @@ final class ProcessGroup implements AutoCloseable {
     return directory;
   }
 
+  /** Adds {@code variables} to the environment of every command that is created later. */
+  void addEnvironment(Map<String, String> variables) {
+    environment.putAll(variables);
+  }
+
+  ProcessBuilder createCommand(List<String> arguments) {
+    ProcessBuilder command = new ProcessBuilder(arguments);
+    command.environment().putAll(environment);
+    return command;
+  }
+
+  void sendSignal(ProcessHandle process, String signalName)
+      throws IOException, InterruptedException {
+    runCommand("sh", "-c", "kill -s " + signalName + " " + process.pid());
+  }
+
+  static boolean isOnPath(String programName) {
+    return Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+        .anyMatch(entry -> Files.isExecutable(Path.of(entry, programName)));
+  }
+
   /** Writes the marketplace schema to the temporary directory. */
   Path writeSchemaFile() throws IOException {
     return Files.writeString(
@@ -106,7 +131,7 @@ final class ProcessGroup implements AutoCloseable {
   String runCommand(String... command) throws IOException, InterruptedException {
     String commandLine = String.join(" ", command);
     Path logFile = Files.createTempFile(directory, "command-", ".log");
-    Process process = startProcess(new ProcessBuilder(command), logFile);
+    Process process = startProcess(createCommand(List.of(command)), logFile);
     monitor.requireWithin(COMMAND_TIMEOUT, commandLine + " exits", () -> !process.isAlive());
     String output = readLog(logFile).strip();
     Files.delete(logFile);

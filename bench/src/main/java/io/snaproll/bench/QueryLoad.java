@@ -43,6 +43,7 @@ final class QueryLoad implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final List<SessionGroup> groups = new ArrayList<>();
   private final RunMonitor monitor;
+  private final int openedConnectionCount;
 
   /** Connections and rates are those of all {@code generatorCount} processes together. */
   QueryLoad(
@@ -66,6 +67,7 @@ final class QueryLoad implements AutoCloseable {
     eventLoops =
         new MultiThreadIoEventLoopGroup(loopCount, createIoHandlerFactory(nodeUrls.getFirst()));
     int poolSize = Math.max(1, connectionCount / groupCount / nodeUrls.size());
+    openedConnectionCount = poolSize * loopCount * nodeUrls.size();
     for (int index = 0; index < loopCount; index++) {
       EventLoop eventLoop = eventLoops.next();
       Bootstrap bootstrap =
@@ -135,6 +137,24 @@ final class QueryLoad implements AutoCloseable {
   void awaitIdle() throws InterruptedException {
     monitor.requireWithin(
         DRAIN_TIMEOUT, "all pages end", () -> !callGroups(SessionGroup::isIdle).contains(false));
+  }
+
+  /** Restarts the count of {@link #countUnansweredSinceMark}. */
+  void setMark() {
+    long nowNanos = System.nanoTime();
+    runOnGroups(group -> group.setMark(nowNanos));
+  }
+
+  /** The refused and failed tiles whose intended send time is after the last {@link #setMark}. */
+  long countUnansweredSinceMark() {
+    return callGroups(SessionGroup::getUnansweredCountSinceMark).stream()
+        .mapToLong(Long::longValue)
+        .sum();
+  }
+
+  /** The connections of this process: every event loop has equally many to each node. */
+  int getConnectionCount() {
+    return openedConnectionCount;
   }
 
   /** Returns the statistics since the previous call. */

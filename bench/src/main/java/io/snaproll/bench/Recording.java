@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SequenceWriter;
@@ -26,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Thread-safe.
  */
 final class Recording implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .changeDefaultVisibility(
@@ -42,13 +43,13 @@ final class Recording implements AutoCloseable {
   record Header(int formatVersion, Marketplace.Definition marketplace) implements Entry {}
 
   /** Determines the events of a process, together with the sizes of its requests. */
-  record EventSource(long seed, int historyOrderCount) implements Entry {
+  record EventSource(long seed, HistorySize history) implements Entry {
     Orders createOrders(Marketplace marketplace) {
-      return new Orders(seed, marketplace, historyOrderCount);
+      return new Orders(seed, marketplace, history);
     }
 
     EventGenerator createGenerator() {
-      return new EventGenerator(new SplittableRandom(seed));
+      return new EventGenerator(new SplittableRandom(seed), history);
     }
   }
 
@@ -64,7 +65,11 @@ final class Recording implements AutoCloseable {
 
   record StepShare(Step step, QueryStats stats, long cpuNanos) implements Entry {}
 
-  record Sample(Step step, Tile tile, long snapshotId, String body) implements Entry {}
+  /** Marks the tiles of a recording as sent to the fixed-body server. */
+  record FixedBodyControl() implements Entry {}
+
+  /** {@code step} is null for a read at a pin. */
+  record Sample(@Nullable Step step, Tile tile, long snapshotId, String body) implements Entry {}
 
   private final SequenceWriter writer;
 

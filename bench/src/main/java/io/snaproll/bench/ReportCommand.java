@@ -66,14 +66,25 @@ final class ReportCommand implements Callable<Integer> {
       throw new RunFailedException("the recordings are of different runs: " + definitions);
     }
     out.println(definitions.getFirst());
-    int score = reportSteps(entries, out);
+    int score = reportSteps(recordings, entries, out);
     out.println();
+    int controlCount = selectEntries(entries, Recording.FixedBodyControl.class).size();
+    if (controlCount == recordings.size()) {
+      out.println("highest passing rate of the fixed-body control: " + score + " queries/s");
+      return 0;
+    }
+    if (controlCount > 0) {
+      throw new RunFailedException(
+          "%d of the %d recordings are of tiles --fixed-body; report those separately"
+              .formatted(controlCount, recordings.size()));
+    }
     checkAnswers(recordings, entries, definitions.getFirst().createMarketplace(), out);
     out.println("highest passing rate: " + score + " queries/s");
     return 0;
   }
 
-  private static int reportSteps(List<Entry> entries, PrintWriter out) {
+  private static int reportSteps(
+      Map<Path, List<Entry>> recordings, List<Entry> entries, PrintWriter out) {
     Map<Step, List<StepShare>> sharesByStep =
         selectEntries(entries, StepShare.class).stream()
             .sorted(Comparator.comparing(share -> share.step().start()))
@@ -89,9 +100,33 @@ final class ReportCommand implements Callable<Integer> {
       }
       StepResult result = sumStep(step, shares.getValue(), entries);
       out.printf("%n%s%n", result.formatReport(step.start().toString()));
+      reportGenerators(step, recordings, out);
       score = result.hasPassed() ? Math.max(score, step.queryRate()) : score;
     }
     return score;
+  }
+
+  /** One slow generator can cause most slow pages without showing in the merged lag. */
+  private static void reportGenerators(
+      Step step, Map<Path, List<Entry>> recordings, PrintWriter out) {
+    String rowFormat = "  %8s %9s %9s %10s %5s  %s%n";
+    out.printf(rowFormat, "lag p99", "lag p99.9", "page p99", "slow pages", "cores", "generator");
+    recordings.forEach(
+        (file, entries) -> {
+          for (StepShare share : selectEntries(entries, StepShare.class)) {
+            if (share.step().equals(step)) {
+              QueryStats stats = share.stats();
+              out.printf(
+                  rowFormat,
+                  stats.generatorLag.formatPercentile(99),
+                  stats.generatorLag.formatPercentile(99.9),
+                  stats.pages.formatPercentile(99),
+                  stats.pages.countSlowerThan(StepResult.PAGE_P99_LIMIT),
+                  "%.1f".formatted((double) share.cpuNanos() / step.duration().toNanos()),
+                  file);
+            }
+          }
+        });
   }
 
   private static StepResult sumStep(Step step, List<StepShare> shares, List<Entry> entries) {
@@ -110,7 +145,7 @@ final class ReportCommand implements Callable<Integer> {
     Map<TileType, Long> sampleCounts = new EnumMap<>(TileType.class);
     TileType.ALL.forEach(type -> sampleCounts.put(type, 0L));
     selectEntries(entries, Sample.class).stream()
-        .filter(sample -> sample.step().equals(step))
+        .filter(sample -> step.equals(sample.step()))
         .forEach(sample -> sampleCounts.merge(sample.tile().type(), 1L, Long::sum));
     long seconds = step.duration().toSeconds();
     return new StepResult(

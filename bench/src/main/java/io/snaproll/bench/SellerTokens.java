@@ -25,6 +25,7 @@ final class SellerTokens {
 
   private final long expirySeconds = Instant.now().plus(Duration.ofDays(7)).getEpochSecond();
   private final Map<Integer, String> tokensBySellerId = new ConcurrentHashMap<>();
+  private final Map<Integer, String> analystTokensBySellerId = new ConcurrentHashMap<>();
   private final Mac mac;
 
   /** Signs with the first line of {@code secretFile}. */
@@ -43,12 +44,21 @@ final class SellerTokens {
   }
 
   String getToken(int sellerId) {
-    return tokensBySellerId.computeIfAbsent(sellerId, this::issueToken);
+    return tokensBySellerId.computeIfAbsent(
+        sellerId, id -> issueToken("seller", "filter", "seller_id=" + id));
   }
 
-  private synchronized String issueToken(int sellerId) {
-    Map<String, Object> claims =
-        Map.of("role", "seller", "filter", "seller_id=" + sellerId, "exp", expirySeconds);
+  String getAnalystToken(int sellerId) {
+    return analystTokensBySellerId.computeIfAbsent(
+        sellerId, id -> issueRoleToken("analyst", "dashboard-" + id));
+  }
+
+  String issueRoleToken(String role, String subject) {
+    return issueToken(role, "sub", subject);
+  }
+
+  private synchronized String issueToken(String role, String claimName, String claimValue) {
+    Map<String, Object> claims = Map.of("role", role, claimName, claimValue, "exp", expirySeconds);
     String content = HEADER + "." + encodeBase64(ApiClient.JSON.writeValueAsBytes(claims));
     return content + "." + encodeBase64(mac.doFinal(content.getBytes(UTF_8)));
   }

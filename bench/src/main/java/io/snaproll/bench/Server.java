@@ -2,13 +2,14 @@ package io.snaproll.bench;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Map;
 
 /**
  * The server under test: snaproll or one of its references. All of them get the same events, pages
  * and checks from the same generator. Used by the main thread.
  */
-interface Server extends TileServer, AutoCloseable {
+interface Server extends AutoCloseable {
   /** The values of {@code --server}. */
   enum Kind {
     SNAPROLL,
@@ -24,12 +25,20 @@ interface Server extends TileServer, AutoCloseable {
 
   EventSink getEventSink();
 
+  TileServer getTileServer();
+
   /** Loads the history of {@code workload} and returns once tiles can be served. */
   void loadHistory(Workload workload, PrintWriter out) throws IOException, InterruptedException;
 
+  /** Runs {@code load}, which lasts for {@code duration}, before any measurement. */
+  default void warmUp(Workload workload, Duration duration, RunMonitor.Task load)
+      throws InterruptedException {
+    load.run();
+  }
+
   /** The connection count for tiles unless {@code --connections} is given. */
   default int getDefaultConnectionCount(int eventRate) {
-    return 6000;
+    return TileProtocol.HTTP.getDefaultConnectionCount();
   }
 
   /** The concurrent requests of {@code --ingest} unless {@code --writers} is given. */

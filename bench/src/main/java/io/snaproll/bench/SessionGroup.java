@@ -2,10 +2,11 @@ package io.snaproll.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -92,6 +93,8 @@ final class SessionGroup {
   private long stopNanos;
   private boolean isScheduling;
   private int openPageCount;
+  private long markNanos = System.nanoTime();
+  private long unansweredCountSinceMark;
 
   /** This is one of {@code groupCount} groups, in all generator processes. */
   SessionGroup(
@@ -156,6 +159,15 @@ final class SessionGroup {
     stopNanos = nextPageNanos;
   }
 
+  void setMark(long timeNanos) {
+    markNanos = timeNanos;
+    unansweredCountSinceMark = 0;
+  }
+
+  long getUnansweredCountSinceMark() {
+    return unansweredCountSinceMark;
+  }
+
   /** Returns the statistics since the previous call. */
   QueryStats takeStats() {
     QueryStats taken = stats;
@@ -187,9 +199,14 @@ final class SessionGroup {
     Page page = new Page(random.nextInt(sessionTokens.length), dueNanos, tileCount);
     openPageCount++;
     int sellerId = settings.marketplace().drawPageSellerId(random);
-    for (int index = 0; index < tileCount; index++) {
-      Tile tile = settings.tileMix().drawTile(settings.marketplace(), random, sellerId);
-      choosePool().submit(new TileRequest(page, settings.server().substituteTile(tile)));
+    int requestSize = settings.server().takesWholePages() ? tileCount : 1;
+    for (int index = 0; index < tileCount; index += requestSize) {
+      List<Tile> tiles = new ArrayList<>(requestSize);
+      while (tiles.size() < requestSize) {
+        Tile tile = settings.tileMix().drawTile(settings.marketplace(), random, sellerId);
+        tiles.add(settings.server().substituteTile(tile));
+      }
+      choosePool().submit(new TileRequest(page, tiles));
     }
   }
 
@@ -238,13 +255,15 @@ final class SessionGroup {
 
   private final class TileRequest implements ConnectionPool.Request {
     private final Page page;
-    private final Tile tile;
+    private final List<Tile> tiles;
     private long minSnapshotId;
-    private boolean isSampled;
 
-    TileRequest(Page page, Tile tile) {
+    /** A bit for each index of {@link #tiles}. */
+    private int sampledTileBits;
+
+    TileRequest(Page page, List<Tile> tiles) {
       this.page = page;
-      this.tile = tile;
+      this.tiles = tiles;
     }
 
     @Override
@@ -253,64 +272,80 @@ final class SessionGroup {
     }
 
     @Override
-    public void writeRequest(TileCodec codec, ByteBuf output) {
+    public TileQuery createQuery() {
       // Chosen before sending, so that fast answers are not likelier to be checked.
-      isSampled =
-          settings.server().hasCheckableAnswers() && claimSample(tile.type(), page.dueNanos);
+      for (int index = 0;
+          index < tiles.size() && settings.server().hasCheckableAnswers();
+          index++) {
+        if (claimSample(tiles.get(index).type(), page.dueNanos)) {
+          sampledTileBits |= 1 << index;
+        }
+      }
       minSnapshotId = sessionTokens[page.sessionIndex];
-      codec.writeRequest(tile, minSnapshotId, isSampled, output);
+      return new TileQuery(tiles, minSnapshotId, sampledTileBits != 0);
     }
 
     @Override
-    public void handleResponse(TileCodec response) {
+    public void handleResponse(TileResponse response) {
       int status = response.getStatus();
       if (status == 200) {
         handleAnswer(response);
       } else if (status == 429 || status == 503) {
-        stats.refusedCount++;
+        stats.refusedCount += tiles.size();
         endWithoutAnswer();
       } else if (status >= 500) {
         handleFailure();
       } else {
         throw new RunFailedException(
             "%s failed with status %d: %s"
-                .formatted(tile.formatTarget(), status, new String(response.copyBody(), UTF_8)));
+                .formatted(formatTargets(), status, new String(response.copyBody(), UTF_8)));
       }
     }
 
     @Override
     public void handleFailure() {
-      stats.failedCount++;
+      stats.failedCount += tiles.size();
       endWithoutAnswer();
     }
 
-    private void handleAnswer(TileCodec response) {
+    private void handleAnswer(TileResponse response) {
       long snapshotId = response.getSnapshotId();
       if (snapshotId < minSnapshotId) {
         throw new RunFailedException(
             "a session went backward: %s&min_snapshot=%d was answered with Snapshot-Id %s"
                 .formatted(
-                    tile.formatTarget(), minSnapshotId, snapshotId < 0 ? "missing" : snapshotId));
+                    formatTargets(), minSnapshotId, snapshotId < 0 ? "missing" : snapshotId));
       }
       sessionTokens[page.sessionIndex] = Math.max(sessionTokens[page.sessionIndex], snapshotId);
       long latencyNanos = System.nanoTime() - page.dueNanos;
-      stats.answeredCount++;
+      stats.answeredCount += tiles.size();
       stats.answerByteCount += response.getBodyLength();
-      stats.getTileLatencies(tile.type()).recordNanos(latencyNanos);
-      if (isSampled) {
-        settings.sampleSink().submitSample(tile, snapshotId, response.copyBody());
+      for (int index = 0; index < tiles.size(); index++) {
+        Tile tile = tiles.get(index);
+        stats.getTileLatencies(tile.type()).recordNanos(latencyNanos);
+        if ((sampledTileBits & (1 << index)) != 0) {
+          settings.sampleSink().submitSample(tile, snapshotId, response.copyAnswer(index));
+        }
       }
-      endTile(latencyNanos);
+      endTiles(latencyNanos);
     }
 
     private void endWithoutAnswer() {
-      stats.getTileLatencies(tile.type()).recordFailure();
+      tiles.forEach(tile -> stats.getTileLatencies(tile.type()).recordFailure());
+      if (page.dueNanos - markNanos >= 0) {
+        unansweredCountSinceMark += tiles.size();
+      }
       page.hasFailed = true;
-      endTile(0);
+      endTiles(0);
     }
 
-    private void endTile(long latencyNanos) {
-      if (--page.openTileCount > 0) {
+    private String formatTargets() {
+      return tiles.stream().map(Tile::formatTarget).collect(joining(" and "));
+    }
+
+    private void endTiles(long latencyNanos) {
+      page.openTileCount -= tiles.size();
+      if (page.openTileCount > 0) {
         return;
       }
       openPageCount--;

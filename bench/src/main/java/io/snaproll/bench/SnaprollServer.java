@@ -1,30 +1,32 @@
 package io.snaproll.bench;
 
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URI;
+import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A snaproll cluster, driven through its HTTP API and its commands. */
 final class SnaprollServer implements Server {
+  record Settings(TileProtocol protocol, int pinCount, boolean skipsVerify) {}
+
   final BenchCluster cluster;
   final ApiClient client;
 
-  private final TileProtocol protocol;
+  private final Settings settings;
   private final Launcher launcher;
   private final ProcessGroup processes;
   private final ClusterClient clusterClient;
+  private @Nullable PinnedReads pins;
 
   SnaprollServer(
       BenchCluster cluster,
       Launcher launcher,
       ProcessGroup processes,
       Marketplace marketplace,
-      TileProtocol protocol) {
-    this.protocol = protocol;
+      Settings settings) {
+    this.settings = settings;
     this.cluster = cluster;
     this.launcher = launcher;
     this.processes = processes;
@@ -52,29 +54,31 @@ final class SnaprollServer implements Server {
     out.println(workload.loadHistory(clusterClient.getHistoryRequestCount()));
   }
 
+  /** Creates the pins meanwhile. They are read until the final state is checked. */
   @Override
-  public List<URI> getTileUrls() {
-    List<URI> urls = cluster.endpoints().servingUrls();
-    return protocol == TileProtocol.HTTP
-        ? urls
-        : urls.stream().map(SnaprollServer::toSqlUrl).toList();
-  }
-
-  private static URI toSqlUrl(URI httpUrl) {
-    return URI.create(
-        "postgresql://" + httpUrl.getHost() + ":" + (httpUrl.getPort() + SqlTileCodec.PORT_OFFSET));
-  }
-
-  @Override
-  public SslContext getTlsContext() {
-    return cluster.endpoints().getTlsContext();
+  public void warmUp(Workload workload, Duration duration, RunMonitor.Task load)
+      throws InterruptedException {
+    pins =
+        new PinnedReads(
+            settings.pinCount(),
+            client,
+            workload.marketplace,
+            workload.checker::submitSample,
+            workload.monitor);
+    pins.start(duration);
+    load.run();
+    pins.awaitPins();
   }
 
   @Override
-  public TileCodec createCodec(URI tileUrl) {
-    return protocol == TileProtocol.HTTP
-        ? cluster.endpoints().createCodec(tileUrl)
-        : new SqlTileCodec(protocol == TileProtocol.SQL);
+  public ApiTileServer getTileServer() {
+    return new ApiTileServer(
+        cluster.endpoints(), settings.protocol(), ApiTileServer.Answers.COMPUTED);
+  }
+
+  @Override
+  public int getDefaultConnectionCount(int eventRate) {
+    return settings.protocol().getDefaultConnectionCount();
   }
 
   @Override
@@ -89,7 +93,15 @@ final class SnaprollServer implements Server {
   @Override
   public void checkFinalState(Workload workload, PrintWriter out)
       throws IOException, InterruptedException {
+    if (pins != null) {
+      pins.close();
+      pins.printReport(out);
+    }
     out.println(workload.checkFinalState(clusterClient));
+    if (settings.skipsVerify()) {
+      out.println("verify: skipped, because of --skip-verify");
+      return;
+    }
     String lake = cluster.lake();
     out.println(
         lake == null
@@ -101,6 +113,9 @@ final class SnaprollServer implements Server {
 
   @Override
   public void close() {
+    if (pins != null) {
+      pins.close();
+    }
     clusterClient.close();
   }
 }

@@ -44,23 +44,24 @@ final class SqlTileCodec implements TileCodec {
   }
 
   @Override
-  public void writeRequest(Tile tile, long minSnapshotId, boolean isSampled, ByteBuf output) {
+  public void writeRequest(TileQuery query, ByteBuf output) {
+    Tile tile = query.tiles().getFirst();
     if (this.tile == null) {
       writeStartup(output);
     }
     this.tile = tile;
-    this.isSampled = isSampled;
+    this.isSampled = query.isSampled();
     error = null;
     response.clear();
     sampledRows.clear();
     List<String> values = listValues(tile);
     if (prepares) {
-      writeExecution(TOKEN_STATEMENT, List.of(Long.toString(minSnapshotId)), output);
+      writeExecution(TOKEN_STATEMENT, List.of(Long.toString(query.minSnapshotId())), output);
       writeExecution(tile.type().name(), values, output);
       PostgresMessages.writeSync(output);
     } else {
-      String query = formatQuery(tile.type(), index -> "'" + values.get(index) + "'");
-      PostgresMessages.writeQuery(SET_TOKEN + minSnapshotId + "; " + query, output);
+      String select = formatQuery(tile.type(), index -> "'" + values.get(index) + "'");
+      PostgresMessages.writeQuery(SET_TOKEN + query.minSnapshotId() + "; " + select, output);
     }
     pendingReadyMessageCount++;
   }

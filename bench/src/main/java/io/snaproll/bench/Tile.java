@@ -50,7 +50,12 @@ record Tile(TileType type, int[] sellerIds, int firstDay, int lastDay, int curre
 
   /** Appends the request's path and query string. */
   StringBuilder appendTarget(StringBuilder target) {
-    target.append("/v1/rollups/" + VIEW_NAME + "?");
+    return appendQuery(target.append("/v1/rollups/"));
+  }
+
+  /** Appends the view and the query string, as in an element of a page. */
+  StringBuilder appendQuery(StringBuilder target) {
+    target.append(VIEW_NAME + "?");
     for (int index = 0; index < sellerIds.length; index++) {
       target.append(index == 0 ? "seller_id=" : "").append(sellerIds[index]);
       target.append(index == sellerIds.length - 1 ? '&' : ',');

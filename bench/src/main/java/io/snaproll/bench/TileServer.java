@@ -10,10 +10,15 @@ interface TileServer {
 
   /** Used for https URLs. */
   default SslContext getTlsContext() {
-    return Credentials.NONE.tlsContext();
+    return Credentials.NONE.http1Context();
   }
 
-  TileCodec createCodec(URI tileUrl);
+  TileConnection createConnection(URI tileUrl, ConnectionPool pool);
+
+  /** Whether all tiles of a page go in one request. */
+  default boolean takesWholePages() {
+    return false;
+  }
 
   /** Returns the tile that this server is asked in place of {@code tile}. */
   default Tile substituteTile(Tile tile) {

@@ -2,6 +2,7 @@ package io.snaproll.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -65,9 +66,17 @@ final class TilesCommand implements Callable<Integer> {
 
   @Option(
       names = "--connections",
-      description = "Keep-alive connections, over all nodes.",
+      description = "Keep-alive connections, over all nodes. Default: 6000, or 300 for http2.",
       converter = Main.PositiveInt.class)
-  private int connectionCount = 6000;
+  private @Nullable Integer connectionCount;
+
+  @Option(names = "--protocol", description = "http, pages or http2.")
+  private TileProtocol protocol = TileProtocol.HTTP;
+
+  @Option(
+      names = "--fixed-body",
+      description = "The servers are bench fixed-body, so no answer is sampled.")
+  private boolean isFixedBody;
 
   @Option(names = "--tiles", description = "The tile mix: ${COMPLETION-CANDIDATES}.")
   private TileMix tileMix = TileMix.STANDARD;
@@ -93,14 +102,16 @@ final class TilesCommand implements Callable<Integer> {
     Main.requireOption(
         spec, startTime.isAfter(Instant.now()), "--start-at=" + startTime + " is in the past");
     Marketplace.Definition definition = options.createDefinition(spec);
-    var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of());
+    TileServer server = createTileServer();
     RunMonitor monitor = new RunMonitor();
     try (Recording recording = options.createRecording(definition)) {
+      if (isFixedBody) {
+        recording.appendEntry(new Recording.FixedBodyControl());
+      }
+      int connections = requireNonNullElse(connectionCount, protocol.getDefaultConnectionCount());
       var settings =
           new SessionGroup.Settings(
-              secretFile == null
-                  ? endpoints
-                  : endpoints.withSellerTokens(new SellerTokens(secretFile)),
+              server,
               definition.createMarketplace(),
               tileMix,
               routing,
@@ -111,7 +122,7 @@ final class TilesCommand implements Callable<Integer> {
                           requireNonNull(currentStep), tile, snapshotId, new String(body, UTF_8))),
               monitor);
       try (QueryLoad load =
-          new QueryLoad(settings, generatorCount, connectionCount, new SplittableRandom())) {
+          new QueryLoad(settings, generatorCount, connections, new SplittableRandom())) {
         load.awaitConnections();
         Instant stepStart = startTime;
         for (int queryRate : queryRates) {
@@ -122,6 +133,22 @@ final class TilesCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private TileServer createTileServer() {
+    Main.requireOption(
+        spec, !protocol.isSql(), "--protocol=" + protocol + " must be http, pages or http2");
+    Main.requireOption(
+        spec,
+        !options.marketplaceOptions.isProduction()
+            || (secretFile != null
+                && options.servingUrls.stream().allMatch(url -> url.getScheme().equals("https"))),
+        "--workload=production needs --secret-file, and https in --url=" + options.servingUrls);
+    var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of());
+    return new ApiTileServer(
+        secretFile == null ? endpoints : endpoints.withSellerTokens(new SellerTokens(secretFile)),
+        protocol,
+        isFixedBody ? ApiTileServer.Answers.FIXED_BODY : ApiTileServer.Answers.COMPUTED);
   }
 
   private void runStep(Recording.Step step, QueryLoad load, Recording recording, RunMonitor monitor)

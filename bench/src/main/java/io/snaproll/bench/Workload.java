@@ -13,27 +13,27 @@ final class Workload implements AutoCloseable {
   /** May be read only after {@link AnswerChecker#catchUp}, while no events are sent. */
   final Model model;
 
-  private final int historyOrderCount;
+  private final HistorySize history;
 
   Workload(
       EventSink sink,
       Marketplace marketplace,
-      int historyOrderCount,
+      HistorySize history,
       SplittableRandom random,
       RunMonitor monitor) {
     this.marketplace = marketplace;
-    this.historyOrderCount = historyOrderCount;
+    this.history = history;
     this.monitor = monitor;
-    Orders orders = new Orders(random.nextLong(), marketplace, historyOrderCount);
+    Orders orders = new Orders(random.nextLong(), marketplace, history);
     model = new Model(orders);
     checker = new AnswerChecker(model, monitor);
-    generator = new EventGenerator(random.split());
+    generator = new EventGenerator(random.split(), history);
     events = new EventStream(sink, orders, generator, checker, monitor);
   }
 
   /** Loads the history with {@code requestCount} requests in flight, and returns a report. */
   String loadHistory(int requestCount) throws InterruptedException {
-    return events.loadHistory(historyOrderCount, requestCount);
+    return events.loadHistory(history.countOrders(), requestCount);
   }
 
   /** Stops the events, compares every group of both views with the model, and returns a report. */

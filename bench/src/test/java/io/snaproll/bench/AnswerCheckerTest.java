@@ -15,7 +15,7 @@ class AnswerCheckerTest {
   private static final long[] SECOND_EVENTS = {Orders.packEvent(2, 1), Orders.packEvent(1, 1)};
 
   private final Marketplace marketplace = new Marketplace(1, 10, 1, LocalDate.of(2027, 1, 5));
-  private final Orders orders = new Orders(1, marketplace, 0);
+  private final Orders orders = new Orders(1, marketplace, HistorySize.EMPTY);
   private final int today = marketplace.getLastDay();
   private final Tile tile = new Tile(TileType.MARKETPLACE_TOTAL, new int[0], today, today, 0);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
 import java.net.URI;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class HttpTileCodecTest {
@@ -25,7 +26,7 @@ class HttpTileCodecTest {
       assertThat(codec.getStatus()).isEqualTo(200);
       assertThat(codec.getSnapshotId()).isEqualTo(9812);
       assertThat(codec.copyBody()).asString(US_ASCII).isEqualTo(BODY);
-      codec.writeRequest(TILE, 0, true, Unpooled.buffer());
+      codec.writeRequest(new TileQuery(List.of(TILE), 0, true), Unpooled.buffer());
     }
   }
 

@@ -17,7 +17,7 @@ class WorkloadMixTest {
 
   @Test
   void eventsHaveTheStandardShares() {
-    EventGenerator generator = new EventGenerator(new SplittableRandom(1));
+    EventGenerator generator = new EventGenerator(new SplittableRandom(1), HistorySize.EMPTY);
     Set<Long> sentEvents = new HashSet<>();
     Map<Integer, Integer> highestVersions = new HashMap<>();
     Map<String, Integer> counts = new HashMap<>();

@@ -1,0 +1,13 @@
+package io.snaproll.bench;
+
+/** The values of {@code --workload}. */
+enum WorkloadKind {
+  STANDARD,
+  /** Adds a {@link DenseHistory}, TLS, a token for each seller, a lake on S3 and pins. */
+  PRODUCTION;
+
+  @Override
+  public String toString() {
+    return Main.formatLabel(this);
+  }
+}
