@@ -39,7 +39,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final long PAUSE_MILLIS = 2;
 
   /** Descriptors belong to the process, so all its listeners share one limiter. */
-  static final ConnectionLimiter PROCESS = new ConnectionLimiter(computeMaxCount());
+  static final ConnectionLimiter PROCESS = new ConnectionLimiter();
 
   /** The handler of a client protocol. A connection without one has not authenticated. */
   public interface Client extends ChannelHandler {
@@ -54,20 +54,26 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private record RankedChannel(Channel channel, int rank) {}
 
-  private final int maxCount;
+  private final @Nullable UnixOperatingSystemMXBean system =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+          ? unix
+          : null;
+  private final long initialDescriptorCount =
+      system == null ? 0 : system.getOpenFileDescriptorCount();
   private final AtomicInteger openCount = new AtomicInteger();
   private final Map<Channel, Long> acceptNanosByChannel = new ConcurrentHashMap<>();
   private final AtomicInteger closingCount = new AtomicInteger();
   private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
-  private ConnectionLimiter(int maxCount) {
-    this.maxCount = maxCount;
-  }
+  private volatile int maxCount;
 
-  private static int computeMaxCount() {
+  private ConnectionLimiter() {}
+
+  /** An operator can change the limit of a running process. */
+  private int computeMaxCount() {
     long count = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-      long freeCount = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount();
+    if (system != null) {
+      long freeCount = system.getMaxFileDescriptorCount() - initialDescriptorCount;
       count = Math.min(count, freeCount - Math.min(freeCount / 2, MAX_RESERVED_DESCRIPTOR_COUNT));
     }
     return Math.clamp(count, CLOSED_SHARE_DIVISOR, Integer.MAX_VALUE / 4);
@@ -97,6 +103,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   }
 
   private void pauseWhileFull(Channel listener) {
+    maxCount = computeMaxCount();
     boolean isFull = openCount.get() > maxCount && listener.isOpen();
     listener.config().setAutoRead(!isFull);
     if (isFull) {

@@ -38,10 +38,16 @@ final class CommandProcessor {
   private boolean skipsUntilSync;
   private long reportedSnapshotId = -1;
 
-  CommandProcessor(PostgresContext settings, Caller caller, Map<String, String> options) {
+  CommandProcessor(
+      PostgresContext settings, Caller caller, String owner, Map<String, String> options) {
     this.settings = settings;
     this.caller = caller;
-    session = new Session(settings.sql(), caller, options, settings.eventLoop(), objects);
+    session = new Session(settings.sql(), caller, owner, options, settings.eventLoop(), objects);
+  }
+
+  /** Returns the size of the prepared statements and portals. */
+  int getObjectByteCount() {
+    return objects.getByteCount();
   }
 
   Session session() {

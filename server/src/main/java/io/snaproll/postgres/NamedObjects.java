@@ -50,6 +50,10 @@ final class NamedObjects implements Session.Listener {
   private int statementByteCount;
   private int portalByteCount;
 
+  int getByteCount() {
+    return statementByteCount + portalByteCount;
+  }
+
   /** The unnamed statement is replaced. */
   void addStatement(String name, Statement statement) {
     if (name.isEmpty()) {

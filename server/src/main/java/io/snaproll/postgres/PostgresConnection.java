@@ -13,6 +13,8 @@ import io.snaproll.access.RequestOwners;
 import io.snaproll.access.TokenAuthenticator;
 import io.snaproll.cluster.ConnectionLimiter;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.sql.SqlException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -35,8 +37,22 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
   private static final Logger LOG = LoggerFactory.getLogger(PostgresConnection.class);
   private static final int MAX_MESSAGE_BYTES = 256 * 1024;
   private static final int MAX_STEPS_PER_TURN = 64;
+  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
+  /** A frame keeps its type byte and its length. */
+  private static final class FrameDecoder extends LengthFieldBasedFrameDecoder {
+    FrameDecoder() {
+      super(MAX_MESSAGE_BYTES, 1, Integer.BYTES, -Integer.BYTES, 0);
+    }
+
+    int getBufferedByteCount() {
+      return actualReadableBytes();
+    }
+  }
 
   private final PostgresContext settings;
+  private final FrameDecoder frameDecoder = new FrameDecoder();
+  private final RequestContext inputContext;
   private final String token;
   private final Caller caller;
   private final int ownerHash;
@@ -47,6 +63,8 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
   private boolean isSuspended;
   private boolean isSending;
   private long sendStartNanos;
+  private long backlogBytes;
+  private long reservedInputBytes;
   private long lastTurnNanos = System.nanoTime();
   private boolean isClosed;
 
@@ -57,12 +75,18 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
     this.token = token;
     caller = authenticate();
     ownerHash = RequestOwners.computeHash(caller, connectionId);
-    processor = new CommandProcessor(settings, caller, options);
+    String owner = RequestOwners.formatName(caller, connectionId);
+    inputContext = settings.sql().createContext(MemoryPool.REQUESTS, owner);
+    processor = new CommandProcessor(settings, caller, owner, options);
   }
 
-  /** A frame keeps its type byte and its length. */
-  static LengthFieldBasedFrameDecoder createFrameDecoder() {
-    return new LengthFieldBasedFrameDecoder(MAX_MESSAGE_BYTES, 1, Integer.BYTES, -Integer.BYTES, 0);
+  LengthFieldBasedFrameDecoder getFrameDecoder() {
+    return frameDecoder;
+  }
+
+  /** Any thread may call it. */
+  void cancelStatement() {
+    settings.eventLoop().execute(processor.session()::cancelStatement);
   }
 
   static void close(ChannelHandlerContext context) {
@@ -99,11 +123,13 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
     backlog.forEach(ByteBuf::release);
     backlog.clear();
     processor.session().close();
+    inputContext.close();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     backlog.add((ByteBuf) message);
+    backlogBytes += ((ByteBuf) message).readableBytes() + MESSAGE_OVERHEAD_BYTES;
   }
 
   @Override
@@ -164,8 +190,26 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
       }
       settings.quota().recordUsage(ownerHash, System.nanoTime() - lastTurnNanos);
     }
+    if (!isClosed) {
+      reserveInput(context);
+    }
     if (context.channel().config().isAutoRead() != backlog.isEmpty()) {
       context.channel().config().setAutoRead(backlog.isEmpty());
+    }
+  }
+
+  private void reserveInput(ChannelHandlerContext context) {
+    long inputBytes =
+        frameDecoder.getBufferedByteCount() + backlogBytes + processor.getObjectByteCount();
+    try {
+      if (inputBytes > reservedInputBytes) {
+        inputContext.reserve(inputBytes - reservedInputBytes);
+      } else if (inputBytes < reservedInputBytes) {
+        inputContext.release(reservedInputBytes - inputBytes);
+      }
+      reservedInputBytes = inputBytes;
+    } catch (RequestException e) {
+      terminate(context, SqlException.from(e));
     }
   }
 
@@ -179,6 +223,7 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
         continue;
       }
       ByteBuf message = backlog.remove();
+      backlogBytes -= message.readableBytes() + MESSAGE_OVERHEAD_BYTES;
       try {
         char type = (char) message.readUnsignedByte();
         if (type == 'X') {

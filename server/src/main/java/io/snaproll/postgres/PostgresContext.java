@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record PostgresContext(
     SqlService sql,
+    CancelKeys cancelKeys,
     @Nullable TokenAuthenticator tokens,
     @Nullable TlsContext tls,
     Duration timeout,

@@ -112,7 +112,11 @@ final class StartupHandler extends ByteToMessageDecoder {
     int code = message.readInt();
     TlsContext tls = settings.tls();
     if (code == CANCEL_REQUEST) {
-      // Every statement has a time limit, so nothing is cancelled.
+      settings
+          .cancelKeys()
+          .runAction(
+              ((long) message.readInt() << Integer.SIZE)
+                  | Integer.toUnsignedLong(message.readInt()));
       close(context);
     } else if (code == SSL_REQUEST || code == GSS_ENCRYPTION_REQUEST) {
       // Bytes that came before the handshake must not pass for encrypted ones.
@@ -176,11 +180,12 @@ final class StartupHandler extends ByteToMessageDecoder {
         new PostgresConnection(settings, password, options, context.channel().id().hashCode());
     writer.begin('R').writeInt(AUTHENTICATION_OK).end();
     Session.getReportedParameters().forEach(writer::writeParameterStatus);
-    // The process id and the key of a CancelRequest.
-    writer.begin('K').writeInt(1).writeInt(0).end();
+    long cancelKey =
+        settings.cancelKeys().registerAction(context.channel(), connection::cancelStatement);
+    writer.begin('K').writeLong(cancelKey).end();
     writer.writeReadyForQuery(Session.Status.IDLE);
     flush(context);
-    context.pipeline().addLast(PostgresConnection.createFrameDecoder(), connection).remove(this);
+    context.pipeline().addLast(connection.getFrameDecoder(), connection).remove(this);
   }
 
   private void flush(ChannelHandlerContext context) {

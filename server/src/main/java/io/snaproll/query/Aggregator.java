@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * key's latest is a new row, and otherwise the row probably follows the previous one.
  */
 final class Aggregator {
+  private static final int HASHED_KEY_BYTES = 96;
+  private static final int HASHED_ROW_BYTES = 32;
+
   private final Rows rows;
   private final boolean keysAreDistinct;
   private final int firstKeyIndex;
@@ -46,6 +49,7 @@ final class Aggregator {
     int keyIndex = keyIndexes.getOrDefault(Arrays.asList(key), -1);
     if (keyIndex < 0) {
       keyIndex = addKey(key);
+      rows.addSizeBytes(HASHED_KEY_BYTES);
       keyIndexes.put(Arrays.asList(key.clone()), keyIndex);
     }
     return keyIndex;
@@ -141,6 +145,7 @@ final class Aggregator {
     private int nextRow = firstRow;
 
     int findRow(int keyIndex, long time) {
+      rows.addSizeBytes((long) (rows.size() - nextRow) * HASHED_ROW_BYTES);
       for (; nextRow < rows.size(); nextRow++) {
         rowsByCell.put(encodeCell(rows.getKeyIndex(nextRow), rows.getTime(nextRow)), nextRow);
       }

@@ -1,5 +1,7 @@
 package io.snaproll.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -15,23 +17,23 @@ public final class CsvWriter extends RowFormatter {
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
   private static final String QUOTED_CHARACTERS = ",\"\r\n";
 
-  private static final int MAX_CHUNK_PART_COUNT = 64;
+  private static final int MAX_CHUNK_BATCH_COUNT = 64;
 
   private final Query query;
-  private final @Nullable RowStream stream;
+  private @Nullable RowSource source;
   private Rows rows;
   private int[] order;
   private int nextOrderIndex;
-  private int nextPartIndex;
+
   private long writtenRowCount;
 
-  /** Writes {@code rows} in {@code order}, and then the parts of {@code stream}. */
-  CsvWriter(Query query, Rows rows, int[] order, @Nullable RowStream stream) {
+  /** Writes {@code rows} in {@code order}, and then the batches of {@code source}. */
+  CsvWriter(Query query, Rows rows, int[] order, @Nullable RowSource source) {
     super(false);
     this.query = query;
     this.rows = rows;
     this.order = order;
-    this.stream = stream;
+    this.source = source;
     startRows(query.shape().layout(), rows.keyValues());
     ResultColumn[] columns = query.shape().layout().columns();
     for (int i = 0; i < columns.length; i++) {
@@ -46,24 +48,36 @@ public final class CsvWriter extends RowFormatter {
    * @return whether another chunk follows
    */
   public boolean writeChunk(ByteBuf target) {
-    int partCount = stream == null ? 0 : stream.partCount();
-    int endPartIndex = Math.min(partCount, nextPartIndex + MAX_CHUNK_PART_COUNT);
-    while (bufferedByteCount() < CHUNK_BYTE_COUNT) {
+    int batchCount = 0;
+    while (hasMoreRows()
+        && bufferedByteCount() < CHUNK_BYTE_COUNT
+        && batchCount < MAX_CHUNK_BATCH_COUNT) {
       if (nextOrderIndex < order.length) {
         rows.formatRow(order[nextOrderIndex++], this);
         writtenRowCount++;
-      } else if (stream != null && nextPartIndex < endPartIndex) {
-        rows = stream.readPart(nextPartIndex++);
-        order = query.order().sort(rows, query.limit() - writtenRowCount);
-        nextOrderIndex = 0;
-        startRows(query.shape().layout(), rows.keyValues());
       } else {
-        break;
+        startBatch();
+        batchCount++;
       }
     }
     flush(target);
-    return nextOrderIndex < order.length
-        || (nextPartIndex < partCount && writtenRowCount < query.limit());
+    return hasMoreRows();
+  }
+
+  private boolean hasMoreRows() {
+    return writtenRowCount < query.limit() && (nextOrderIndex < order.length || source != null);
+  }
+
+  private void startBatch() {
+    RowSource.Batch batch = requireNonNull(source).readBatch();
+    if (batch == null) {
+      source = null;
+      return;
+    }
+    rows = batch.rows();
+    order = batch.order();
+    nextOrderIndex = 0;
+    startRows(query.shape().layout(), rows.keyValues());
   }
 
   @Override

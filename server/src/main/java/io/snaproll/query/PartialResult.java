@@ -3,6 +3,7 @@ package io.snaproll.query;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.runtime.WorkLimits;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class PartialResult {
 
   /** Returns the number of rows, or of the parts of a stream, that are in memory. */
   public int rowCount() {
-    return stream != null ? stream.partCount() : readRows().size();
+    return stream != null ? stream.partCount() : Objects.requireNonNull(completeRows).size();
   }
 
   /** Returns the number of rows in the result of {@link #encode}, without decoding them. */
@@ -37,24 +38,16 @@ public final class PartialResult {
     return new ByteReader(encoded).readUnsignedInt();
   }
 
-  /**
-   * Throws UNPROCESSABLE unless parts of {@code rowCount} rows in all fit in memory beside their
-   * merged copy.
-   */
-  public static void checkMergeable(Query query, long rowCount) {
-    int maxRowCount = Rows.computeMaxRowCount(query) / 2;
-    if (rowCount > maxRowCount) {
-      throw Rows.refuseRowCount(query, maxRowCount);
-    }
-  }
-
   /** Decodes the result of {@link #encode} for a query with the same text. */
-  public static PartialResult decode(Query query, byte[] encoded) {
+  public static PartialResult decode(Query query, byte[] encoded, WorkLimits limits) {
     ByteReader reader = new ByteReader(encoded);
-    Rows rows = new Rows(query);
+    Rows rows = new Rows(query, limits);
     DimensionValue[] key = new DimensionValue[rows.keyWidth()];
     long time = 0;
-    for (int remaining = reader.readUnsignedInt(); remaining > 0; remaining--) {
+    int rowCount = reader.readUnsignedInt();
+    rows.reserve(rowCount);
+    while (rows.size() < rowCount) {
+      limits.checkActivePeriodically();
       int keyIndex = reader.readUnsignedInt();
       if (keyIndex == rows.keyCount()) {
         for (int i = 0; i < key.length; i++) {
@@ -73,8 +66,10 @@ public final class PartialResult {
     return new PartialResult(rows);
   }
 
-  public byte[] encode() {
-    Rows rows = readRows();
+  public byte[] encode(WorkLimits limits) {
+    Rows rows = readRows(limits);
+    // For the buffer and its copy. The encoding is smaller than the rows.
+    limits.reserve(2 * rows.sizeBytes());
     ByteWriter writer = new ByteWriter(64 + 16 * Math.min(rows.size(), 1 << 20));
     writer.writeUnsigned(rows.size());
     int[] keyNumbersPlusOne = new int[rows.keyCount()];
@@ -103,8 +98,8 @@ public final class PartialResult {
   }
 
   /** Returns all rows, which a stream has to compute. */
-  Rows readRows() {
-    return stream != null ? stream.readAllParts() : Objects.requireNonNull(completeRows);
+  Rows readRows(WorkLimits limits) {
+    return stream != null ? stream.readAllParts(limits) : Objects.requireNonNull(completeRows);
   }
 
   private static void writeSums(Sums sums, int fromIndex, int toIndex, ByteWriter writer) {

@@ -5,6 +5,7 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.CellConsumer;
 import io.snaproll.rollup.CellScanner;
 import io.snaproll.rollup.SeriesSelection;
+import io.snaproll.runtime.WorkLimits;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,7 @@ final class PointFormatter implements CellConsumer {
     int maxRowCount = byTime ? sumCount / width : order.length;
     long rowBytes = query.shape().layout().estimateMaxRowBytes(keyValues, order.length);
     if (query.keepsRows() || maxRowCount * rowBytes > QueryResult.MAX_RETAINED_JSON_BYTES) {
-      Rows rows = new Rows(query);
+      Rows rows = new Rows(query, WorkLimits.NONE);
       rows.setKeys(keyValues, order.length);
       rows.reserve(maxRowCount);
       writeRows(rows);

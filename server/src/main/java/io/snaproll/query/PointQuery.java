@@ -4,6 +4,7 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.SeriesSelection;
 import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.WorkLimits;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,9 +59,10 @@ public final class PointQuery {
     SeriesFilter filter = query.createSeriesFilter();
     DimensionValue[] values = filter.values();
     int maxSeriesCount = QueryCost.computeMaxSeriesCount(query);
+    boolean hasOneShardValue = filter.listsShardValues() && values.length == 1;
     if (query.options().csv()
         || (totals == null && !filter.listsShardValues())
-        || Math.max(1, values.length) > maxSeriesCount) {
+        || (!hasOneShardValue && Math.max(1, values.length) > maxSeriesCount)) {
       return null;
     }
     Shard[] sources = new Shard[filter.indexedDimension() < 0 ? 1 : values.length];
@@ -77,7 +79,12 @@ public final class PointQuery {
       return null;
     }
     PointQuery plan = new PointQuery(query, shards, snapshotId, filter, values, selections);
-    return plan.seriesCount <= maxSeriesCount ? plan : null;
+    boolean isCheap =
+        plan.seriesCount <= maxSeriesCount
+            || (hasOneShardValue
+                && QueryCost.isCheapForOneShardValue(
+                    query, plan.seriesCount, selections[0].reader().countTimeBuckets()));
+    return isCheap ? plan : null;
   }
 
   /** Returns whether the shards include all that the query needs. */
@@ -95,7 +102,8 @@ public final class PointQuery {
     QueryResult result = tryFormat();
     return result != null
         ? result
-        : QueryResult.merge(query, List.of(shards.execute(query, snapshotId)));
+        : QueryResult.merge(
+            query, List.of(shards.execute(query, snapshotId, WorkLimits.NONE)), WorkLimits.NONE);
   }
 
   /** Returns null unless the JSON can be formatted straight from the cells. */

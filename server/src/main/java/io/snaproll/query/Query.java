@@ -22,6 +22,7 @@ public final class Query {
   private final ReadOptions options;
   private final String text;
   private final String cacheKey;
+  private final KeyPartition partition;
   private final boolean requiresGrant;
 
   Query(
@@ -40,10 +41,36 @@ public final class Query {
     this.options = options;
     this.text = text;
     this.cacheKey = cacheKey;
+    partition = KeyPartition.WHOLE;
     this.requiresGrant = requiresGrant;
     int timeIndex = view.timeDimensionIndex();
     timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
     byTime = shape.keyDimensions().length < shape.groupBy().size();
+  }
+
+  private Query(Query whole, KeyPartition partition) {
+    this.partition = partition;
+    view = whole.view;
+    filters = whole.filters;
+    timeRanges = whole.timeRanges;
+    shape = whole.shape;
+    byTime = whole.byTime;
+    limit = whole.limit;
+    options = whole.options;
+    text = whole.text;
+    cacheKey = whole.cacheKey;
+    requiresGrant = whole.requiresGrant;
+  }
+
+  /**
+   * Returns this export for the rows of {@code newPartition} alone, which its text does not show.
+   */
+  public Query restrictTo(KeyPartition newPartition) {
+    return newPartition.equals(partition) ? this : new Query(this, newPartition);
+  }
+
+  public KeyPartition partition() {
+    return partition;
   }
 
   public View view() {

@@ -10,6 +10,7 @@ import io.snaproll.schema.View;
  */
 final class QueryCost {
   private static final double MAX_INLINE_NANOS = 100_000;
+  private static final double MAX_ONE_SHARD_VALUE_NANOS = 1_000_000;
   private static final int ASSUMED_UNIT_COUNT = 2;
   private static final double SERIES_NANOS = 500;
   private static final double SUMMED_BUCKET_NANOS = 5;
@@ -25,6 +26,21 @@ final class QueryCost {
   /** Returns the number of series up to which a query is not a scan. */
   static int computeMaxSeriesCount(Query query) {
     return (int) (MAX_INLINE_NANOS / estimateSeriesNanos(query));
+  }
+
+  /**
+   * Judges one seller's query by the time buckets that its shard has in the range, which may be
+   * open. Such a tile may take longer than others, because it should never wait behind scans.
+   */
+  static boolean isCheapForOneShardValue(Query query, int seriesCount, long bucketCount) {
+    return seriesCount
+            * (SERIES_NANOS * query.timeRanges().size()
+                + (double) bucketCount * getBucketNanos(query))
+        <= MAX_ONE_SHARD_VALUE_NANOS;
+  }
+
+  private static double getBucketNanos(Query query) {
+    return query.isByTime() ? OUTPUT_BUCKET_NANOS : SUMMED_BUCKET_NANOS;
   }
 
   private static double estimateSeriesCount(Query query) {
@@ -51,7 +67,7 @@ final class QueryCost {
     if (query.view().timeDimensionIndex() < 0) {
       return SERIES_NANOS;
     }
-    double bucketNanos = query.isByTime() ? OUTPUT_BUCKET_NANOS : SUMMED_BUCKET_NANOS;
+    double bucketNanos = getBucketNanos(query);
     TimeRanges ranges = query.timeRanges();
     double nanos = 0;
     for (int i = 0; i < ranges.size(); i++) {

@@ -7,15 +7,28 @@ import io.snaproll.rollup.SeriesPruner;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
+import io.snaproll.runtime.WorkLimits;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Runs one query on local shards, in the calling thread and without blocking. */
 final class QueryExecutor {
+  private static final long MIN_STREAMED_CELL_COUNT = 250_000;
+
+  /** The series that are read between two checks of the limits. */
+  private static final int SERIES_BATCH_SIZE = 1_024;
+
+  /** Removed rows may leave this much memory reserved, beyond a multiple of what remains. */
+  private static final long MAX_UNUSED_BYTES = 256 * 1024;
+
+  private static final long MAX_BYTES_PER_KEPT_ROW = 1_024;
+
   private final Query query;
+  private final WorkLimits limits;
   private final SeriesFilter filter;
   private final Rows rows;
   private final boolean seriesLocal;
@@ -23,7 +36,8 @@ final class QueryExecutor {
   /** The row that a later row must precede to be within the limit, or -1. */
   private int cutoffRow = -1;
 
-  QueryExecutor(Query query, SeriesFilter filter, Rows rows) {
+  QueryExecutor(Query query, SeriesFilter filter, Rows rows, WorkLimits limits) {
+    this.limits = limits;
     this.query = query;
     this.filter = filter;
     this.rows = rows;
@@ -33,17 +47,17 @@ final class QueryExecutor {
   /**
    * Returns the part of the result that {@code shards} hold.
    *
-   * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId} /** Returns
-   *     the part of the result that {@code shards} hold.
    * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId}
    */
-  static PartialResult execute(Query query, List<Shard> shards, long snapshotId) {
-    return execute(query, shards, snapshotId, Rows.computeMaxRowCount(query) / 4);
+  static PartialResult execute(
+      Query query, List<Shard> shards, long snapshotId, WorkLimits limits) {
+    return execute(query, shards, snapshotId, limits, MIN_STREAMED_CELL_COUNT);
   }
 
   /** An export of at least {@code minStreamedCount} cells becomes a {@link RowStream} if it can. */
   static PartialResult execute(
-      Query query, List<Shard> shards, long snapshotId, long minStreamedCount) {
+      Query query, List<Shard> shards, long snapshotId, WorkLimits limits, long minStreamedCount) {
+    limits.checkActive();
     SeriesFilter filter = query.createSeriesFilter();
     TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
     if (RowStream.canStream(query)
@@ -52,9 +66,12 @@ final class QueryExecutor {
                 query.limit(),
                 Arrays.stream(readers).mapToLong(TableReader::estimateCellCount).sum())
             >= minStreamedCount) {
-      return new PartialResult(new RowStream(query, filter, readers));
+      RowStream stream = RowStream.tryOpen(query, filter, readers, limits);
+      if (stream != null) {
+        return new PartialResult(stream);
+      }
     }
-    QueryExecutor executor = new QueryExecutor(query, filter, new Rows(query));
+    QueryExecutor executor = new QueryExecutor(query, filter, new Rows(query, limits), limits);
     executor.readShards(readers);
     return new PartialResult(executor.rows);
   }
@@ -152,13 +169,14 @@ final class QueryExecutor {
 
   /** Adds the rows that {@code series} alone make up, and drops rows that are beyond the limit. */
   private void addCompleteRows(TableReader reader, int[] series) {
+    limits.checkActive();
     if (series.length == 0) {
       return;
     }
     int firstRow = rows.size();
     addRows(reader, series);
     if (cutoffRow >= 0) {
-      rows.retainRows(firstRow, row -> query.order().compare(rows, row, cutoffRow) < 0);
+      rows.retainRows(firstRow, row -> query.order().compare(rows, row, rows, cutoffRow) < 0);
     }
     if (rows.size() - rows.size() / 4 > query.limit()) {
       applyLimit();
@@ -166,27 +184,43 @@ final class QueryExecutor {
   }
 
   private void applyLimit() {
-    int[] order = query.order().sort(rows, query.limit());
+    int[] order = query.order().sort(rows, query.limit(), limits);
     BitSet keptRows = new BitSet(rows.size());
     for (int row : order) {
       keptRows.set(row);
     }
     rows.retainRows(0, keptRows::get);
     cutoffRow = order.length == 0 ? -1 : keptRows.get(0, order[order.length - 1]).cardinality();
+    if (rows.sizeBytes() > MAX_UNUSED_BYTES + rows.size() * MAX_BYTES_PER_KEPT_ROW) {
+      rows.compact();
+    }
   }
 
   /** Adds the rows of {@code series} that exist, apart from the rows that are already there. */
   void addRows(TableReader reader, int[] series) {
     int firstRow = rows.size();
     if (seriesLocal && !query.isByTime()) {
-      addTotalRows(reader, series);
+      forEachBatch(reader, series, batch -> addTotalRows(reader, batch));
     } else if (seriesLocal && reader.hasOneTermPerCell()) {
-      addCellRows(reader, series);
+      forEachBatch(reader, series, batch -> addCellRows(reader, batch));
       return;
     } else {
       aggregateSeries(reader, series, new Aggregator(rows, seriesLocal));
     }
     rows.retainRows(firstRow, rows::hasLiveRows);
+  }
+
+  /** Passes those of {@code series} that are in the query's partition. */
+  private void forEachBatch(TableReader reader, int[] series, Consumer<int[]> action) {
+    for (int start = 0; start < series.length; start += SERIES_BATCH_SIZE) {
+      limits.checkActive();
+      int[] batch =
+          Arrays.copyOfRange(series, start, Math.min(series.length, start + SERIES_BATCH_SIZE));
+      action.accept(
+          query.partition().isWhole()
+              ? batch
+              : query.partition().filterSeries(reader, batch, query.keyDimensions()));
+    }
   }
 
   /** Adds one row for each series. */
@@ -218,6 +252,10 @@ final class QueryExecutor {
   }
 
   private void aggregateSeries(TableReader reader, int[] series, Aggregator aggregator) {
+    forEachBatch(reader, series, batch -> aggregateBatch(reader, batch, aggregator));
+  }
+
+  private void aggregateBatch(TableReader reader, int[] series, Aggregator aggregator) {
     int[] keyIndexes = findKeys(reader, series, aggregator);
     boolean byTime = query.isByTime();
 

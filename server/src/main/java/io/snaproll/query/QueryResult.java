@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.WorkLimits;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -27,12 +28,12 @@ public final class QueryResult {
   private final int rowCount;
   private final @Nullable Rows rows;
   private final int[] order;
-  private final @Nullable RowStream stream;
+  private final @Nullable RowSource stream;
   private JsonWriter.@Nullable BufferedJson bufferedJson;
   private volatile byte @Nullable [] retainedJson;
 
   private QueryResult(
-      Query query, int rowCount, @Nullable Rows rows, int[] order, @Nullable RowStream stream) {
+      Query query, int rowCount, @Nullable Rows rows, int[] order, @Nullable RowSource stream) {
     this.query = query;
     this.rowCount = rowCount;
     this.rows = rows;
@@ -44,6 +45,10 @@ public final class QueryResult {
     QueryResult result = new QueryResult(query, rowCount, null, IntArrays.EMPTY_ARRAY, null);
     result.bufferedJson = json;
     return result;
+  }
+
+  static QueryResult ofSource(Query query, RowSource source) {
+    return new QueryResult(query, 0, null, IntArrays.EMPTY_ARRAY, source);
   }
 
   static QueryResult ofOrderedRows(Query query, Rows rows) {
@@ -59,23 +64,26 @@ public final class QueryResult {
    *
    * @throws RequestException if the format is JSON and the result has too many rows for it
    */
-  public static QueryResult merge(Query query, List<PartialResult> partials) {
+  public static QueryResult merge(Query query, List<PartialResult> partials, WorkLimits limits) {
     RowStream stream = partials.size() == 1 ? partials.getFirst().stream() : null;
     if (stream != null) {
-      return new QueryResult(query, stream.partCount(), null, IntArrays.EMPTY_ARRAY, stream);
+      return ofSource(query, stream);
     }
-    Rows rows = partials.size() == 1 ? partials.getFirst().readRows() : combine(query, partials);
+    Rows rows =
+        partials.size() == 1
+            ? partials.getFirst().readRows(limits)
+            : combine(query, partials, limits);
     if (exceedsJsonLimit(query, rows.size())) {
       throw new RequestException(
           ErrorCode.UNPROCESSABLE,
           "the result has more than %d rows; use format=csv, a limit or a narrower filter"
               .formatted(MAX_JSON_ROW_COUNT));
     }
-    int[] order = query.order().sort(rows, query.limit());
+    int[] order = query.order().sort(rows, query.limit(), limits);
     return new QueryResult(query, order.length, rows, order, null);
   }
 
-  /** Returns the number of rows, or of the parts of a streamed export, that are in memory. */
+  /** Returns the number of rows that are in memory. */
   public int rowCount() {
     return rowCount;
   }
@@ -83,6 +91,10 @@ public final class QueryResult {
   /** Returns the values of a query that came from {@link Query#keepRows}. */
   public ResultRows getRows() {
     return new ResultRows(query, Objects.requireNonNull(rows), order);
+  }
+
+  RowSource.Batch toBatch() {
+    return new RowSource.Batch(Objects.requireNonNull(rows), order);
   }
 
   /** Writes {@code "columns":[...],"rows":[...]}, without enclosing braces. */
@@ -148,21 +160,25 @@ public final class QueryResult {
   /** Returns a writer that is positioned before the header row, for a query with format=csv. */
   public CsvWriter createCsvWriter() {
     return new CsvWriter(
-        query, stream == null ? Objects.requireNonNull(rows) : new Rows(query), order, stream);
+        query,
+        stream == null ? Objects.requireNonNull(rows) : new Rows(query, WorkLimits.NONE),
+        order,
+        stream);
   }
 
   static boolean exceedsJsonLimit(Query query, int rowCount) {
     return !query.options().csv() && Math.min(rowCount, query.limit()) > MAX_JSON_ROW_COUNT;
   }
 
-  private static Rows combine(Query query, List<PartialResult> partials) {
-    Rows target = new Rows(query);
+  private static Rows combine(Query query, List<PartialResult> partials, WorkLimits limits) {
+    Rows target = new Rows(query, limits);
     boolean disjoint = query.hasShardLocalRows();
     Aggregator aggregator = new Aggregator(target, disjoint);
     for (PartialResult partial : partials) {
-      Rows source = partial.readRows();
+      Rows source = partial.readRows(limits);
       int[] keyIndexes = findKeys(source, aggregator);
       for (int row = 0; row < source.size(); row++) {
+        limits.checkActivePeriodically();
         int keyIndex = keyIndexes[source.getKeyIndex(row)];
         long time = source.getTime(row);
         int targetRow =

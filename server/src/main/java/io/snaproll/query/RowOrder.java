@@ -3,6 +3,7 @@ package io.snaproll.query;
 import com.google.common.math.LongMath;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.ResultColumn.Kind;
+import io.snaproll.runtime.WorkLimits;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
@@ -75,23 +76,28 @@ final class RowOrder {
   }
 
   /** Returns the indexes of the first {@code limit} rows, in order. */
-  int[] sort(Rows rows, long limit) {
-    int[] indexes = hasMeasure || rows.size() < 2 ? null : sortByRanks(rows);
+  int[] sort(Rows rows, long limit, WorkLimits limits) {
+    int[] indexes = hasMeasure || rows.size() < 2 ? null : sortByRanks(rows, limits);
     if (indexes == null) {
       indexes = new int[rows.size()];
       Arrays.setAll(indexes, i -> i);
-      IntArrays.mergeSort(indexes, (left, right) -> compare(rows, left, right));
+      IntArrays.mergeSort(
+          indexes,
+          (left, right) -> {
+            limits.checkActivePeriodically();
+            return compare(rows, left, rows, right);
+          });
     }
     return limit < indexes.length ? Arrays.copyOf(indexes, (int) limit) : indexes;
   }
 
-  int compare(Rows rows, int left, int right) {
+  int compare(Rows rows, int left, Rows rightRows, int right) {
     for (Key key : keys) {
       boolean leftNull = rows.isNull(left, key.column);
-      if (leftNull != rows.isNull(right, key.column)) {
+      if (leftNull != rightRows.isNull(right, key.column)) {
         return leftNull ? 1 : -1;
       }
-      int order = leftNull ? 0 : compareValues(rows, left, right, key.column);
+      int order = leftNull ? 0 : compareValues(rows, left, rightRows, right, key.column);
       if (order != 0) {
         return key.descending ? -Integer.signum(order) : order;
       }
@@ -103,7 +109,7 @@ final class RowOrder {
    * Compares only the keys, which many rows share. Returns null if the times are too far apart for
    * a {@link RadixSorter}.
    */
-  private int @Nullable [] sortByRanks(Rows rows) {
+  private int @Nullable [] sortByRanks(Rows rows, WorkLimits limits) {
     long minTime = Long.MAX_VALUE;
     long maxTime = Long.MIN_VALUE;
     for (int row = 0; row < rows.size(); row++) {
@@ -115,7 +121,7 @@ final class RowOrder {
       return null;
     }
     RadixSorter sorter = new RadixSorter(rows.size());
-    addKeyRanks(rows, timePosition, keysWithoutTime.length, sorter);
+    addKeyRanks(rows, timePosition, keysWithoutTime.length, sorter, limits);
     if (timeSpan > 0) {
       boolean descending = keys[timePosition].descending;
       sorter.startDigit((int) timeSpan + 1);
@@ -124,12 +130,12 @@ final class RowOrder {
             row, (int) (descending ? maxTime - rows.getTime(row) : rows.getTime(row) - minTime));
       }
     }
-    addKeyRanks(rows, 0, timePosition, sorter);
+    addKeyRanks(rows, 0, timePosition, sorter, limits);
     return sorter.sortRows();
   }
 
   /** Adds the ranks by {@code keysWithoutTime} from index {@code from} up to {@code to}. */
-  private void addKeyRanks(Rows rows, int from, int to, RadixSorter sorter) {
+  private void addKeyRanks(Rows rows, int from, int to, RadixSorter sorter, WorkLimits limits) {
     if (from == to) {
       return;
     }
@@ -143,7 +149,10 @@ final class RowOrder {
       }
     }
     IntComparator comparator =
-        (left, right) -> compareKeys(rows.keyValues(), from, to, left, right);
+        (left, right) -> {
+          limits.checkActivePeriodically();
+          return compareKeys(rows.keyValues(), from, to, left, right);
+        };
     IntArrays.mergeSort(keyIndexes, 0, count, comparator);
     int rank = 0;
     for (int i = 0; i < count; i++) {
@@ -170,17 +179,20 @@ final class RowOrder {
     return 0;
   }
 
-  private static int compareValues(Rows rows, int left, int right, ResultColumn column) {
+  private static int compareValues(
+      Rows rows, int left, Rows rightRows, int right, ResultColumn column) {
     return switch (column.kind()) {
       case KEY -> {
         DimensionValue leftValue = rows.getValue(left, column);
-        yield leftValue.compareTo(rows.getValue(right, column));
+        yield leftValue.compareTo(rightRows.getValue(right, column));
       }
-      case TIME -> Long.compare(rows.getTime(left), rows.getTime(right));
+      case TIME -> Long.compare(rows.getTime(left), rightRows.getTime(right));
       case MEASURE ->
           rows.sums()
               .compare(
-                  rows.getSumIndex(left, column.index()), rows.getSumIndex(right, column.index()));
+                  rows.getSumIndex(left, column.index()),
+                  rightRows.sums(),
+                  rightRows.getSumIndex(right, column.index()));
     };
   }
 }

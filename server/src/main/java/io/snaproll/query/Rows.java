@@ -6,6 +6,8 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.rollup.TableReader;
+import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.ColumnType;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
@@ -14,13 +16,26 @@ import java.util.function.IntPredicate;
 
 /**
  * Result rows in primitive arrays. A row is a key index, a time and its sums. A key is a tuple of
- * dimension values that all rows of a series share, so there is no object for each row. One thread
- * fills the rows; after safe publication any number may read them.
+ * dimension values that all rows of a series share, so there is no object for each row. Their
+ * memory is reserved as they grow. One thread fills the rows; after safe publication any number may
+ * read them.
  */
 final class Rows implements RowSink {
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final int RESERVATION_STEP_BYTES = 8 * 1024;
+
+  /** A row's key index and time, and its share of the arrays of a sort. */
+  private static final int ROW_OVERHEAD_BYTES = 28;
+
+  private static final int KEY_VALUE_BYTES = 32;
+  private static final long MAX_EXPORT_PARTITION_BYTES = 96 << 20;
+
+  /**
+   * A partition is in memory as encoded parts, as decoded parts and merged, beside other exports.
+   */
+  private static final int EXPORT_PARTITION_DIVISOR = 6;
 
   private final Query query;
+  private final WorkLimits limits;
   private final int keyWidth;
   private final int accumulatorCount;
   private final long bucketWidth;
@@ -30,8 +45,11 @@ final class Rows implements RowSink {
   private int[] keyIndexes;
   private long[] times;
   private int size;
+  private long sizeBytes;
+  private long reservedBytes;
 
-  Rows(Query query) {
+  Rows(Query query, WorkLimits limits) {
+    this.limits = limits;
     this.query = query;
     keyWidth = query.keyDimensions().length;
     accumulatorCount = query.view().accumulatorCount();
@@ -42,21 +60,83 @@ final class Rows implements RowSink {
     sums = new Sums();
   }
 
-  /** Returns the number of rows that take half the heap while their arrays grow. */
-  static int computeMaxRowCount(Query query) {
-    int width = query.view().accumulatorCount();
-    long rowBytes = (width + 3L) * Long.BYTES;
-    return (int) Math.min(MAX_HEAP_BYTES / 4 / rowBytes, Integer.MAX_VALUE / 2 / width);
+  /**
+   * Accounts for memory that these rows, or an index of them, are about to take.
+   *
+   * @throws RequestException UNPROCESSABLE if an export should be divided by its keys
+   */
+  void addSizeBytes(long byteCount) {
+    sizeBytes += byteCount;
+    if (sizeBytes - reservedBytes < RESERVATION_STEP_BYTES) {
+      return;
+    }
+    if (query.options().csv()
+        && keyCount > 1
+        && sizeBytes
+            > Math.min(
+                MAX_EXPORT_PARTITION_BYTES, limits.getMaxBytes() / EXPORT_PARTITION_DIVISOR)) {
+      throw new RequestException(
+          ErrorCode.UNPROCESSABLE, "a partition of the export has " + sizeBytes + " bytes");
+    }
+    limits.reserve(sizeBytes - reservedBytes);
+    reservedBytes = sizeBytes;
   }
 
-  static RequestException refuseRowCount(Query query, int maxRowCount) {
-    return new RequestException(
-        ErrorCode.UNPROCESSABLE,
-        ("the query needs more than %d rows in memory; narrow its filters, or use format=csv"
-                + " and an order that starts with %s on a node that has every shard")
-            .formatted(
-                maxRowCount,
-                query.view().dimensions().get(query.view().shardDimensionIndex()).name()));
+  long sizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Ends the reservation of rows that are dropped before their request ends. */
+  void releaseMemory() {
+    limits.release(reservedBytes);
+    reservedBytes = 0;
+    sizeBytes = 0;
+  }
+
+  /** Drops the keys and the capacity that removed rows have left. Row indexes do not change. */
+  void compact() {
+    Rows copy = new Rows(query, limits);
+    copy.reserve(size);
+    for (int row = 0; row < size; row++) {
+      copy.copyRow(this, row);
+    }
+    releaseMemory();
+    sums.resize(size * accumulatorCount);
+    keyValues = copy.keyValues;
+    keyCount = copy.keyCount;
+    keyIndexes = copy.keyIndexes;
+    times = copy.times;
+    sizeBytes = copy.sizeBytes;
+    reservedBytes = copy.reservedBytes;
+  }
+
+  /** Appends a row of {@code source}, which shares its key with the last row if they are equal. */
+  void copyRow(Rows source, int row) {
+    int start = source.keyIndexes[row] * keyWidth;
+    int end = keyCount * keyWidth;
+    if (keyCount == 0
+        || !Arrays.equals(
+            source.keyValues, start, start + keyWidth, keyValues, end - keyWidth, end)) {
+      addKey(Arrays.copyOfRange(source.keyValues, start, start + keyWidth));
+    }
+    appendRow(
+        query.shape().layout(),
+        keyCount - 1,
+        source.times[row],
+        source.sums,
+        source.getSumIndex(row, 0));
+  }
+
+  private void addKeyBytes(int firstKeyIndex) {
+    long byteCount = (long) (keyCount - firstKeyIndex) * keyWidth * KEY_VALUE_BYTES;
+    ColumnType[] types = query.shape().layout().keyTypes();
+    for (int position = 0; position < keyWidth; position++) {
+      for (int key = firstKeyIndex; types[position].isVarchar() && key < keyCount; key++) {
+        DimensionValue value = getKeyValue(key, position);
+        byteCount += value.isNull() ? 0 : value.text().length;
+      }
+    }
+    addSizeBytes(byteCount);
   }
 
   int size() {
@@ -92,7 +172,9 @@ final class Rows implements RowSink {
     for (int i = 0; i < keyWidth; i++) {
       keyValues[offset + i] = key[i];
     }
-    return keyCount++;
+    int keyIndex = keyCount++;
+    addKeyBytes(keyIndex);
+    return keyIndex;
   }
 
   /** Adds the key of each of {@code series}, in order, and returns the index of the first. */
@@ -104,6 +186,7 @@ final class Rows implements RowSink {
       reader.copyValues(
           query.keyDimensions()[i], series, keyValues, firstKeyIndex * keyWidth + i, keyWidth);
     }
+    addKeyBytes(firstKeyIndex);
     return firstKeyIndex;
   }
 
@@ -155,12 +238,14 @@ final class Rows implements RowSink {
   /** Ensures the capacity for {@code rowCount} more rows. */
   void reserve(int rowCount) {
     if (times.length - size < rowCount) {
-      int maxRowCount = computeMaxRowCount(query);
-      if (rowCount > maxRowCount - size) {
-        throw refuseRowCount(query, maxRowCount);
+      int capacity = size + Math.max(rowCount, size < 1 << 16 ? size : size / 2);
+      if ((long) capacity * accumulatorCount > Integer.MAX_VALUE / 2) {
+        throw new RequestException(
+            ErrorCode.UNPROCESSABLE,
+            "the query needs more than " + size + " rows in memory; use format=csv");
       }
-      int capacity =
-          Math.min(maxRowCount, size + Math.max(rowCount, size < 1 << 20 ? size : size / 2));
+      addSizeBytes(
+          (capacity - times.length) * ((long) accumulatorCount * Long.BYTES + ROW_OVERHEAD_BYTES));
       sums.resize(Math.multiplyExact(capacity, accumulatorCount));
       keyIndexes = Arrays.copyOf(keyIndexes, capacity);
       times = Arrays.copyOf(times, capacity);

@@ -1,6 +1,7 @@
 package io.snaproll.query;
 
 import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,10 +19,10 @@ public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTot
    *
    * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId}
    */
-  public PartialResult execute(Query query, long snapshotId) {
+  public PartialResult execute(Query query, long snapshotId, WorkLimits limits) {
     Shard totals = findCombinedTotals(query, snapshotId);
     if (totals != null) {
-      return QueryExecutor.execute(query, List.of(totals), snapshotId);
+      return QueryExecutor.execute(query, List.of(totals), snapshotId, limits);
     }
     List<Shard> shards = new ArrayList<>();
     BitSet ids = query.shardIds(shardsById.length);
@@ -31,7 +32,7 @@ public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTot
         shards.add(shard);
       }
     }
-    return QueryExecutor.execute(query, shards, snapshotId);
+    return QueryExecutor.execute(query, shards, snapshotId, limits);
   }
 
   /** Returns the combined totals if they alone answer {@code query} at a snapshot, or null. */

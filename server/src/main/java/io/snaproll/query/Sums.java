@@ -103,9 +103,9 @@ final class Sums {
     }
   }
 
-  int compare(int left, int right) {
-    int order = Long.compare(getCarry(left), getCarry(right));
-    return order != 0 ? order : Long.compare(values[left], values[right]);
+  int compare(int index, Sums other, int otherIndex) {
+    int order = Long.compare(getCarry(index), other.getCarry(otherIndex));
+    return order != 0 ? order : Long.compare(values[index], other.values[otherIndex]);
   }
 
   void copy(int sourceIndex, int targetIndex, int count) {

@@ -84,6 +84,15 @@ public final class TableReader {
     return catalog.retainMatches(series, filter.filters(), dimension);
   }
 
+  /** Counts the time buckets within the time ranges for which the table has a page. */
+  public long countTimeBuckets() {
+    long count = 0;
+    for (Slice slice : slices) {
+      count += slice.toSlot() - slice.fromSlot();
+    }
+    return count;
+  }
+
   /** Estimates the cells of all series within the time ranges. */
   public long estimateCellCount() {
     long count = 0;

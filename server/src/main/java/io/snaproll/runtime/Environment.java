@@ -1,5 +1,6 @@
 package io.snaproll.runtime;
 
+import java.nio.file.Path;
 import java.util.concurrent.Executor;
 
 /**
@@ -15,6 +16,16 @@ public interface Environment {
 
   /** Returns a monotonic time, comparable only within this process. */
   long monotonicMillis();
+
+  /** Returns the processor time that the calling thread has used. */
+  default long threadCpuMillis() {
+    return monotonicMillis();
+  }
+
+  /** Returns a local directory for files that do not outlive the process. */
+  default Path temporaryDirectory() {
+    return Path.of(System.getProperty("java.io.tmpdir"));
+  }
 
   long nextRandomLong();
 

@@ -53,6 +53,13 @@ public final class FairExecutor {
     this.threadCount = threadCount;
   }
 
+  /** Creates an executor whose threads yield the processors to tiles and commits. */
+  public static FairExecutor createInBackground(
+      Environment environment, String name, int threadCount) {
+    return new FairExecutor(
+        environment, environment.createBackgroundExecutor(name, threadCount), threadCount);
+  }
+
   /** The result fails as soon as {@code context} ends, or with OVERLOADED if the queue is full. */
   public <T> CompletableFuture<T> submit(RequestContext context, Supplier<T> work) {
     Task<T> task = new Task<>(context, work);

@@ -108,8 +108,8 @@ public final class MemoryAccount {
     /**
      * Adds {@code byteCount}.
      *
-     * @throws RequestException TOO_LARGE if even an idle node could not grant the total, or else
-     *     OVERLOADED if it is not available now
+     * @throws RequestException TOO_LARGE (for a query, UNPROCESSABLE) if even an idle node could
+     *     not grant the total, or else OVERLOADED if it is not available now
      */
     public void reserve(long byteCount) {
       if (tryReserve(byteCount)) {
@@ -119,9 +119,11 @@ public final class MemoryAccount {
       long maxBytes = getMaxSizeBytes();
       throw neededBytes > maxBytes
           ? new RequestException(
-              ErrorCode.TOO_LARGE,
+              pool == MemoryPool.WRITES || pool == MemoryPool.REQUESTS
+                  ? ErrorCode.TOO_LARGE
+                  : ErrorCode.UNPROCESSABLE,
               ("the request needs more than the %d bytes of memory that this node can give one"
-                      + " caller; split it, or raise -Xmx")
+                      + " caller; split or narrow it, or raise -Xmx")
                   .formatted(maxBytes))
           : new RequestException(
               ErrorCode.OVERLOADED,

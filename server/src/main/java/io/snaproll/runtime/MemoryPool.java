@@ -7,8 +7,12 @@ public enum MemoryPool {
   /** The shards that a node serves. */
   ROLLUPS(0, 1, Double.POSITIVE_INFINITY),
 
-  /** The bodies and parsed rows of event requests, until they are committed. */
-  WRITES(1.0 / 8, 1.0 / 2, 7),
+  /**
+   * The bodies and parsed rows of event requests, until they are committed. Its limit keeps one
+   * request's rows within an eighth of the heap, because merging them takes several times their
+   * size.
+   */
+  WRITES(1.0 / 8, 2.0 / 7, 7),
 
   /** The input of other requests, while it arrives and until it is answered. */
   REQUESTS(1.0 / 64, 1.0 / 16, 1),

@@ -160,8 +160,9 @@ public final class RequestContext implements WorkLimits, AutoCloseable {
     listeners.forEach(listener -> listener.accept(cause));
   }
 
-  public boolean isCancelled() {
-    return cancelCause != null;
+  /** Returns whether {@code refusal} says only that its context was closed. */
+  public static boolean isCancellation(RequestException refusal) {
+    return CLOSED.equals(refusal);
   }
 
   @Override

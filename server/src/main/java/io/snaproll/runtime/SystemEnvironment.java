@@ -1,5 +1,7 @@
 package io.snaproll.runtime;
 
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -13,6 +15,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The real clocks and daemon threads of a process. */
 public final class SystemEnvironment implements Environment, AutoCloseable {
@@ -21,10 +24,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final Consumer<Throwable> failureHandler;
   private final ScheduledExecutorService timer;
+  private final @Nullable Path temporaryDirectory;
   private volatile boolean closed;
 
   /** Creates an environment that passes any exception of a task to {@code failureHandler}. */
   public SystemEnvironment(Consumer<Throwable> failureHandler) {
+    this(failureHandler, null);
+  }
+
+  public SystemEnvironment(Consumer<Throwable> failureHandler, @Nullable Path temporaryDirectory) {
+    this.temporaryDirectory = temporaryDirectory;
     this.failureHandler = failureHandler;
     timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
     executors.add(timer);
@@ -38,6 +47,16 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   @Override
   public long monotonicMillis() {
     return (System.nanoTime() - startNanos) / 1_000_000;
+  }
+
+  @Override
+  public long threadCpuMillis() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000_000;
+  }
+
+  @Override
+  public Path temporaryDirectory() {
+    return temporaryDirectory == null ? Environment.super.temporaryDirectory() : temporaryDirectory;
   }
 
   @Override

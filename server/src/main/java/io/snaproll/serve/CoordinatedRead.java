@@ -10,6 +10,8 @@ import io.snaproll.query.PartialResult;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.serve.SnapshotSelector.Selection;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,15 +22,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * One request's fan-out. An attempt reads every needed shard once, at one snapshot, with one
  * request per node; only the parts of a single attempt are ever merged. If a node is slow or
- * refuses, another attempt goes to other replicas, and the first complete one is the answer. State
- * belongs to the caller's single-threaded executor.
+ * refuses, another attempt goes to other replicas, and the first complete one is the answer; the
+ * others are cancelled. State belongs to the caller's single-threaded executor.
  */
 final class CoordinatedRead {
   private static final long REFUSAL_TIMEOUT_MILLIS = 900;
@@ -36,19 +37,21 @@ final class CoordinatedRead {
   private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
   private static final long POINT_HEDGE_DELAY_MILLIS = 20;
   private static final long SCAN_HEDGE_DELAY_MILLIS = 80;
-  private static final long MAX_INLINE_MERGE_ROW_COUNT = 500;
+  private static final long MAX_INLINE_MERGE_ROW_COUNT = 2_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 50;
 
   /** What all reads of a node share. */
   record Context(
       Cluster cluster, LocalReader localReader, RemoteReads remoteReads, ScanPool scanPool) {}
 
-  /** Its parts are suppliers, so that a remote part is decoded where the results are merged. */
+  /** One node's results. Those of another node are decoded where they are merged. */
+  private record Part(long rowCount, Function<WorkLimits, List<PartialResult>> decoder) {}
+
   private record Attempt(
       Selection selection,
       Map<Member, BitSet> route,
-      Map<Member, Supplier<List<PartialResult>>> parts,
-      AtomicLong remoteRowCount) {
+      Map<Member, Part> parts,
+      RequestContext context) {
     List<Member> listPendingMembers() {
       return route.keySet().stream().filter(member -> !parts.containsKey(member)).toList();
     }
@@ -65,16 +68,23 @@ final class CoordinatedRead {
   private final long startMillis;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Set<Member> avoidedMembers = new HashSet<>();
-  private final List<CompletableFuture<List<byte[]>>> remoteRequests = new ArrayList<>();
+  private final RequestContext readContext;
+  private final List<RequestContext> attemptContexts = new ArrayList<>();
   private final CompletableFuture<Answer> answer = new CompletableFuture<>();
   private RequestException lastRefusal =
       RequestException.unavailable("no replica reached the requested snapshot in time");
   private boolean syncRequested;
   private boolean synced;
-  private boolean finished;
+  private boolean merging;
 
   CoordinatedRead(
-      Context context, List<Query> queries, ReadOptions options, Executor executor, int rotation) {
+      Context context,
+      List<Query> queries,
+      ReadOptions options,
+      Executor executor,
+      RequestContext requestContext,
+      int rotation) {
+    readContext = requestContext.createChild();
 
     this.context = context;
 
@@ -87,27 +97,49 @@ final class CoordinatedRead {
     queries.forEach(query -> shardIds.or(query.shardIds(cluster.lake().config().shardCount())));
   }
 
+  /** Gives the work under {@code context} the time limit of a read with {@code options}. */
+  static void setTimeout(RequestContext context, ReadOptions options) {
+    context.setTimeout(
+        getTimeoutMillis(options),
+        () -> {
+          throw refuseTimeout(options);
+        });
+  }
+
+  private static long getTimeoutMillis(ReadOptions options) {
+    return options.csv() ? EXPORT_TIMEOUT_MILLIS : EXECUTION_TIMEOUT_MILLIS;
+  }
+
+  private static RequestException refuseTimeout(ReadOptions options) {
+    return RequestException.unavailable(
+        "the read took more than %d ms; narrow its filters, split the page or retry"
+            .formatted(getTimeoutMillis(options)));
+  }
+
   CompletableFuture<Answer> start() {
+    setTimeout(readContext, options);
+    readContext.addCancelListener(answer::completeExceptionally);
     step();
     return answer;
   }
 
   /** Starts, hedges or gives up, and runs again until the read has finished. */
   private void step() {
-    if (finished) {
+    if (isFinished()) {
       return;
     }
     long elapsedMillis = cluster.environment().monotonicMillis() - startMillis;
     if (elapsedMillis >= REFUSAL_TIMEOUT_MILLIS) {
-      long timeoutMillis = options.csv() ? EXPORT_TIMEOUT_MILLIS : EXECUTION_TIMEOUT_MILLIS;
-      if (elapsedMillis >= timeoutMillis || !isExecuting()) {
+      if (!isExecuting()) {
         fail(lastRefusal);
+      } else if (elapsedMillis >= getTimeoutMillis(options)) {
+        fail(refuseTimeout(options));
       }
     } else {
       attempts.forEach(this::avoidSlowMembers);
       tryStartAttempt();
     }
-    if (!finished) {
+    if (!isFinished()) {
       long delayMillis =
           attempts.isEmpty()
               ? Math.clamp(elapsedMillis / 2, 1, MAX_RETRY_DELAY_MILLIS)
@@ -163,7 +195,9 @@ final class CoordinatedRead {
     if (route == null) {
       lastRefusal = RequestException.unavailable("a shard that the query needs has no replica");
     } else if (attempts.stream().noneMatch(attempt -> attempt.route().equals(route))) {
-      Attempt attempt = new Attempt(selection, route, new LinkedHashMap<>(), new AtomicLong());
+      Attempt attempt =
+          new Attempt(selection, route, new LinkedHashMap<>(), readContext.createChild());
+      attemptContexts.add(attempt.context());
       attempts.add(attempt);
       route.forEach((member, ids) -> readPart(attempt, member, ids));
       mergeIfComplete(attempt);
@@ -187,29 +221,34 @@ final class CoordinatedRead {
 
   private void onSynced(boolean succeeded) {
     synced = succeeded;
-    if (!finished && attempts.isEmpty()) {
+    if (!isFinished() && attempts.isEmpty()) {
       tryStartAttempt();
     }
   }
 
   private void readPart(Attempt attempt, Member member, BitSet ids) {
     long snapshotId = attempt.selection().snapshotId();
-    CompletableFuture<Supplier<List<PartialResult>>> part;
+    CompletableFuture<Part> part;
     if (member.equals(cluster.self())) {
       part =
           context
               .localReader()
-              .read(queries, ids, snapshotId, executor)
-              .thenApply(results -> () -> results);
+              .read(queries, ids, snapshotId, executor, attempt.context())
+              .thenApply(
+                  results ->
+                      new Part(
+                          results.stream().mapToLong(PartialResult::rowCount).sum(), _ -> results));
     } else {
-      var request = context.remoteReads().read(member, queries, ids, snapshotId);
-      remoteRequests.add(request);
-      part = request.thenApply(encoded -> admitRemotePart(attempt, encoded));
+      part =
+          context
+              .remoteReads()
+              .read(member, queries, ids, snapshotId, attempt.context())
+              .thenApply(encoded -> admitRemotePart(attempt, encoded));
     }
     var _ =
         part.whenCompleteAsync(
             (results, failure) -> {
-              if (finished) {
+              if (isFinished()) {
                 return;
               }
               if (failure == null) {
@@ -228,49 +267,48 @@ final class CoordinatedRead {
   }
 
   /** Refuses a part before the attempt's parts can fill the heap. Runs on any thread. */
-  private Supplier<List<PartialResult>> admitRemotePart(Attempt attempt, List<byte[]> encoded) {
-    for (int i = 0; i < encoded.size(); i++) {
-      long rowCount =
-          attempt.remoteRowCount().addAndGet(PartialResult.readRowCount(encoded.get(i)));
-      PartialResult.checkMergeable(queries.get(i), rowCount);
-    }
-    return () -> RemoteReads.decode(queries, encoded);
+  private Part admitRemotePart(Attempt attempt, List<byte[]> encoded) {
+    attempt.context().reserve(encoded.stream().mapToLong(bytes -> bytes.length).sum());
+    return new Part(
+        encoded.stream().mapToLong(PartialResult::readRowCount).sum(),
+        limits -> RemoteReads.decode(queries, encoded, limits));
   }
 
   private void mergeIfComplete(Attempt attempt) {
     if (attempt.parts().size() < attempt.route().size()) {
       return;
     }
-    finish();
+    merging = true;
+    attemptContexts.remove(attempt.context());
+    attemptContexts.forEach(RequestContext::close);
+    long rowCount = attempt.parts().values().stream().mapToLong(Part::rowCount).sum();
     var _ =
         context
             .scanPool()
-            .run(isLarge(attempt), () -> merge(attempt))
+            .run(
+                rowCount > MAX_INLINE_MERGE_ROW_COUNT,
+                readContext,
+                limits -> merge(attempt, limits))
             .whenComplete(
                 (merged, failure) -> {
                   if (failure == null) {
+                    readContext.clearTimeout();
                     answer.complete(merged);
                   } else {
-                    answer.completeExceptionally(failure);
+                    fail(RequestException.from(failure));
                   }
                 });
   }
 
-  /** The size of a remote part is not known before it is decoded. */
-  private boolean isLarge(Attempt attempt) {
-    if (!attempt.route().keySet().equals(Set.of(cluster.self()))) {
-      return ScanPool.isScan(queries);
-    }
-    List<PartialResult> results = requireNonNull(attempt.parts().get(cluster.self())).get();
-    return results.stream().mapToLong(PartialResult::rowCount).sum() > MAX_INLINE_MERGE_ROW_COUNT;
-  }
-
-  private Answer merge(Attempt attempt) {
-    List<List<PartialResult>> parts = attempt.parts().values().stream().map(Supplier::get).toList();
+  private Answer merge(Attempt attempt, WorkLimits limits) {
+    List<List<PartialResult>> parts =
+        attempt.parts().values().stream().map(part -> part.decoder().apply(limits)).toList();
     List<QueryResult> results =
         IntStream.range(0, queries.size())
             .mapToObj(
-                i -> QueryResult.merge(queries.get(i), parts.stream().map(p -> p.get(i)).toList()))
+                i ->
+                    QueryResult.merge(
+                        queries.get(i), parts.stream().map(p -> p.get(i)).toList(), limits))
             .toList();
     Selection selection = attempt.selection();
     long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, selection);
@@ -279,12 +317,10 @@ final class CoordinatedRead {
   }
 
   private void fail(RequestException refusal) {
-    finish();
-    answer.completeExceptionally(refusal);
+    readContext.cancel(refusal);
   }
 
-  private void finish() {
-    finished = true;
-    remoteRequests.forEach(request -> request.complete(List.of()));
+  private boolean isFinished() {
+    return merging || answer.isDone();
   }
 }

@@ -9,6 +9,8 @@ import io.snaproll.query.Query;
 import io.snaproll.query.ShardSet;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -48,9 +50,13 @@ final class LocalReader {
    * continues on {@code executor}; the future completes on any thread.
    */
   CompletableFuture<List<PartialResult>> read(
-      List<Query> queries, BitSet shardIds, long snapshotId, Executor executor) {
+      List<Query> queries,
+      BitSet shardIds,
+      long snapshotId,
+      Executor executor,
+      RequestContext context) {
     if (replicator.getServed().snapshotId() >= snapshotId) {
-      return readApplied(queries, shardIds, snapshotId);
+      return readApplied(queries, shardIds, snapshotId, context);
     }
     CompletableFuture<Boolean> woken = new CompletableFuture<>();
     long deadlineMillis = cluster.environment().monotonicMillis() + MAX_WAIT_MILLIS;
@@ -60,7 +66,7 @@ final class LocalReader {
       return CompletableFuture.failedFuture(
           new RequestException(ErrorCode.OVERLOADED, "too many queries wait for a snapshot"));
     }
-    return woken.thenCompose(_ -> readApplied(queries, shardIds, snapshotId));
+    return woken.thenCompose(_ -> readApplied(queries, shardIds, snapshotId, context));
   }
 
   /** Returns whether a read would need neither a newer snapshot nor the lake. */
@@ -74,7 +80,7 @@ final class LocalReader {
   }
 
   private CompletableFuture<List<PartialResult>> readApplied(
-      List<Query> queries, BitSet shardIds, long snapshotId) {
+      List<Query> queries, BitSet shardIds, long snapshotId, RequestContext context) {
     ServedShards served = replicator.getServed();
     List<Shard> shards = served.findAppliedShards(shardIds, snapshotId);
     if (shards == null) {
@@ -84,7 +90,8 @@ final class LocalReader {
       ShardSet selected = served.toShardSet(shards);
       return scanPool.run(
           !served.isRecent(snapshotId) || isScan(queries, selected, snapshotId),
-          () -> execute(queries, selected, snapshotId));
+          context,
+          limits -> execute(queries, selected, snapshotId, limits));
     }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
     for (Shard shard : shards) {
@@ -106,7 +113,9 @@ final class LocalReader {
                 loaded.add(shard);
               }
               return scanPool.run(
-                  true, () -> execute(queries, served.toShardSet(loaded), snapshotId));
+                  true,
+                  context,
+                  limits -> execute(queries, served.toShardSet(loaded), snapshotId, limits));
             });
   }
 
@@ -119,13 +128,14 @@ final class LocalReader {
     }
   }
 
-  private List<PartialResult> execute(List<Query> queries, ShardSet shards, long snapshotId) {
+  private List<PartialResult> execute(
+      List<Query> queries, ShardSet shards, long snapshotId, WorkLimits limits) {
     List<PartialResult> results = new ArrayList<>(queries.size());
 
     long rowCount = 0;
     try {
       for (Query query : queries) {
-        results.add(shards.execute(query, snapshotId));
+        results.add(shards.execute(query, snapshotId, limits));
         rowCount += results.getLast().rowCount();
         if (queries.size() > 1 && rowCount > MAX_PAGE_ROW_COUNT) {
           throw new RequestException(

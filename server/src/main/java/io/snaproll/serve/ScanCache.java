@@ -6,6 +6,7 @@ import io.snaproll.common.RequestException;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
+import io.snaproll.runtime.RequestContext;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,13 +77,17 @@ final class ScanCache {
 
   /**
    * A 404, a 410 or a 503 may be about the tag, the moment or the min_snapshot of the other
-   * caller's request.
+   * caller's request, which may also have been cancelled or have exceeded that caller's share.
    */
   private static boolean isShareable(
       Key key, Entry entry, ReadOptions options, @Nullable Answer answer, Throwable failure) {
     if (answer == null) {
-      ErrorCode code = RequestException.from(failure).code();
-      return code != ErrorCode.NOT_FOUND
+      RequestException refusal = RequestException.from(failure);
+      ErrorCode code = refusal.code();
+      return !RequestContext.isCancellation(refusal)
+          && code != ErrorCode.OVERLOADED
+          && code != ErrorCode.UNPROCESSABLE
+          && code != ErrorCode.NOT_FOUND
           && code != ErrorCode.SNAPSHOT_EXPIRED
           && (code != ErrorCode.UNAVAILABLE || entry.minSnapshot() <= options.minSnapshot());
     }

@@ -69,16 +69,17 @@ public final class ServeService {
   /**
    * Answers {@code queries} at one snapshot. The caller runs on {@code executor}, which is
    * single-threaded. The future is already complete if the queries are cheap and this node has
-   * their shards; otherwise it completes on any thread.
+   * their shards; otherwise it completes on any thread. The rows stay reserved until {@code
+   * context} ends.
    */
   public CompletableFuture<Answer> read(
-      List<Query> queries, ReadOptions options, Executor executor) {
+      List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
     Answer inline = tryReadInline(queries, options);
     if (inline != null) {
       inline.results().forEach(QueryResult::retainJson);
       return CompletableFuture.completedFuture(inline);
     }
-    return readCoordinated(queries, options, executor);
+    return readOrExport(queries, options, executor, context);
   }
 
   /**
@@ -96,8 +97,30 @@ public final class ServeService {
       return CompletableFuture.completedFuture(encoder.apply(inline, contextSupplier));
     }
     RequestContext context = contextSupplier.get();
-    return readCoordinated(queries, options, executor)
+    return readOrExport(queries, options, executor, context)
         .thenApply(answer -> encoder.apply(answer, () -> context));
+  }
+
+  public ScanPool getScanPool() {
+    return readContext.scanPool();
+  }
+
+  private CompletableFuture<Answer> readOrExport(
+      List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
+    if (!options.csv()) {
+      return readCoordinated(queries, options, executor, context);
+    }
+    Export.Reader reader =
+        (query, partOptions, partContext) ->
+            readCoordinated(List.of(query), partOptions, executor, partContext);
+    return new Export(
+            queries.getFirst(),
+            reader,
+            getScanPool(),
+            cluster.environment().temporaryDirectory(),
+            executor,
+            context)
+        .start();
   }
 
   private @Nullable Answer tryReadInline(List<Query> queries, ReadOptions options) {
@@ -106,7 +129,10 @@ public final class ServeService {
   }
 
   private CompletableFuture<Answer> readCoordinated(
-      List<Query> queries, ReadOptions requestedOptions, Executor executor) {
+      List<Query> queries,
+      ReadOptions requestedOptions,
+      Executor executor,
+      RequestContext context) {
     ReadOptions options;
     try {
       options = views.restrict(queries, requestedOptions);
@@ -116,7 +142,7 @@ public final class ServeService {
     Supplier<CompletableFuture<Answer>> reader =
         () ->
             new CoordinatedRead(
-                    readContext, queries, options, executor, readCount.getAndIncrement())
+                    readContext, queries, options, executor, context, readCount.getAndIncrement())
                 .start();
     CompletableFuture<Answer> read =
         queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())

@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * A complete HTTP request, with its caller and the event loop of its connection.
  *
- * @param context may be called only on the event loop, before the handler returns
+ * @param context may be called only on the event loop, before the response is complete
  */
 record ApiRequest(
     HttpRequest head,

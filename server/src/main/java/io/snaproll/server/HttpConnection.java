@@ -114,6 +114,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     state = State.CLOSING;
     backlog.forEach(ReferenceCountUtil::release);
     backlog.clear();
+    resources.markDisconnected();
     endRequest();
     endRound(context);
   }

@@ -60,13 +60,10 @@ final class HttpServer implements AutoCloseable {
     this.router = router;
     this.tls = tls;
     this.environment = environment;
-    int streamThreadCount = 2 * environment.processorCount();
     sender =
         new ResponseSender(
-            new FairExecutor(
-                environment,
-                environment.createBackgroundExecutor("stream", streamThreadCount),
-                streamThreadCount));
+            FairExecutor.createInBackground(
+                environment, "stream", 2 * environment.processorCount()));
     this.stallTimeout = stallTimeout;
     eventLoops = Sockets.createEventLoops("http", environment.processorCount());
     for (EventExecutor eventLoop : eventLoops) {

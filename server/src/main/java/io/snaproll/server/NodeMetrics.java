@@ -17,6 +17,7 @@ import io.snaproll.kafka.KafkaStatistics;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
 import io.snaproll.merge.MergeService;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.schema.View;
 import io.snaproll.serve.ServeService;
 import java.io.ByteArrayOutputStream;
@@ -56,6 +57,15 @@ final class NodeMetrics {
         "maintenance_failures",
         "Runs of a maintenance job that failed on this node",
         node.getMaintenance()::getFailureCount);
+    addGauge(
+        "memory_reserved_bytes",
+        "Heap that is reserved from the memory account",
+        callback -> {
+          for (MemoryPool pool : MemoryPool.values()) {
+            callback.call((double) cluster.memory().getReservedBytes(pool), pool.wireName());
+          }
+        },
+        "pool");
     addMembershipMetrics();
     addLakeMetrics();
     addLagMetrics();

@@ -71,7 +71,8 @@ public final class NodeProcess {
       MaintenanceSchedule schedule,
       CompletableFuture<?> stopped)
       throws IOException, InterruptedException {
-    SystemEnvironment environment = new SystemEnvironment(NodeProcess::halt);
+    SystemEnvironment environment =
+        new SystemEnvironment(NodeProcess::halt, options.dataDirectory());
     ListenerSettings listener = options.listener();
     ListenerSecurity security =
         ListenerSecurity.create(listener, lake.config().lakeId(), environment);

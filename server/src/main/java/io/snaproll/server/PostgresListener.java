@@ -2,6 +2,7 @@ package io.snaproll.server;
 
 import io.snaproll.access.TlsContext;
 import io.snaproll.access.TokenAuthenticator;
+import io.snaproll.postgres.CancelKeys;
 import io.snaproll.postgres.PostgresContext;
 import io.snaproll.sql.SqlService;
 import java.io.IOException;
@@ -28,11 +29,13 @@ final class PostgresListener {
       @Nullable TlsContext tls,
       Duration timeout)
       throws IOException {
+    CancelKeys cancelKeys = new CancelKeys();
     return server.addListener(
         address,
         (channel, eventLoop) ->
             new PostgresContext(
                     sql,
+                    cancelKeys,
                     tokens,
                     tls,
                     timeout,

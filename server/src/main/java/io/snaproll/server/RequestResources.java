@@ -27,6 +27,7 @@ final class RequestResources implements Supplier<RequestContext> {
   private List<byte[]> bodyChunks = List.of();
   private @Nullable RequestContext bodyContext;
   private @Nullable RequestContext context;
+  private boolean disconnected;
 
   RequestResources(Environment environment, MemoryAccount memory, int connectionId) {
     this.environment = environment;
@@ -57,6 +58,9 @@ final class RequestResources implements Supplier<RequestContext> {
     if (context == null) {
       context = createContext(selectPool());
     }
+    if (disconnected) {
+      context.close();
+    }
     return context;
   }
 
@@ -72,6 +76,11 @@ final class RequestResources implements Supplier<RequestContext> {
       context.close();
       context = null;
     }
+  }
+
+  /** A handler that asks for its context only after this gets one that has ended. */
+  void markDisconnected() {
+    disconnected = true;
   }
 
   private MemoryPool selectPool() {

@@ -76,7 +76,8 @@ final class SqlEndpoint {
             readParameters(parameters, statement.parameterTypes()),
             options,
             environment.currentTimeMillis(),
-            request.eventLoop())
+            request.eventLoop(),
+            context)
         .thenApply(result -> encodeResult(request, context, statement.columns(), result));
   }
 
@@ -138,10 +139,10 @@ final class SqlEndpoint {
     return text;
   }
 
-  /** The connection's budget accounts for a streamed result from here on. */
+  /** The result's memory is released with the request. */
   private static ApiResponse encodeResult(
       ApiRequest request, RequestContext context, List<ResultColumn> columns, Result result) {
-    result.release();
+
     JsonRows rows = new JsonRows(columns, result);
     ByteBuf body = ResponseSender.allocateBody(request.allocator());
     boolean hasMore;
@@ -156,7 +157,7 @@ final class SqlEndpoint {
           result.answer(), ApiResponse.of(HttpResponseStatus.OK, ApiResponse.JSON_TYPE, body));
     }
     body.release();
-    context.reserve(result.estimateSizeBytes());
+
     return AnswerEncoder.nameSnapshot(
         result.answer(),
         ApiResponse.ofStream(ApiResponse.JSON_TYPE, new JsonRows(columns, result), context));

@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.sql.Expression.Call;
 import io.snaproll.sql.Expression.Literal;
 import java.math.BigDecimal;
@@ -58,26 +59,26 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
   }
 
   /** Groups {@code rows} of the frame. Without keys there is one group, even of no rows. */
-  RowSet groupRows(int[] rows, Frame frame, Allowance allowance) {
+  RowSet groupRows(int[] rows, Frame frame, WorkLimits limits) {
     Map<@Nullable Object[], Accumulator[]> groups =
         new TreeMap<>((left, right) -> Arrays.compare(left, right, VALUE_ORDER));
     Function<@Nullable Object[], Accumulator[]> groupFactory =
         _ -> {
-          allowance.reserveValues(2 + keys.size() + 2 * aggregates.size());
+          Values.reserveMemory(limits, 2 + keys.size() + 2 * aggregates.size());
           return aggregates.stream().map(Accumulator::new).toArray(Accumulator[]::new);
         };
     if (keys.isEmpty()) {
       groups.computeIfAbsent(new Object[0], groupFactory);
     }
     for (int row : rows) {
-      allowance.checkDeadline();
+      limits.checkActivePeriodically();
       frame.row = row;
       @Nullable Object[] key = new Object[keys.size()];
       for (int i = 0; i < key.length; i++) {
         key[i] = keys.get(i).evaluate(frame);
       }
       for (Accumulator accumulator : groups.computeIfAbsent(key, groupFactory)) {
-        accumulator.addRow(frame, allowance);
+        accumulator.addRow(frame, limits);
       }
     }
     List<@Nullable Object[]> results = new ArrayList<>(groups.size());
@@ -107,7 +108,7 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
               : Set.of();
     }
 
-    void addRow(Frame frame, Allowance allowance) {
+    void addRow(Frame frame, WorkLimits limits) {
       Object operand = aggregate.operand().evaluate(frame);
       if (operand == null) {
         return;
@@ -123,7 +124,7 @@ record Grouping(List<Term> keys, List<Aggregate> aggregates) {
                     aggregate.type());
         case MIN -> value = value == null || Values.compare(operand, value) < 0 ? operand : value;
         case MAX -> value = value == null || Values.compare(operand, value) > 0 ? operand : value;
-        case COUNT_DISTINCT -> allowance.reserveValues(distinctValues.add(operand) ? 2 : 0);
+        case COUNT_DISTINCT -> Values.reserveMemory(limits, distinctValues.add(operand) ? 2 : 0);
         default -> {}
       }
     }

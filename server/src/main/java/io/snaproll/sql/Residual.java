@@ -2,6 +2,7 @@ package io.snaproll.sql;
 
 import static io.snaproll.query.ResultRows.NO_LONG;
 
+import io.snaproll.runtime.WorkLimits;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -51,14 +52,14 @@ record Residual(
   }
 
   /** Returns the result's rows from {@code startRow} up to {@code endRow}; reading cannot fail. */
-  RowSet evaluate(RowSet source, long startRow, long endRow, Frame frame, Allowance allowance) {
+  RowSet evaluate(RowSet source, long startRow, long endRow, Frame frame, WorkLimits limits) {
     frame.rows = source;
-    int[] rows = filter(listRows(source), conditions, frame, allowance);
+    int[] rows = filter(listRows(source), conditions, frame, limits);
     if (grouping != null) {
-      frame.rows = grouping.groupRows(rows, frame, allowance);
+      frame.rows = grouping.groupRows(rows, frame, limits);
       rows = listRows(frame.rows);
     }
-    rows = sort(filter(rows, groupConditions, frame, allowance), frame, allowance);
+    rows = sort(filter(rows, groupConditions, frame, limits), frame, limits);
     if (startRow > 0 || endRow < rows.length) {
       rows =
           Arrays.copyOfRange(
@@ -67,7 +68,7 @@ record Residual(
     @Nullable Object[][] computed = new Object[outputSlots.length][];
     for (int i = 0; i < computed.length; i++) {
       if (outputSlots[i] < 0) {
-        computed[i] = evaluateColumn(outputs.get(i), rows, frame, allowance);
+        computed[i] = evaluateColumn(outputs.get(i), rows, frame, limits);
       }
     }
     return new Projection(frame.rows, rows, outputSlots, computed);
@@ -85,12 +86,12 @@ record Residual(
     return indexes;
   }
 
-  private static int[] filter(int[] rows, List<Term> conditions, Frame frame, Allowance allowance) {
+  private static int[] filter(int[] rows, List<Term> conditions, Frame frame, WorkLimits limits) {
     int count = rows.length;
     for (Term condition : conditions) {
       int keptCount = 0;
       for (int i = 0; i < count; i++) {
-        allowance.checkDeadline();
+        limits.checkActivePeriodically();
         frame.row = rows[i];
         if (condition.isTrue(frame)) {
           rows[keptCount++] = rows[i];
@@ -102,19 +103,19 @@ record Residual(
   }
 
   /** The sort is stable, so ties keep the order of the groups. */
-  private int[] sort(int[] rows, Frame frame, Allowance allowance) {
+  private int[] sort(int[] rows, Frame frame, WorkLimits limits) {
     if (sortKeys.isEmpty()) {
       return rows;
     }
     List<@Nullable Object[]> columns =
-        sortKeys.stream().map(key -> evaluateColumn(key.term(), rows, frame, allowance)).toList();
+        sortKeys.stream().map(key -> evaluateColumn(key.term(), rows, frame, limits)).toList();
     List<Comparator<@Nullable Object>> comparators =
         sortKeys.stream().map(SortKey::createComparator).toList();
     int[] order = listIndexes(rows.length);
     IntArrays.mergeSort(
         order,
         (left, right) -> {
-          allowance.checkDeadline();
+          limits.checkActivePeriodically();
           int result = 0;
           for (int i = 0; result == 0 && i < columns.size(); i++) {
             result = comparators.get(i).compare(columns.get(i)[left], columns.get(i)[right]);
@@ -126,11 +127,11 @@ record Residual(
   }
 
   private static @Nullable Object[] evaluateColumn(
-      Term term, int[] rows, Frame frame, Allowance allowance) {
-    allowance.reserveValues(rows.length);
+      Term term, int[] rows, Frame frame, WorkLimits limits) {
+    Values.reserveMemory(limits, rows.length);
     @Nullable Object[] values = new Object[rows.length];
     for (int i = 0; i < rows.length; i++) {
-      allowance.checkDeadline();
+      limits.checkActivePeriodically();
       frame.row = rows[i];
       values[i] = term.evaluate(frame);
     }

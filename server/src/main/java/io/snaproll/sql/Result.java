@@ -2,6 +2,7 @@ package io.snaproll.sql;
 
 import static java.util.Objects.requireNonNull;
 
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.serve.Answer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,21 +14,21 @@ public final class Result {
   private final String command;
   private final RowSet rows;
   private final @Nullable Answer answer;
-  private final @Nullable Allowance allowance;
+  private final @Nullable RequestContext context;
 
   /** Creates the result of a statement other than SELECT. */
   Result(String command, RowSet rows) {
     this.command = command;
     this.rows = rows;
     answer = null;
-    allowance = null;
+    context = null;
   }
 
-  Result(RowSet rows, Answer answer, Allowance allowance) {
+  Result(RowSet rows, Answer answer, RequestContext context) {
     command = "SELECT";
     this.rows = rows;
     this.answer = answer;
-    this.allowance = allowance;
+    this.context = context;
   }
 
   public static void checkRowLength(long byteCount) {
@@ -51,13 +52,9 @@ public final class Result {
     return requireNonNull(answer);
   }
 
-  public long estimateSizeBytes() {
-    return allowance == null ? 0 : allowance.byteCount();
-  }
-
   public void release() {
-    if (allowance != null) {
-      allowance.release();
+    if (context != null) {
+      context.close();
     }
   }
 }

@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
+import io.snaproll.access.RequestOwners;
 import io.snaproll.query.ReadOptions;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.sql.Expression.Literal;
 import io.snaproll.sql.Expression.Parameter;
 import io.snaproll.sql.Statement.Control;
@@ -28,6 +30,10 @@ public final class Session {
 
   private static final String MIN_SNAPSHOT = "snaproll.min_snapshot";
   private static final long MAX_MAINTENANCE_INTERVAL_MILLIS = 1_000;
+
+  /** The limits of a read and of its evaluation end a statement before a longer timeout can. */
+  private static final long MAX_EFFECTIVE_TIMEOUT_MILLIS = 30_000;
+
   private static final RowSet NO_ROWS = RowSet.of(List.of());
 
   /** Whether BEGIN has opened a transaction, and whether a statement of it has failed. */
@@ -47,6 +53,7 @@ public final class Session {
 
   private final SqlService service;
   private final Caller caller;
+  private final String owner;
   private final Executor executor;
   private final Listener listener;
   private final Settings defaults;
@@ -55,6 +62,8 @@ public final class Session {
   private Settings settingsAfterRollback;
   private Status status = Status.IDLE;
   private @Nullable SnapshotPin pin;
+  private @Nullable CompletableFuture<Result> runningSelect;
+  private long selectCount;
   private long transactionTimeMillis;
   private long requestedMinSnapshotId;
   private long highestSnapshotId;
@@ -64,12 +73,14 @@ public final class Session {
   public Session(
       SqlService service,
       Caller caller,
+      String owner,
       Map<String, String> options,
       Executor executor,
       Listener listener) {
     caller.checkPermission(Permission.QUERY);
     this.service = service;
     this.caller = caller;
+    this.owner = owner;
     this.executor = executor;
     this.listener = listener;
     Settings initial = Settings.DEFAULT;
@@ -153,7 +164,15 @@ public final class Session {
     }
   }
 
+  /** Makes the running statement, if there is one, fail and stop its work. */
+  public void cancelStatement() {
+    if (runningSelect != null) {
+      cancelSelect(runningSelect, "user request");
+    }
+  }
+
   public void close() {
+    cancelStatement();
     endTransaction(defaults);
   }
 
@@ -177,9 +196,40 @@ public final class Session {
           new ReadOptions(
               0, OptionalLong.of(pin.snapshotId()), Optional.empty(), OptionalLong.empty(), false);
     }
-    return service
-        .select(caller, prepared, parameters, options, transactionTimeMillis, executor)
+    RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
+    CompletableFuture<Result> select =
+        service.select(
+            caller, prepared, parameters, options, transactionTimeMillis, executor, context);
+    runningSelect = select;
+    long selectNumber = ++selectCount;
+    long timeoutMillis = settings.statementTimeoutMillis();
+    if (!select.isDone() && timeoutMillis > 0 && timeoutMillis < MAX_EFFECTIVE_TIMEOUT_MILLIS) {
+      service
+          .cluster()
+          .environment()
+          .schedule(timeoutMillis, executor, () -> handleTimeout(selectNumber));
+    }
+    return select
+        .whenComplete(
+            (_, failure) -> {
+              runningSelect = null;
+              if (failure != null) {
+                context.close();
+              }
+            })
         .thenApply(this::recordSnapshot);
+  }
+
+  private void handleTimeout(long selectNumber) {
+    if (runningSelect != null && selectNumber == selectCount) {
+      cancelSelect(runningSelect, "statement timeout");
+    }
+  }
+
+  /** Clients recognize PostgreSQL's wording. */
+  private static void cancelSelect(CompletableFuture<Result> select, String cause) {
+    select.completeExceptionally(
+        SqlState.QUERY_CANCELED.createError("canceling statement due to " + cause));
   }
 
   private Result recordSnapshot(Result result) {

@@ -1,13 +1,18 @@
 package io.snaproll.sql;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import io.snaproll.schema.ValueText;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +21,11 @@ record Settings(
     OptionalLong snapshot,
     Optional<String> tag,
     OptionalLong maxStalenessMillis,
-    String applicationName) {
+    String applicationName,
+    long statementTimeoutMillis) {
   static final String SERVER_VERSION = "14.0 (snaproll)";
   static final Settings DEFAULT =
-      new Settings(OptionalLong.empty(), Optional.empty(), OptionalLong.empty(), "");
+      new Settings(OptionalLong.empty(), Optional.empty(), OptionalLong.empty(), "", 0);
 
   /** The parameters that have one value, and that a client is told when it connects. */
   static final Map<String, String> REPORTED_CONSTANTS =
@@ -44,6 +50,10 @@ record Settings(
           "extra_float_digits", Pattern.compile("-?\\d+"));
 
   private static final int MAX_VALUE_LENGTH = 256;
+  private static final Pattern DURATION =
+      Pattern.compile(" *(\\d+(?:\\.\\d+)?) *(ms|s|min|h|d)? *");
+  private static final ImmutableMap<String, Long> MILLIS_BY_UNIT =
+      ImmutableMap.of("d", 86_400_000L, "h", 3_600_000L, "min", 60_000L, "s", 1_000L, "ms", 1L);
 
   /**
    * Changes a setting, or clears it if {@code value} is null. A snapshot and a tag clear each
@@ -59,17 +69,36 @@ record Settings(
               parseOptionalCount(name, value),
               Optional.empty(),
               maxStalenessMillis,
-              applicationName);
+              applicationName,
+              statementTimeoutMillis);
       case "snaproll.tag" ->
           new Settings(
               OptionalLong.empty(),
               Optional.ofNullable(value),
               maxStalenessMillis,
-              applicationName);
+              applicationName,
+              statementTimeoutMillis);
       case "snaproll.max_staleness_ms" ->
-          new Settings(snapshot, tag, parseOptionalCount(name, value), applicationName);
+          new Settings(
+              snapshot,
+              tag,
+              parseOptionalCount(name, value),
+              applicationName,
+              statementTimeoutMillis);
       case "application_name" ->
-          new Settings(snapshot, tag, maxStalenessMillis, requireNonNullElse(value, ""));
+          new Settings(
+              snapshot,
+              tag,
+              maxStalenessMillis,
+              requireNonNullElse(value, ""),
+              statementTimeoutMillis);
+      case "statement_timeout" ->
+          new Settings(
+              snapshot,
+              tag,
+              maxStalenessMillis,
+              applicationName,
+              value == null ? 0 : parseMillis(name, value));
       default -> {
         Pattern pattern = CONSTANT_PATTERNS.get(name);
         if (pattern == null) {
@@ -89,6 +118,7 @@ record Settings(
       case "snaproll.tag" -> tag.orElse("");
       case "snaproll.max_staleness_ms" -> format(maxStalenessMillis);
       case "application_name" -> applicationName;
+      case "statement_timeout" -> formatMillis(statementTimeoutMillis);
       case "search_path" -> Catalog.VIEW_SCHEMA;
       case "transaction_isolation" -> "repeatable read";
       case "transaction_read_only" -> "on";
@@ -109,6 +139,29 @@ record Settings(
       throw createValueError(name, value, "expected an integer that is not negative");
     }
     return count;
+  }
+
+  private static long parseMillis(String name, String value) {
+    Matcher matcher = DURATION.matcher(value);
+    if (!matcher.matches()) {
+      throw createValueError(name, value, "expected milliseconds, or a duration such as 30s");
+    }
+    long unitMillis =
+        requireNonNull(MILLIS_BY_UNIT.get(requireNonNullElse(matcher.group(2), "ms")));
+    BigDecimal millis = new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unitMillis));
+    if (millis.compareTo(BigDecimal.valueOf(Integer.MAX_VALUE)) > 0) {
+      throw createValueError(name, value, "expected at most " + Integer.MAX_VALUE + " ms");
+    }
+    return millis.setScale(0, RoundingMode.HALF_EVEN).longValueExact();
+  }
+
+  /** Uses the largest unit that gives an integer, as PostgreSQL does. */
+  private static String formatMillis(long millis) {
+    return MILLIS_BY_UNIT.entrySet().stream()
+        .filter(unit -> millis > 0 && millis % unit.getValue() == 0)
+        .map(unit -> millis / unit.getValue() + unit.getKey())
+        .findFirst()
+        .orElse("0");
   }
 
   private static OptionalLong parseOptionalCount(String name, @Nullable String value) {

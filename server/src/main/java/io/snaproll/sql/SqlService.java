@@ -13,27 +13,31 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.query.Query;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.FairExecutor;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
 import io.snaproll.serve.Answer;
+import io.snaproll.serve.ScanPool;
 import io.snaproll.serve.ServeService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares statements, and answers SELECT through {@link ServeService}, which applies the caller's
- * filter and chooses the snapshot. Parsing and large evaluations run on threads of its own. A
- * future that it returns completes on the caller's single-threaded executor. Thread-safe.
+ * filter and chooses the snapshot. Parsing runs on threads of its own, and a large evaluation as a
+ * scan. A future that it returns completes on the caller's single-threaded executor. Thread-safe.
  */
 public final class SqlService {
   private static final int MAX_STATEMENT_LENGTH = 64 * 1024;
   private static final int MAX_STATEMENT_COUNT = 256;
   private static final int MAX_CACHED_CHARACTER_COUNT = 1 << 20;
-  private static final int RESULT_HEAP_DIVISOR = 4;
+  private static final long EVALUATION_TIMEOUT_MILLIS = 10_000;
 
   private record CacheKey(Catalog catalog, String text, List<ParameterType> declaredTypes) {}
 
@@ -60,24 +64,25 @@ public final class SqlService {
 
   private final Cluster cluster;
   private final Supplier<ServeService> serveSupplier;
-  private final Executor parseExecutor;
-  private final Executor evaluationExecutor;
-  private final Semaphore memoryPermits;
+  private final FairExecutor parseExecutor;
+  private final MemoryAccount memory;
   private volatile PlanCache planCache;
 
   /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */
   public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier) {
-    this(cluster, serveSupplier, Runtime.getRuntime().maxMemory() / RESULT_HEAP_DIVISOR);
+    this(cluster, serveSupplier, cluster.memory());
   }
 
-  /** All results that clients have yet to read may hold {@code maxResultBytes}. */
-  public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier, long maxResultBytes) {
+  /** Sessions reserve from {@code memory}. */
+  public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier, MemoryAccount memory) {
+    this.memory = memory;
     this.cluster = cluster;
     this.serveSupplier = serveSupplier;
     Environment environment = cluster.environment();
-    parseExecutor = environment.createExecutor("sql-parse", environment.processorCount());
-    evaluationExecutor = environment.createExecutor("sql-evaluate", environment.processorCount());
-    memoryPermits = new Semaphore(Math.toIntExact(maxResultBytes / Allowance.BYTES_PER_PERMIT));
+    int threadCount = 2 * environment.processorCount();
+    parseExecutor =
+        new FairExecutor(
+            environment, environment.createExecutor("sql-parse", threadCount), threadCount);
     planCache = new PlanCache(cluster.lake().schema());
   }
 
@@ -86,6 +91,11 @@ public final class SqlService {
     return statements.stream()
         .mapToInt(prepared -> prepared.columns().size() + prepared.parameterTypes().size())
         .sum();
+  }
+
+  /** Returns the context of a new request of {@code owner}, which the caller closes. */
+  public RequestContext createContext(MemoryPool pool, String owner) {
+    return new RequestContext(cluster.environment(), memory, pool, owner);
   }
 
   /** Prepares each statement of {@code text} for the views that {@code caller} now sees. */
@@ -101,7 +111,11 @@ public final class SqlService {
     List<Prepared> cached = cache.statements().getIfPresent(key);
     return cached != null
         ? completedFuture(cached)
-        : resumeOn(executor, CompletableFuture.supplyAsync(() -> parse(key, cache), parseExecutor));
+        : resumeOn(
+            executor,
+            parseExecutor.submit(
+                createContext(MemoryPool.REQUESTS, caller.getPrincipal().toString()),
+                () -> parse(key, cache)));
   }
 
   /** Returns false if the schema has changed, so that the text must be prepared again. */
@@ -114,6 +128,7 @@ public final class SqlService {
    * Answers a SELECT.
    *
    * @param timeMillis the value of {@code now()}
+   * @param context is closed by {@link Result#release}
    */
   public CompletableFuture<Result> select(
       Caller caller,
@@ -121,7 +136,8 @@ public final class SqlService {
       List<@Nullable Object> parameters,
       ReadOptions options,
       long timeMillis,
-      Executor executor) {
+      Executor executor,
+      RequestContext context) {
     caller.checkPermission(Permission.QUERY);
     Plan plan = requireNonNull(prepared.plan);
     Frame frame = new Frame(caller, parameters, timeMillis);
@@ -138,10 +154,19 @@ public final class SqlService {
       }
       queries = List.of(query.keepRows());
     }
-    return resumeOn(executor, serve.read(queries, options, executor))
+    return resumeOn(executor, serve.read(queries, options, executor, context))
         .thenCompose(
             answer ->
-                evaluate(refreshPlan(caller, prepared), answer, startRow, endRow, frame, executor));
+                resumeOn(
+                    executor,
+                    evaluate(
+                        refreshPlan(caller, prepared),
+                        answer,
+                        startRow,
+                        endRow,
+                        frame,
+                        serve.getScanPool(),
+                        context)));
   }
 
   /** A plan over a catalog holds its rows, so it may name a view that has since been revoked. */
@@ -187,32 +212,34 @@ public final class SqlService {
   }
 
   private CompletableFuture<Result> evaluate(
-      Plan plan, Answer answer, long startRow, long endRow, Frame frame, Executor executor) {
+      Plan plan,
+      Answer answer,
+      long startRow,
+      long endRow,
+      Frame frame,
+      ScanPool scanPool,
+      RequestContext context) {
     RowSet source =
         switch (plan.relation()) {
           case ViewRelation view -> view.wrap(answer.results().getFirst().getRows());
           case Relation.Constant constant -> constant.rows();
         };
     frame.snapshotId = answer.snapshotId();
-    Allowance allowance = new Allowance(memoryPermits);
-    allowance.startClock();
-    Supplier<Result> evaluation =
-        () -> {
-          try {
-            allowance.reserveBytes(
-                (long) source.rowCount() * Long.BYTES * (plan.relation().columns().size() + 2));
-            return new Result(
-                plan.residual().evaluate(source, startRow, endRow, frame, allowance),
+    context.reserve((long) source.rowCount() * 2 * Long.BYTES);
+    context.setTimeout(EVALUATION_TIMEOUT_MILLIS, SqlService::refuseTimeout);
+    return scanPool.run(
+        !plan.residual().isCheap(source.rowCount()),
+        context,
+        limits ->
+            new Result(
+                plan.residual().evaluate(source, startRow, endRow, frame, limits),
                 answer,
-                allowance);
-          } catch (RuntimeException e) {
-            allowance.release();
-            throw e;
-          }
-        };
-    return plan.residual().isCheap(source.rowCount())
-        ? completedFuture(evaluation.get())
-        : resumeOn(executor, CompletableFuture.supplyAsync(evaluation, evaluationExecutor));
+                context));
+  }
+
+  private static void refuseTimeout() {
+    throw SqlState.QUERY_CANCELED.createError(
+        "evaluating the statement takes more than " + EVALUATION_TIMEOUT_MILLIS + " ms");
   }
 
   private static <T> CompletableFuture<T> resumeOn(Executor executor, CompletableFuture<T> future) {

@@ -4,13 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import io.snaproll.change.DimensionValue;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ValueText;
 import java.math.BigDecimal;
 import java.util.function.UnaryOperator;
 
 /** The text, order and conversions of the values that {@link SqlType} describes. Stateless. */
 public final class Values {
+  private static final int BYTES_PER_VALUE = 56;
+
   private Values() {}
+
+  static void reserveMemory(WorkLimits limits, long valueCount) {
+    limits.reserve(valueCount * BYTES_PER_VALUE);
+  }
 
   public static DimensionValue ofText(String text) {
     return DimensionValue.ofText(text.getBytes(UTF_8));

@@ -162,7 +162,7 @@ class IngestServiceTest {
   void fullQueueRefusesUntilItsRequestsHaveCommitted() throws Exception {
     List<RowBatch> batches = List.of(createRows(0, 1_000));
     IngestService bounded =
-        new IngestService(node, new MemoryAccount(4 * batches.getFirst().estimateSizeBytes()));
+        new IngestService(node, new MemoryAccount(6 * batches.getFirst().estimateSizeBytes()));
     StoreGate gate = blockFileWrites();
     CompletableFuture<Long> first = bounded.submit(batches, null, 0);
     assertRefused(bounded.submit(batches, null, 0), ErrorCode.OVERLOADED, "has no memory");

@@ -1,5 +1,6 @@
 package io.snaproll.query;
 
+import static io.snaproll.runtime.WorkLimits.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,7 @@ import io.snaproll.query.RollupModel.Fact;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.schema.View;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,11 +17,14 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random histories of changes, releases and restores, compared with {@link RollupModel}. */
 final class QueryModelTest {
+  @TempDir private static Path spillDirectory;
+
   private static final String DDL =
       """
       CREATE TABLE t (
@@ -193,6 +198,9 @@ final class QueryModelTest {
             .isEqualTo(expected);
         countPaths(query, snapshotId);
         checkExport(model.getText(), snapshotId);
+        if (i % 4 == 0) {
+          checkPartitionedExport(model.getText(), snapshotId);
+        }
       }
     }
   }
@@ -201,13 +209,25 @@ final class QueryModelTest {
   private void checkExport(String text, long snapshotId) {
     Query query = fixture.parser.parse(text + "&format=csv");
     PartialResult streamed =
-        QueryExecutor.execute(query, fixture.selectShards(query), snapshotId, 0);
+        QueryExecutor.execute(query, fixture.selectShards(query), snapshotId, NONE, 0);
     if (streamed.stream() != null) {
       streamedExportCount++;
-      assertThat(List.of(streamed, PartialResult.decode(query, streamed.encode())))
-          .map(partial -> RollupFixture.formatCsv(QueryResult.merge(query, List.of(partial))))
+      assertThat(List.of(streamed, PartialResult.decode(query, streamed.encode(NONE), NONE)))
+          .map(partial -> RollupFixture.formatCsv(QueryResult.merge(query, List.of(partial), NONE)))
           .as("%s at snapshot %d", text, snapshotId)
           .containsOnly(RollupFixture.formatCsv(fixture.runQuery(query, snapshotId)));
+    }
+  }
+
+  private void checkPartitionedExport(String text, long snapshotId) {
+    Query query = fixture.parser.parse(text + "&format=csv");
+    try (SpillFile file = new SpillFile(query, spillDirectory, NONE)) {
+      for (KeyPartition partition : KeyPartition.WHOLE.split()) {
+        file.appendRun(fixture.runQuery(query.restrictTo(partition), snapshotId));
+      }
+      assertThat(RollupFixture.formatCsv(file.toResult()))
+          .as("%s at snapshot %d", text, snapshotId)
+          .isEqualTo(RollupFixture.formatCsv(fixture.runQuery(query, snapshotId)));
     }
   }
 
@@ -227,9 +247,11 @@ final class QueryModelTest {
     for (int start = 0, end; start < shards.size(); start = end) {
       end = random.nextInt(start, shards.size()) + 1;
       PartialResult partial =
-          QueryExecutor.execute(fixture.parser.parse(text), shards.subList(start, end), snapshotId);
-      partials.add(random.nextBoolean() ? partial : PartialResult.decode(query, partial.encode()));
+          QueryExecutor.execute(
+              fixture.parser.parse(text), shards.subList(start, end), snapshotId, NONE);
+      partials.add(
+          random.nextBoolean() ? partial : PartialResult.decode(query, partial.encode(NONE), NONE));
     }
-    return RollupFixture.formatJson(QueryResult.merge(query, partials));
+    return RollupFixture.formatJson(QueryResult.merge(query, partials, NONE));
   }
 }

@@ -109,7 +109,10 @@ final class QueryParserTest {
           200 | day.gte=2027-01-01&day.lte=2027-03-31&group_by=day,currency | true
           200 | currency=C1&day.gte=2027-01-01&day.lte=2027-03-31&group_by=day | false
           4 | seller_id=0&day.gte=2027-01-01&day.lte=2027-01-30 | false
-          150 | seller_id=0&day.gte=2027-01-01&day.lte=2027-01-30 | true
+          4 | seller_id=0&day.gte=1970-01-01 | false
+          4 | seller_id=0 | false
+          1000 | seller_id=0 | true
+          150 | seller_id=0,1&day.gte=2027-01-01&day.lte=2027-01-30 | true
           150 | seller_id=0&currency=C1&day.gte=2027-01-01&day.lte=2027-01-30 | false
           150 | seller_id=1&day.gte=2027-01-01&day.lte=2027-01-30 | false
           2000 | seller_id=0&currency=C1&day=2027-01-01 | true

@@ -8,7 +8,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.runtime.WorkLimits;
+import io.snaproll.serve.ManualEnvironment;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 final class QueryResultTest {
@@ -83,9 +89,15 @@ final class QueryResultTest {
     long id = fixture.commitSnapshot();
     Query query = fixture.parser.parse("daily?format=csv");
     String expected = RollupFixture.formatCsv(fixture.runQuery(query, id));
-    QueryResult streamed =
-        QueryResult.merge(
-            query, List.of(QueryExecutor.execute(query, List.of(fixture.shards), id, 0)));
+    Supplier<QueryResult> opener =
+        () ->
+            QueryResult.merge(
+                query,
+                List.of(
+                    QueryExecutor.execute(query, List.of(fixture.shards), id, WorkLimits.NONE, 0)),
+                WorkLimits.NONE);
+    QueryResult streamed = opener.get();
+    QueryResult expiring = opener.get();
 
     for (int seller = 0; seller < 600; seller++) {
       fixture.addRow(seller, seller % 40, "USD", 1);
@@ -96,32 +108,19 @@ final class QueryResultTest {
 
     fixture.release(newestId);
     RequestException error =
-        catchThrowableOfType(RequestException.class, () -> RollupFixture.formatCsv(streamed));
+        catchThrowableOfType(RequestException.class, () -> RollupFixture.formatCsv(expiring));
     assertThat(error.code()).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
   }
 
   @Test
   void refusesRowsThatWouldFillTheHeap() {
-    Query query = fixture.parser.parse("daily?format=csv&order_by=day");
+    RequestContext context =
+        new RequestContext(
+            new ManualEnvironment(), new MemoryAccount(1 << 20), MemoryPool.QUERIES, "owner");
+    Rows rows = new Rows(fixture.parser.parse("daily"), context);
 
     RequestException error =
-        catchThrowableOfType(
-            RequestException.class,
-            () -> new Rows(query).reserve(Rows.computeMaxRowCount(query) + 1));
-
-    assertThat(error.code()).isEqualTo(ErrorCode.UNPROCESSABLE);
-    assertThat(error.detail()).contains("starts with seller_id");
-  }
-
-  @Test
-  void refusesPartsThatWouldFillTheHeapBesideTheirMergedCopy() {
-    Query query = fixture.parser.parse("daily?format=csv");
-    int maxRowCount = Rows.computeMaxRowCount(query) / 2;
-    PartialResult.checkMergeable(query, maxRowCount);
-
-    RequestException error =
-        catchThrowableOfType(
-            RequestException.class, () -> PartialResult.checkMergeable(query, maxRowCount + 1));
+        catchThrowableOfType(RequestException.class, () -> rows.reserve(100_000));
 
     assertThat(error.code()).isEqualTo(ErrorCode.UNPROCESSABLE);
   }

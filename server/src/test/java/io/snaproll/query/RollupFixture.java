@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.change.ChangeWriter;
 import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -100,7 +101,10 @@ public final class RollupFixture {
     PointQuery plan = PointQuery.plan(query, getShardSet(), readSnapshotId);
     return plan != null
         ? plan.execute()
-        : QueryResult.merge(query, List.of(getShardSet().execute(query, readSnapshotId)));
+        : QueryResult.merge(
+            query,
+            List.of(getShardSet().execute(query, readSnapshotId, WorkLimits.NONE)),
+            WorkLimits.NONE);
   }
 
   /** Returns the JSON array of the result's rows. */

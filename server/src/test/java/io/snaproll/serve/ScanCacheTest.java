@@ -13,6 +13,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryParser;
 import io.snaproll.query.QueryResult;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -133,7 +134,7 @@ class ScanCacheTest {
   }
 
   private void completeRead(int readIndex, long snapshotId) {
-    QueryResult result = QueryResult.merge(parser.parse("v"), List.of());
+    QueryResult result = QueryResult.merge(parser.parse("v"), List.of(), WorkLimits.NONE);
     reads.get(readIndex).complete(new Answer(snapshotId, 0, 0, List.of(result)));
   }
 

@@ -105,7 +105,8 @@ class ServeServiceTest {
 
     List<QueryResult> results =
         CompletableFuture.completedFuture(queries.getFirst().options())
-            .thenComposeAsync(options -> serve.read(queries, options, executor), executor)
+            .thenComposeAsync(
+                options -> serve.read(queries, options, executor, node.createContext()), executor)
             .join()
             .results();
 
@@ -131,7 +132,11 @@ class ServeServiceTest {
   private boolean isAnsweredInline(String queryText) {
     Query query = serve.parse(Caller.LOCAL, queryText);
     return CompletableFuture.supplyAsync(
-            () -> serve.read(List.of(query), query.options(), executor).isDone(), executor)
+            () ->
+                serve
+                    .read(List.of(query), query.options(), executor, node.createContext())
+                    .isDone(),
+            executor)
         .join();
   }
 
@@ -150,7 +155,8 @@ class ServeServiceTest {
 
     List<Query> queries = Collections.nCopies(queryCount, query);
     return CompletableFuture.completedFuture(query.options())
-        .thenComposeAsync(options -> serve.read(queries, options, executor), executor);
+        .thenComposeAsync(
+            options -> serve.read(queries, options, executor, node.createContext()), executor);
   }
 
   private static ErrorCode getErrorCode(CompletableFuture<Answer> answer) {

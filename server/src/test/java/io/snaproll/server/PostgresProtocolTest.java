@@ -5,6 +5,8 @@ import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,13 +50,14 @@ class PostgresProtocolTest {
       assertThat(client.readUntilReady()).as("data after SSLRequest").isEqualTo("E08P01 closed");
     }
     try (RawPostgresClient silent =
-        new RawPostgresClient(node.listenWithLimits(1 << 20, Duration.ofMillis(100)))) {
+        new RawPostgresClient(
+            node.listenWithLimits(new MemoryAccount(1 << 30), Duration.ofMillis(100)))) {
       assertThat(silent.readUntilReady()).isEqualTo("closed");
     }
   }
 
   @Test
-  void negotiatesTheVersionAndIgnoresACancelRequest() throws IOException {
+  void negotiatesTheVersionAndIgnoresAnUnknownCancelKey() throws IOException {
     try (RawPostgresClient client = new RawPostgresClient(node.port);
         RawPostgresClient canceller = new RawPostgresClient(node.port)) {
       client.sendStartup((3 << 16) + 2);
@@ -152,7 +155,8 @@ class PostgresProtocolTest {
 
   @Test
   void aReaderThatStallsHoldsBoundedMemoryAndIsDisconnected() throws Exception {
-    int port = node.listenWithLimits(400 * 1024, Duration.ofSeconds(3));
+    MemoryAccount memory = new MemoryAccount(3 << 20);
+    int port = node.listenWithLimits(memory, Duration.ofSeconds(3));
     try (RawPostgresClient stalled = RawPostgresClient.logIn(port);
         RawPostgresClient other = RawPostgresClient.logIn(port)) {
       stalled.send('Q', "BEGIN");
@@ -161,9 +165,14 @@ class PostgresProtocolTest {
       stalled.sendBind("p", "");
       stalled.send('E', "p", 1);
       assertThat(stalled.sync()).isEqualTo("1 2 D s Z");
-      assertThat(queryLarge(other)).isEqualTo("E53000 Z");
+      assertThat(memory.getReservedBytes(MemoryPool.QUERIES)).isPositive();
+      try (MemoryAccount.Reservation filler = memory.openReservation(MemoryPool.QUERIES, this)) {
+        filler.setSizeBytes(memory.getAvailableBytes(MemoryPool.QUERIES));
+        assertThat(queryLarge(other)).isEqualTo("E53000 Z");
+      }
       stalled.send('E', "p", 0);
-      waitUntil(() -> queryLarge(other).endsWith("C Z"), TIMEOUT);
+      waitUntil(() -> memory.getReservedBytes(MemoryPool.QUERIES) == 0, TIMEOUT);
+      assertThat(queryLarge(other)).endsWith("C Z");
       assertThat(stalled.readUntilReady()).endsWith("closed");
     }
   }

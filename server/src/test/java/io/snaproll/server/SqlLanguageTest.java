@@ -109,7 +109,8 @@ class SqlLanguageTest {
           SELECT * FROM pg_catalog.pg_proc => 0A000 => pg_catalog
           DELETE FROM revenue => 0A000 => DELETE
           SAVEPOINT s => 0A000 => SAVEPOINT
-          SET statement_timeout = 5 => 0A000 => statement_timeout
+          SET work_mem = 5 => 0A000 => work_mem
+          SET statement_timeout = soon => 22023 => statement_timeout
           SET TIME ZONE 'Asia/Tokyo' => 22023 => always UTC
           SELECT day FROM revenue GROUP BY ROLLUP (day) => 42883 => rollup
           SELECT * FROM sales => 42P01 => [revenue, shipments]

@@ -11,6 +11,7 @@ import io.snaproll.access.TlsContext;
 import io.snaproll.access.TokenAuthenticator;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.Json;
+import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.sql.SqlService;
 import java.io.IOException;
@@ -121,8 +122,8 @@ final class SqlNode implements AutoCloseable {
         PostgresListener.TIMEOUT);
   }
 
-  int listenWithLimits(long maxResultBytes, Duration timeout) throws IOException {
-    SqlService sql = new SqlService(getCluster(), node.getNode()::getServe, maxResultBytes);
+  int listenWithLimits(MemoryAccount memory, Duration timeout) throws IOException {
+    SqlService sql = new SqlService(getCluster(), node.getNode()::getServe, memory);
     return PostgresListener.start(
         server, sql, router.getRequestMetrics(), createAddress(), null, null, timeout);
   }

@@ -69,7 +69,10 @@ class SqlSchemaChangeTest {
           () ->
               completedFuture(query)
                   .thenComposeAsync(
-                      _ -> serve.read(List.of(query), query.options(), executor), executor)
+                      _ ->
+                          serve.read(
+                              List.of(query), query.options(), executor, node.node.createContext()),
+                      executor)
                   .join()
                   .results()
                   .getFirst()
@@ -78,7 +81,15 @@ class SqlSchemaChangeTest {
           () ->
               completedFuture(listing)
                   .thenComposeAsync(
-                      _ -> sql.select(seller, listing, List.of(), query.options(), 0, executor),
+                      _ ->
+                          sql.select(
+                              seller,
+                              listing,
+                              List.of(),
+                              query.options(),
+                              0,
+                              executor,
+                              node.node.createContext()),
                       executor)
                   .join()
                   .rows()

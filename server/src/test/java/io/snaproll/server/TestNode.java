@@ -14,6 +14,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -85,6 +86,10 @@ public final class TestNode implements AutoCloseable {
 
   public Node getNode() {
     return node;
+  }
+
+  public RequestContext createContext() {
+    return new RequestContext(environment, node.getCluster().memory(), MemoryPool.QUERIES, "test");
   }
 
   /** Takes all memory of {@code pool} until the result is closed. */

@@ -6,11 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.access.Caller;
+import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.View;
 import io.snaproll.serve.Answer;
 import io.snaproll.serve.ServeService;
@@ -138,15 +141,19 @@ final class ReadClients {
 
   private CompletableFuture<Answer> read(Node node, Request request, HedgeCounter loop) {
     ServeService serve = node.getServe();
-    return node.getSchemaRetry().run(loop, () -> parseAndRead(serve, request, loop));
+    return node.getSchemaRetry()
+        .run(loop, () -> parseAndRead(node.getCluster(), serve, request, loop));
   }
 
   private CompletableFuture<Answer> parseAndRead(
-      ServeService serve, Request request, Executor loop) {
+      Cluster cluster, ServeService serve, Request request, Executor loop) {
     List<Query> queries =
         request.formatQueries().stream().map(text -> serve.parse(Caller.LOCAL, text)).toList();
+    RequestContext context =
+        new RequestContext(cluster.environment(), cluster.memory(), MemoryPool.QUERIES, "client");
     return CompletableFuture.completedFuture(queries.getFirst().options())
-        .thenComposeAsync(options -> serve.read(queries, options, loop), loop);
+        .thenComposeAsync(options -> serve.read(queries, options, loop, context), loop)
+        .whenComplete((_, _) -> context.close());
   }
 
   private void checkAnswer(String nodeId, Request request, long sendMicros, Answer answer) {

@@ -104,6 +104,10 @@ public final class Node implements Endpoint, AutoCloseable {
     }
   }
 
+  public long getProcessId() {
+    return getProcess().pid();
+  }
+
   public void pauseProcess() {
     Launcher.sendSignal(getProcess(), "STOP");
   }
