@@ -64,8 +64,10 @@ class FailoverScenarioTest {
   void leaderWithoutTheStoreIsReplacedAfterTwoSeconds(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
       long startMicros = cluster.scheduler.getNowMicros();
+      Member leader = cluster.getLeader();
       cluster.getNode(0).cutStore(Long.MAX_VALUE);
 
+      cluster.waitUntil("another node leads", () -> !cluster.getLeader().equals(leader));
       cluster.commitRequest(cluster.getNode(1));
       assertThat(cluster.scheduler.getNowMicros() - startMicros).isLessThan(2_500 * MILLISECOND);
     }
