@@ -83,6 +83,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Lake operations keep failing. The node's log has the error.
+      - alert: SnaprollClockOffset
+        expr: abs(snaproll_clock_offset_seconds) > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: This node's wall clock differs from the commit time. Check NTP on every node.
       - alert: SnaprollMaintenanceFailing
         expr: sum by (job) (increase(snaproll_maintenance_failures_total[15m])) > 0
         for: 30m

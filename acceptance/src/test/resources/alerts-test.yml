@@ -310,3 +310,16 @@ tests:
           - exp_labels: {job: snaproll, instance: a, severity: warning}
             exp_annotations:
               summary: Kafka ingest keeps failing. The node's log has the error.
+
+  - interval: 1m
+    input_series:
+      - series: 'snaproll_clock_offset_seconds{job="snaproll", instance="a"}'
+        values: 1x10 -60x10
+    alert_rule_test:
+      - {eval_time: 9m, alertname: SnaprollClockOffset}
+      - eval_time: 15m
+        alertname: SnaprollClockOffset
+        exp_alerts:
+          - exp_labels: {job: snaproll, instance: a, severity: warning}
+            exp_annotations:
+              summary: This node's wall clock differs from the commit time. Check NTP on every node.

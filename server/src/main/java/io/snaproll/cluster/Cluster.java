@@ -39,9 +39,7 @@ public final class Cluster {
     lake.catalog().startEagerCompilation();
     proposer = new Proposer(environment, transport, follower, logExecutor);
     peers = new Peers(environment, transport, follower, self);
-    sequencer =
-        new Sequencer(
-            environment, transport, commitLog, follower, self, lake.config(), logExecutor);
+    sequencer = new Sequencer(environment, transport, commitLog, follower, self, lake, logExecutor);
     failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers);
   }
 
@@ -95,6 +93,11 @@ public final class Cluster {
   /** Returns the current state. A reload replaces the object, so callers do not keep it. */
   public LakeState state() {
     return follower.getState();
+  }
+
+  /** Returns how far this node's wall clock is ahead of the time that a commit would get. */
+  public long getClockOffsetMillis() {
+    return sequencer.getClockOffsetMillis();
   }
 
   public boolean isLeader() {

@@ -72,7 +72,7 @@ public final class LogFollower {
   private volatile long lastObservationMillis = Freshness.NEVER;
   private long lastRelayedMillis = Freshness.NEVER;
   private Member lastPusher;
-  private long logClockOffsetMillis;
+  private volatile long logClockOffsetMillis;
   private long lastEntryMillis;
   private long pollStartMillis;
   private boolean polling;
@@ -155,9 +155,9 @@ public final class LogFollower {
     outcomeListeners.add(listener);
   }
 
-  /** Returns the log time to stamp on a new entry; see {@link LogEntry}. */
-  long getLogTimeMillis() {
-    return environment.monotonicMillis() + logClockOffsetMillis;
+  /** Returns the log time at a monotonic time of this node; see {@link LogEntry}. */
+  public long toLogTimeMillis(long monotonicMillis) {
+    return monotonicMillis + logClockOffsetMillis;
   }
 
   /** Returns for how long this node has seen the log not grow. */

@@ -2,7 +2,9 @@ package io.snaproll.cluster;
 
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.CommitTimes;
 import io.snaproll.lake.EventFile;
+import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
@@ -13,12 +15,15 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends log entries while this node leads. One write is in flight, and the next entry takes every
@@ -26,8 +31,10 @@ import java.util.concurrent.Executor;
  * entry, so the old leader's next put-if-absent fails. State belongs to the log executor.
  */
 final class Sequencer {
+  private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final int MAX_QUEUED_PROPOSAL_COUNT = 10_000;
   private static final int ENTRY_HEAP_DIVISOR = 32;
+  private static final long CLOCK_READ_INTERVAL_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 100;
 
   /**
@@ -43,6 +50,8 @@ final class Sequencer {
   private final LogFollower follower;
   private final Member self;
   private final LakeConfig config;
+  private final PeerClocks peerClocks;
+  private final CommitClock clock;
   private final DailyTags dailyTags;
   private final Executor logExecutor;
   private final Executor writeExecutor;
@@ -56,7 +65,7 @@ final class Sequencer {
       CommitLog commitLog,
       LogFollower follower,
       Member self,
-      LakeConfig config,
+      Lake lake,
       Executor logExecutor) {
     this.environment = environment;
     failureLog = new FailureLog(environment);
@@ -64,9 +73,15 @@ final class Sequencer {
     this.commitLog = commitLog;
     this.follower = follower;
     this.self = self;
-    this.config = config;
+    config = lake.config();
     this.logExecutor = logExecutor;
-    dailyTags = new DailyTags(config);
+    peerClocks =
+        new PeerClocks(
+            environment, transport, self, () -> follower.getState().getMembership().members());
+    clock =
+        new CommitClock(
+            environment, follower::getState, follower::toLogTimeMillis, peerClocks::listTimes);
+    dailyTags = new DailyTags(lake);
     writeExecutor = environment.createExecutor("log-write", 1);
     transport.register(
         Proposer.Propose.class,
@@ -79,6 +94,12 @@ final class Sequencer {
 
   void start() {
     follower.addListener(this::appendQueued);
+    peerClocks.start(logExecutor, clock::readFilteredTime);
+    environment.repeat(CLOCK_READ_INTERVAL_MILLIS, logExecutor, clock::readFilteredTime);
+  }
+
+  long getClockOffsetMillis() {
+    return clock.getOffsetMillis();
   }
 
   boolean isLeader() {
@@ -87,7 +108,7 @@ final class Sequencer {
 
   /** Tries once to become the leader, which fails if the log has grown unseen. */
   void claimLeadership() {
-    if (!writing) {
+    if (!writing && !peerClocks.isAwaitingMajority()) {
       append(List.of(createProposal(new Command.ClaimLeadership(self))));
     }
   }
@@ -97,14 +118,16 @@ final class Sequencer {
     enqueue(createProposal(command));
   }
 
-  /** Appends an empty entry if {@code required}, or if an expiry or a daily tag is overdue. */
+  /** Appends an empty entry if {@code required}, or if an expiry, a correction or a tag is due. */
   void appendIfDue(boolean required) {
     LakeState state = follower.getState();
+    LogEntry next = clock.createEmptyEntry();
     long slackMillis = Math.min(config.snapshotRetentionMillis() / 4, 1_000);
     if (!writing
         && (required
-            || follower.getLogTimeMillis() - slackMillis >= state.getNextExpiryLogTime()
-            || !dailyTags.listCommands(state, environment.currentTimeMillis()).isEmpty())) {
+            || next.logTimeMillis() - slackMillis >= state.getNextExpiryLogTime()
+            || CommitTimes.isCorrection(state.getLatest(), next)
+            || dailyTags.isDue(state.getLatest(), next))) {
       append(List.of());
     }
   }
@@ -147,23 +170,14 @@ final class Sequencer {
   }
 
   private void append(List<Proposal> proposals) {
-    Snapshot latest = follower.getState().getLatest();
-    long commitTimeMillis = Math.max(latest.commitTimeMillis(), environment.currentTimeMillis());
-    List<Proposal> all = new ArrayList<>();
-    if (!follower.getState().getRules().equals(LogRules.CURRENT)) {
-      all.add(createProposal(new Command.SetRules(LogRules.CURRENT)));
-    }
-    for (Command command : dailyTags.listCommands(follower.getState(), commitTimeMillis)) {
-      all.add(createProposal(command));
-    }
-    all.addAll(proposals);
-    LogEntry entry =
-        new LogEntry(latest.id() + 1, commitTimeMillis, follower.getLogTimeMillis(), all);
+    LakeState state = follower.getState();
+    LogEntry emptyEntry = clock.createEmptyEntry();
     long startMillis = environment.monotonicMillis();
     writing = true;
     writeExecutor.execute(
         () -> {
           try {
+            LogEntry entry = completeEntry(state, emptyEntry, proposals);
             if (commitLog.tryAppend(entry)) {
               logExecutor.execute(() -> onAppended(entry, startMillis));
               return;
@@ -176,7 +190,29 @@ final class Sequencer {
         });
   }
 
+  /**
+   * Puts the leader's own commands before {@code proposals}, on the write executor. If {@code
+   * state} advances meanwhile, the entry's id is taken and the result is never committed.
+   */
+  private LogEntry completeEntry(LakeState state, LogEntry emptyEntry, List<Proposal> proposals)
+      throws IOException {
+    List<Proposal> all = new ArrayList<>();
+    if (!state.getRules().equals(LogRules.CURRENT)) {
+      all.add(createProposal(new Command.SetRules(LogRules.CURRENT)));
+    }
+    dailyTags.listCommands(state, emptyEntry).forEach(command -> all.add(createProposal(command)));
+    all.addAll(proposals);
+    return emptyEntry.withProposals(all);
+  }
+
   private void onAppended(LogEntry entry, long startMillis) {
+    Snapshot previous = follower.getState().findSnapshot(entry.snapshotId() - 1);
+    if (previous != null && CommitTimes.isCorrection(previous, entry)) {
+      LOG.atWarn()
+          .addKeyValue("snapshot_id", entry.snapshotId())
+          .addKeyValue("previous_time", Instant.ofEpochMilli(previous.commitTimeMillis()))
+          .log("Corrected commit times that were ahead; check the tags named withdrawn-*");
+    }
     follower.acceptOwn(entry, startMillis);
     List<Member> members = follower.getState().getMembership().members();
     long delayMillis =

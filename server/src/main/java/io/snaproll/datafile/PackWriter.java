@@ -8,6 +8,7 @@ import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;

@@ -77,6 +77,22 @@ final class Holds {
     return new Outcome.Refused(ErrorCode.NOT_FOUND, kind + " '" + name + "' does not exist");
   }
 
+  /** Applies the correction that {@code entry} makes. */
+  void correctTimes(CommitTimes correction, LogEntry entry) {
+    holdsByName.replaceAll(
+        (name, hold) ->
+            new Hold(
+                name,
+                hold.snapshotId(),
+                correction.correctTime(hold.snapshotId(), hold.commitTimeMillis()),
+                hold.createSnapshotId(),
+                hold.expiryLogTimeMillis(),
+                hold.expiryLogTimeMillis() == Long.MAX_VALUE
+                    ? Long.MAX_VALUE
+                    : entry.commitTimeMillis() + hold.expiryLogTimeMillis() - entry.logTimeMillis(),
+                hold.owner()));
+  }
+
   void expire(long logTimeMillis) {
     holdsByName.values().removeIf(hold -> hold.expiryLogTimeMillis() <= logTimeMillis);
   }

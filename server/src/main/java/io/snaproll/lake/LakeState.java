@@ -34,6 +34,7 @@ public final class LakeState {
   private final Holds tags;
   private final SchemaChanges schemaChanges;
   private volatile LogRules rules;
+  private volatile CommitTimes commitTimes;
   private volatile OrphanBoundary orphanBoundary;
   private volatile long oldestRetainedSnapshotId;
   private volatile Snapshot latest;
@@ -55,6 +56,10 @@ public final class LakeState {
     orphanBoundary = manifest.orphanBoundary();
     oldestRetainedSnapshotId = manifest.oldestRetainedSnapshotId();
     latest = manifest.snapshots().getLast();
+    commitTimes =
+        rules.featureLevel() == 1
+            ? CommitTimes.createForLevel1(config, latest)
+            : manifest.commitTimes();
     leader = manifest.leader();
     membership = manifest.membership();
     lastVerification = manifest.lastVerification();
@@ -63,6 +68,7 @@ public final class LakeState {
   public synchronized Manifest toManifest() {
     return new Manifest(
         rules,
+        commitTimes,
         List.copyOf(snapshots.values()),
         packs.listPacks(),
         packs.listReplacedFiles(),
@@ -81,6 +87,10 @@ public final class LakeState {
 
   public LogRules getRules() {
     return rules;
+  }
+
+  public CommitTimes getCommitTimes() {
+    return commitTimes;
   }
 
   public Snapshot getLatest() {
@@ -158,7 +168,7 @@ public final class LakeState {
   public synchronized OptionalLong findQueryableCommitTime(long snapshotId) {
     Snapshot snapshot = snapshots.get(snapshotId);
     if (snapshot != null && snapshotId >= oldestRetainedSnapshotId) {
-      return OptionalLong.of(snapshot.commitTimeMillis());
+      return OptionalLong.of(commitTimes.correctTime(snapshotId, snapshot.commitTimeMillis()));
     }
     Hold pin = pins.findBySnapshot(snapshotId);
     Hold hold = pin != null ? pin : tags.findBySnapshot(snapshotId);
@@ -215,8 +225,26 @@ public final class LakeState {
             List.copyOf(files));
     snapshots.put(snapshot.id(), snapshot);
     snapshots.headMap(Math.min(oldestRetainedSnapshotId, getPackedSnapshotId() + 1)).clear();
+    if (rules.featureLevel() == 1) {
+      commitTimes = CommitTimes.createForLevel1(config, snapshot);
+    } else {
+      updateCommitTimes(entry);
+    }
     latest = snapshot;
     return outcomes;
+  }
+
+  private void updateCommitTimes(LogEntry entry) {
+    CommitTimes updated = commitTimes.addEntry(latest, entry);
+    if (CommitTimes.isCorrection(latest, entry)) {
+      pins.correctTimes(updated.subtractShifts(commitTimes), entry);
+      tags.correctTimes(updated.subtractShifts(commitTimes), entry);
+      Verification verification = lastVerification;
+      if (verification != null) {
+        lastVerification = verification.limitReportTime(entry.commitTimeMillis());
+      }
+    }
+    commitTimes = updated;
   }
 
   private void expire(long logTimeMillis) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable copy of a {@link LakeState}; stored, it replaces the log entries up to its snapshot.
  *
- * @param rules absent from a manifest of feature level 1
+ * @param rules absent from a manifest of feature level 1, like {@code commitTimes}
  * @param snapshots consecutive and never empty: every snapshot that is retained or not yet packed.
  *     Those up to the last pack's end still list their replaced files, which must not be read.
  * @param cursors the position of each cursor, from the least to the most recently moved
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Manifest(
     LogRules rules,
+    CommitTimes commitTimes,
     List<Snapshot> snapshots,
     List<Pack> packs,
     List<ReplacedFiles> replacedFiles,
@@ -33,12 +34,14 @@ public record Manifest(
 
   public Manifest {
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
+    commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY);
   }
 
   static Manifest createInitial(LakeConfig config) {
     Snapshot empty = new Snapshot(0, config.createTimeMillis(), 0, 0, List.of());
     return new Manifest(
         LogRules.INITIAL,
+        CommitTimes.EMPTY,
         List.of(empty),
         List.of(),
         List.of(),

@@ -22,7 +22,7 @@ public record PackIndex(List<Pack> children, List<Segment> segments) {
    * The content of one pack of level 0, which merges copy unchanged.
    *
    * @param commitIntervals for each snapshot but the first, the milliseconds since the previous
-   *     commit, as LEB128
+   *     commit as recorded, modulo 2^64, as LEB128
    * @param slices at most one for each table
    */
   public record Segment(

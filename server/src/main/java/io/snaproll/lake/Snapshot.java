@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * One commit. Its events are those of {@code files}, in list order and then row order.
  *
+ * @param commitTimeMillis as recorded; see {@link CommitTimes}
  * @param logTimeMillis see {@link LogEntry}
  * @param totalRowCount rows in the files of this snapshot and of all earlier ones
  */

@@ -9,4 +9,9 @@ package io.snaproll.lake;
  *     report cannot hide one from a monitor
  */
 public record Verification(
-    long snapshotId, long differenceCount, long reportTimeMillis, long totalMismatchCount) {}
+    long snapshotId, long differenceCount, long reportTimeMillis, long totalMismatchCount) {
+  Verification limitReportTime(long maxTimeMillis) {
+    return new Verification(
+        snapshotId, differenceCount, Math.min(reportTimeMillis, maxTimeMillis), totalMismatchCount);
+  }
+}

@@ -103,10 +103,11 @@ final class Packer implements Job {
         : List.of();
   }
 
-  /** By the wall clock, since the log's clock stands still in an idle lake. */
   private boolean hasOldEvents(Snapshot snapshot) {
     return !snapshot.files().isEmpty()
-        && cluster.environment().currentTimeMillis() - snapshot.commitTimeMillis() >= maxAgeMillis;
+        && cluster.log().toLogTimeMillis(cluster.environment().monotonicMillis())
+                - snapshot.logTimeMillis()
+            >= maxAgeMillis;
   }
 
   private CompletableFuture<Outcome> writePack(

@@ -2,11 +2,10 @@ package io.snaproll.merge;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
-import io.snaproll.datafile.SnapshotTimeline;
-import io.snaproll.datafile.SnapshotTimeline.Commit;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
@@ -39,10 +38,7 @@ final class HistoryAnchor {
     ByteReader reader = new ByteReader(value);
     long snapshotId = reader.readUnsigned();
     long commitTimeMillis = reader.readSigned();
-    Commit last = SnapshotTimeline.findAsOf(lake, state, commitTimeMillis);
-    Commit earlier = SnapshotTimeline.findAsOf(lake, state, commitTimeMillis - 1);
-    return last != null
-        && last.snapshotId() >= snapshotId
-        && (earlier == null || earlier.snapshotId() < snapshotId);
+    return snapshotId <= state.getLatest().id()
+        && SnapshotTimeline.readRecordedTime(lake, state, snapshotId) == commitTimeMillis;
   }
 }

@@ -66,6 +66,10 @@ final class NodeMetrics {
           }
         },
         "pool");
+    addGauge(
+        "clock_offset_seconds",
+        "How far this node's wall clock is ahead of the commit time",
+        () -> cluster.getClockOffsetMillis() / 1e3);
     addMembershipMetrics();
     addLakeMetrics();
     addLagMetrics();

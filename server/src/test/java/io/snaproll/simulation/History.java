@@ -7,6 +7,7 @@ import io.snaproll.common.StoredFormat;
 import io.snaproll.datafile.EventReader;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.CommitTimes;
 import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -46,6 +47,7 @@ final class History implements Storage.Listener {
   private final Lake lake;
   private final LakeState state;
   private final CommitListener commitListener;
+  private final List<CommitTimes> corrections = new ArrayList<>();
   private final List<Commit> commits = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private final Set<Long> proposalIds = new HashSet<>();
@@ -155,12 +157,10 @@ final class History implements Storage.Listener {
 
   private void append(LogEntry entry) throws IOException {
     scheduler.trace("committed %s", entry);
-    scheduler.check(
-        entry.commitTimeMillis() >= state.getLatest().commitTimeMillis(),
-        "the commit time of snapshot %d decreased",
-        entry.snapshotId());
+    Snapshot previous = state.getLatest();
     Member leader = state.getLeader();
     Map<Long, Outcome> outcomes = state.apply(entry);
+    checkCommitTimes(previous, entry);
     for (Proposal proposal : entry.proposals()) {
       Outcome outcome = outcomes.get(proposal.id());
       countProposal(proposal, outcome, leader);
@@ -174,6 +174,30 @@ final class History implements Storage.Listener {
     events.addAll(added);
     commits.add(new Commit(state.getLatest(), scheduler.getNowMicros(), events.size()));
     commitListener.onCommitted(entry.snapshotId(), added);
+  }
+
+  /** Returns whether a snapshot had {@code timeMillis} before or after one of the corrections. */
+  boolean hadCommitTime(long snapshotId, long timeMillis) {
+    long recordedMillis = getSnapshot(snapshotId).commitTimeMillis();
+    return timeMillis == recordedMillis
+        || corrections.stream()
+            .anyMatch(times -> times.correctTime(snapshotId, recordedMillis) == timeMillis);
+  }
+
+  /** After a correction the whole history is checked again. */
+  private void checkCommitTimes(Snapshot previous, LogEntry entry) {
+    long firstId = previous.id();
+    if (CommitTimes.isCorrection(previous, entry)) {
+      corrections.add(state.getCommitTimes());
+      firstId = 0;
+    }
+    long laterMillis = entry.commitTimeMillis();
+    for (long id = previous.id(); id >= firstId; id--) {
+      long timeMillis = state.getCommitTimes().correctTime(id, getSnapshot(id).commitTimeMillis());
+      scheduler.check(
+          timeMillis <= laterMillis, "the commit time of snapshot %d decreased", id + 1);
+      laterMillis = timeMillis;
+    }
   }
 
   private void countProposal(Proposal proposal, Outcome outcome, Member leader) {

@@ -201,7 +201,7 @@ final class ReadClients {
           expected);
     }
     scheduler.check(
-        answer.commitTimeMillis() == history.getSnapshot(snapshotId).commitTimeMillis(),
+        history.hadCommitTime(snapshotId, answer.commitTimeMillis()),
         "%s reported a wrong commit time for snapshot %d",
         nodeId,
         snapshotId);

@@ -87,6 +87,11 @@ public final class Cluster implements Deployment {
     return nodes.get(index).getClient();
   }
 
+  /** Returns a clock that has an effect if {@link Builder#setClockOffset} was called. */
+  public FakeClock getClock(Node node) {
+    return new FakeClock(directory.resolve(node.getId() + ".log"));
+  }
+
   /** Returns the leader according to the first node; empty during a failover. */
   public Optional<Node> findLeader() {
     String leaderId = getLeaderId();
@@ -153,6 +158,7 @@ public final class Cluster implements Deployment {
     private @Nullable String lakeUri;
     private @Nullable Path secretFile;
     private @Nullable Path archiveFile;
+    private @Nullable Duration clockOffset;
 
     private Builder(Path directory) {
       this.directory = directory;
@@ -188,6 +194,12 @@ public final class Cluster implements Deployment {
     /** Starts the nodes with {@code secretFile}, and gives their clients an admin token. */
     public Builder setSecretFile(Path secretFile) {
       this.secretFile = secretFile.toAbsolutePath();
+      return this;
+    }
+
+    /** Runs every node with a {@link FakeClock}. */
+    public Builder setClockOffset(Duration clockOffset) {
+      this.clockOffset = clockOffset;
       return this;
     }
 
@@ -247,6 +259,11 @@ public final class Cluster implements Deployment {
           Launcher.runCommandWithJavaOptions(javaOptions, initArguments).requireSuccess("init");
         } else {
           Directories.extractArchive(archiveFile, directory);
+        }
+        if (clockOffset != null) {
+          for (Node node : cluster.nodes) {
+            cluster.getClock(node).setOffset(clockOffset);
+          }
         }
         cluster.startAllNodes();
         return cluster;

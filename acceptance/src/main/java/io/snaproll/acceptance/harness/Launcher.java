@@ -54,8 +54,10 @@ public final class Launcher {
 
   /** Starts a command in the background and appends its output to {@code logFile}. */
   public static Process startCommand(List<String> javaOptions, Path logFile, List<?> arguments) {
+    ProcessBuilder command = buildCommand(javaOptions, arguments);
+    command.environment().putAll(new FakeClock(logFile).getEnvironment());
     return startProcess(
-        buildCommand(javaOptions, arguments)
+        command
             .directory(logFile.resolveSibling(".").toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile())));
