@@ -1,18 +1,18 @@
 package io.snaproll.datafile;
 
-import dev.hardwood.InputFile;
 import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.reader.Dictionary;
 import dev.hardwood.internal.reader.DictionaryParser;
 import dev.hardwood.internal.reader.HardwoodContextImpl;
 import dev.hardwood.internal.reader.Page;
 import dev.hardwood.internal.reader.PageDecoder;
+import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.PageType;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import io.snaproll.common.CorruptDataException;
@@ -24,6 +24,7 @@ import io.snaproll.schema.Table;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventFileReader {
   private static final HardwoodContextImpl CONTEXT = HardwoodContextImpl.create(1);
+
+  /** The length of the footer, and the magic number. */
+  private static final int TRAILER_BYTES = 8;
 
   /** Rows in file order, with the origin of each; see {@link FileLayout}. */
   record Rows(RowBatch batch, long[] origins) {}
@@ -57,17 +61,18 @@ final class EventFileReader {
     this.file = file;
     table = lake.schema().tables().get(file.tableId());
     content = object;
-    try (ParquetFileReader reader =
-        ParquetFileReader.open(InputFile.of(ByteBuffer.wrap(content)), CONTEXT)) {
-      String version = reader.getFileMetaData().keyValueMetadata().get(FileLayout.VERSION_KEY);
-      if (!FileLayout.VERSION.equals(version)) {
-        throw new CorruptDataException(
-            "%s is not in format %s; a later release may have written it"
-                .formatted(file.key(), FileLayout.VERSION));
-      }
-      schema = reader.getFileSchema();
-      rowGroups = reader.getFileMetaData().rowGroups();
+    int footerEnd = content.length - TRAILER_BYTES;
+    int footerBytes = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).getInt(footerEnd);
+    FileMetaData footer =
+        FileMetaDataReader.read(
+            new ThriftCompactReader(ByteBuffer.wrap(content), footerEnd - footerBytes));
+    if (!FileLayout.VERSION.equals(footer.keyValueMetadata().get(FileLayout.VERSION_KEY))) {
+      throw new CorruptDataException(
+          "%s is not in format %s; a later release may have written it"
+              .formatted(file.key(), FileLayout.VERSION));
     }
+    schema = FileSchema.fromSchemaElements(footer.schema());
+    rowGroups = footer.rowGroups();
   }
 
   /** Reads the bytes of {@code slice} and verifies their checksum. */

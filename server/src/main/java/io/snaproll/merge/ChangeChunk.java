@@ -1,12 +1,9 @@
 package io.snaproll.merge;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-
 /**
  * A change array of bounded size, of one bucket and snapshot. A snapshot has either no chunk, or
  * chunks of ascending index from 0, of which the final one {@code endsSnapshot}.
  */
-@JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record ChangeChunk(ChangePosition position, boolean endsSnapshot, byte[] changes) {
   private static final int OVERHEAD_BYTES = 128;
 

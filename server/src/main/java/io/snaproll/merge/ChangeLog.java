@@ -9,7 +9,6 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.SnapshotKeys;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -68,12 +67,7 @@ public final class ChangeLog {
             + formatBound(range.start().snapshotId(), range.start().chunkIndex());
     ByteWriter writer = new ByteWriter(Math.toIntExact(range.estimateSizeBytes()));
     writer.writeBytes(encodeIdentity(key));
-    for (ChangeChunk chunk : range.chunks()) {
-      writer.writeUnsigned(chunk.position().snapshotId() - range.start().snapshotId());
-      writer.writeUnsigned(chunk.position().chunkIndex());
-      writer.writeByte(chunk.endsSnapshot() ? 1 : 0);
-      writer.writeBytes(chunk.changes());
-    }
+    range.writeChunks(writer);
     lake.store().put(key, FORMAT.wrap(Zstd.compress(writer.toByteArray(), COMPRESSION_LEVEL)));
   }
 
@@ -133,13 +127,7 @@ public final class ChangeLog {
     if (!Arrays.equals(reader.readBytes(), encodeIdentity(segment.key()))) {
       throw new CorruptDataException(segment.key() + " was written for another key or lake");
     }
-    List<ChangeChunk> chunks = new ArrayList<>();
-    while (reader.hasRemaining()) {
-      long snapshotId = segment.start().snapshotId() + reader.readUnsigned();
-      ChangePosition position = new ChangePosition(snapshotId, reader.readUnsignedInt());
-      chunks.add(new ChangeChunk(position, reader.readByte() != 0, reader.readBytes()));
-    }
-    return new ChangeRange(bucketId, segment.start(), segment.end(), chunks);
+    return ChangeRange.readChunks(bucketId, segment.start(), segment.end(), reader);
   }
 
   private byte[] encodeIdentity(String key) {

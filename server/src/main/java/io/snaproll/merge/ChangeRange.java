@@ -1,15 +1,57 @@
 package io.snaproll.merge;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.snaproll.change.Changes;
+import io.snaproll.common.ByteReader;
+import io.snaproll.common.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** All chunks of one bucket from {@code start} to before {@code end}, in order. */
-@JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record ChangeRange(
     int bucketId, ChangePosition start, ChangePosition end, List<ChangeChunk> chunks) {
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static ChangeRange decode(byte[] encoded) {
+    ByteReader reader = new ByteReader(encoded);
+    return readChunks(
+        reader.readUnsignedInt(),
+        ChangePosition.read(reader, 0),
+        ChangePosition.read(reader, 0),
+        reader);
+  }
+
+  /** Reads what {@link #writeChunks} wrote, up to the end of {@code reader}. */
+  static ChangeRange readChunks(
+      int bucketId, ChangePosition start, ChangePosition end, ByteReader reader) {
+    List<ChangeChunk> chunks = new ArrayList<>();
+    while (reader.hasRemaining()) {
+      ChangePosition position = ChangePosition.read(reader, start.snapshotId());
+      chunks.add(new ChangeChunk(position, reader.readByte() != 0, reader.readBytes()));
+    }
+    return new ChangeRange(bucketId, start, end, chunks);
+  }
+
+  /** One byte string costs a message less than the mapping of five records. */
+  @JsonValue
+  byte[] encode() {
+    ByteWriter writer = new ByteWriter(Math.toIntExact(estimateSizeBytes()));
+    writer.writeUnsigned(bucketId);
+    start.write(writer, 0);
+    end.write(writer, 0);
+    writeChunks(writer);
+    return writer.toByteArray();
+  }
+
+  void writeChunks(ByteWriter writer) {
+    for (ChangeChunk chunk : chunks) {
+      chunk.position().write(writer, start.snapshotId());
+      writer.writeByte(chunk.endsSnapshot() ? 1 : 0);
+      writer.writeBytes(chunk.changes());
+    }
+  }
+
   long estimateSizeBytes() {
     long sizeBytes = 0;
     for (ChangeChunk chunk : chunks) {

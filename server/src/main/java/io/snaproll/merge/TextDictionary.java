@@ -23,6 +23,7 @@ final class TextDictionary {
   static final int NO_CODE = -1;
 
   private static final int MAX_TEXT_BYTES = 32;
+  private static final int RECENT_TEXT_COUNT = 13;
 
   private final KeyBatch key;
   private final List<byte[]> texts = new ArrayList<>();
@@ -31,8 +32,8 @@ final class TextDictionary {
   private final Object2IntMap<byte[]> codesByText =
       new Object2IntOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
 
-  private byte @Nullable [] lastText;
-  private int lastCode;
+  private final byte[] @Nullable [] recentTexts = new byte[RECENT_TEXT_COUNT][];
+  private final byte[] recentCodes = new byte[RECENT_TEXT_COUNT];
 
   TextDictionary(int tableId, int columnIndex) {
     ByteWriter writer = new ByteWriter();
@@ -58,11 +59,15 @@ final class TextDictionary {
   @SuppressWarnings("ReferenceEquality")
   int encode(byte[] text, Overlay overlay) {
     // The rows of a batch share the arrays of equal texts.
-    if (text != lastText) {
-      lastCode = findOrAdd(text, overlay);
-      lastText = text;
+    int slot = text.length == 0 ? 0 : (text[0] & 0xFF) % RECENT_TEXT_COUNT;
+    if (text != recentTexts[slot]) {
+      if (text.length > MAX_TEXT_BYTES) {
+        return NO_CODE;
+      }
+      recentCodes[slot] = (byte) findOrAdd(text, overlay);
+      recentTexts[slot] = text;
     }
-    return lastCode;
+    return recentCodes[slot];
   }
 
   byte[] decode(int code) {
@@ -70,9 +75,6 @@ final class TextDictionary {
   }
 
   private int findOrAdd(byte[] text, Overlay overlay) {
-    if (text.length > MAX_TEXT_BYTES) {
-      return NO_CODE;
-    }
     int code = codesByText.getInt(text);
     if (code != NO_CODE || texts.size() == MAX_SIZE) {
       return code;
