@@ -125,6 +125,12 @@ final class AnswerChecker implements CommitListener, AutoCloseable {
     return staleSampleCount.sum();
   }
 
+  String formatCounts() {
+    return "%,d answers equal the model, %,d were too stale to check"
+        .formatted(
+            TileType.ALL.stream().mapToLong(this::getCheckedCount).sum(), getStaleSampleCount());
+  }
+
   private synchronized boolean hasProcessed(long snapshotId) {
     return isIdle && completeSnapshotId >= snapshotId;
   }

@@ -63,7 +63,12 @@ final class ApiClient implements AutoCloseable {
 
   /** Sends later attempts only to these nodes. */
   void setActiveNodes(List<Integer> nodeIndexes) {
-    activeUrls = nodeIndexes.stream().map(nodeUrls::get).toList();
+    setActiveUrls(nodeIndexes.stream().map(nodeUrls::get).toList());
+  }
+
+  /** Sends later attempts to {@code urls}, except those that name exactly one node. */
+  void setActiveUrls(List<URI> urls) {
+    activeUrls = urls;
   }
 
   /** The number of attempts so far that got {@code status}. */
@@ -124,6 +129,20 @@ final class ApiClient implements AutoCloseable {
       }
     } catch (IOException e) {
       throw new RunFailedException(url + " failed with " + e);
+    }
+  }
+
+  /** Discards the response, and returns its status, or 0 after a timeout or a lost connection. */
+  int sendOnce(String method, String target, String body) throws InterruptedException {
+    HttpRequest request =
+        createRequest()
+            .uri(nodeUrls.getFirst().resolve(target))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    try {
+      return httpClient.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+    } catch (IOException _) {
+      return 0;
     }
   }
 

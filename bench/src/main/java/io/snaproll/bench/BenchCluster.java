@@ -17,12 +17,14 @@ import picocli.CommandLine.Option;
  *
  * @param lake null if unknown, which rules out {@code verify}
  * @param localNodes empty for a cluster that the benchmark did not start
+ * @param secrets null unless the benchmark started the nodes with TLS
  * @param minio null unless the benchmark started the lake's server
  */
 record BenchCluster(
     ClusterEndpoints endpoints,
     @Nullable String lake,
     List<LocalNode> localNodes,
+    @Nullable LocalSecrets secrets,
     @Nullable LocalMinio minio) {
 
   private static final int MINIO_PORT_OFFSET = 3;
@@ -120,7 +122,7 @@ record BenchCluster(
         secrets == null
             ? ClusterEndpoints.createForLocalCluster(nodeUrls)
             : secrets.createEndpoints(nodeUrls);
-    return new BenchCluster(endpoints, lake, nodes, minio);
+    return new BenchCluster(endpoints, lake, nodes, secrets, minio);
   }
 
   private static void createLake(

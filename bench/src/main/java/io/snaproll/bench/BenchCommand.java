@@ -1,6 +1,7 @@
 package io.snaproll.bench;
 
 import static io.snaproll.bench.EventRateOptions.MAX_EVENTS_PER_REQUEST;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.snaproll.bench.StepRunner.Mode;
@@ -153,12 +154,15 @@ final class BenchCommand implements Callable<Integer> {
       converter = Main.PositiveInt.class)
   private int overloadRate = 600_000;
 
+  @Mixin private final TailDrillOptions tailOptions = new TailDrillOptions();
+
   @Option(names = "--skip-verify", description = "Does not run verify at the end.")
   private boolean skipsVerify;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     validateOptions();
+    validateTailOptions();
     PrintWriter out = spec.commandLine().getOut();
     Marketplace.Definition definition = marketplaceOptions.createDefinition(spec);
     out.printf(
@@ -220,13 +224,16 @@ final class BenchCommand implements Callable<Integer> {
             clusterOptions, processes, tileMix, protocol, marketplaceOptions.workloadKind);
       }
       case SNAPROLL -> {
+        boolean needsProxy =
+            drills.stream().anyMatch(Drill::needsProxy)
+                || tailOptions.drills.stream().anyMatch(TailDrill::needsProxy);
         BenchCluster cluster =
             nodeUrls.isEmpty()
                 ? BenchCluster.start(
                     clusterOptions,
                     marketplaceOptions.workloadKind,
                     lake,
-                    drills.stream().anyMatch(Drill::needsProxy) ? proxy : null,
+                    needsProxy ? proxy : null,
                     launcher.getPath(),
                     processes,
                     out)
@@ -234,6 +241,7 @@ final class BenchCommand implements Callable<Integer> {
                     ClusterEndpoints.createForRunningCluster(nodeUrls, ingestUrls),
                     lake,
                     List.of(),
+                    null,
                     null);
         yield new SnaprollServer(
             cluster,
@@ -292,6 +300,31 @@ final class BenchCommand implements Callable<Integer> {
         ingestUrls.isEmpty() || !nodeUrls.isEmpty(), "--ingest-url=" + ingestUrls + " needs --url");
   }
 
+  private void validateTailOptions() {
+    boolean hasMinio = marketplaceOptions.isProduction() && lake == null;
+    requireOption(
+        !drills.contains(Drill.LAKE_UNREACHABLE) || !hasMinio,
+        "--drills=lake-unreachable needs a lake in a directory; use --tail-drills");
+    if (tailOptions.drills.isEmpty()) {
+      return;
+    }
+    String option = "--tail-drills=" + tailOptions.drills;
+    requireOption(
+        marketplaceOptions.isProduction()
+            && serverKind == Server.Kind.SNAPROLL
+            && clusterOptions.nodeCount == LoadBalancer.NODE_COUNT,
+        option + " needs --workload=production, --server=snaproll and --nodes=3");
+    requireOption(
+        queryRate != null
+            && eventOptions.eventRate > 0
+            && drills.isEmpty()
+            && bulkOperations.isEmpty(),
+        option
+            + " needs --query-rate and an --event-rate above 0, and excludes --drills and --bulk");
+    requireOption(hasMinio, option + " excludes --lake");
+    requireOption(ProcessGroup.isOnPath("haproxy"), option + " needs haproxy on the PATH");
+  }
+
   private void requireOption(boolean isValid, String message) {
     Main.requireOption(spec, isValid, message);
   }
@@ -329,9 +362,16 @@ final class BenchCommand implements Callable<Integer> {
     int requestRate = eventOptions.requestRate;
     int connections =
         requireNonNullElse(connectionCount, server.getDefaultConnectionCount(eventRate));
+    TailDrillRunner tailRunner =
+        tailOptions.drills.isEmpty()
+            ? null
+            : prepareTailDrills((SnaprollServer) server, workload, proxy, out);
     var settings =
         new SessionGroup.Settings(
-            server.getTileServer(),
+            tailRunner == null
+                ? server.getTileServer()
+                : new ApiTileServer(
+                    tailRunner.getEndpoints(), protocol, ApiTileServer.Answers.COMPUTED),
             workload.marketplace,
             tileMix,
             SessionGroup.Routing.RANDOM,
@@ -351,6 +391,9 @@ final class BenchCommand implements Callable<Integer> {
       out.printf("%nwarm-up at %,d queries/s%n", warmUpRate);
       server.warmUp(
           workload, warmUpDuration, () -> runner.runStep(warmUpRate, warmUpDuration, Mode.HOLD));
+      if (tailRunner != null) {
+        return tailRunner.runDrills(tailOptions.drills, queryLoad, out);
+      }
       if (!drills.isEmpty()) {
         out.printf("%ndrills at %,d queries/s%n", warmUpRate);
         var drillSettings = new DrillRunner.Settings(warmUpRate, overloadRate, stepDuration);
@@ -365,6 +408,18 @@ final class BenchCommand implements Callable<Integer> {
       }
       return "highest passing rate: " + score + " queries/s";
     }
+  }
+
+  private TailDrillRunner prepareTailDrills(
+      SnaprollServer server, Workload workload, PartitionProxy proxy, PrintWriter out)
+      throws IOException, InterruptedException {
+    LoadBalancer balancer =
+        LoadBalancer.start(
+            server.cluster, clusterOptions, tailOptions.balancerCoreCount, server.processes, out);
+    var settings =
+        new TailDrillRunner.Settings(
+            requireNonNull(queryRate), stepDuration, tailOptions.recoveryDuration);
+    return new TailDrillRunner(settings, workload, server, balancer, proxy);
   }
 
   private int measureScore(StepRunner runner, PrintWriter out) throws InterruptedException {

@@ -9,7 +9,7 @@ import java.util.List;
  * only the tiles that ended during its operation. Used by the main thread.
  */
 final class BulkRunner {
-  private static final int COMMIT_EVENT_COUNT = 200_000;
+  static final int COMMIT_EVENT_COUNT = 200_000;
   private static final int REPETITION_COUNT = 3;
   private static final Duration OPERATION_INTERVAL = Duration.ofSeconds(2);
 

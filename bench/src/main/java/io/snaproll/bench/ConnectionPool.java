@@ -19,7 +19,7 @@ import javax.net.ssl.SSLException;
  */
 final class ConnectionPool {
   private static final long QUEUE_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long RESPONSE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(5);
 
   /** A tile request and the receiver of its outcome. */
   interface Request {
@@ -139,7 +139,8 @@ final class ConnectionPool {
         && nowNanos - waitingRequests.element().getDueNanos() > QUEUE_TIMEOUT_NANOS) {
       waitingRequests.remove().handleFailure();
     }
-    connections.forEach(connection -> connection.expireRequests(nowNanos - RESPONSE_TIMEOUT_NANOS));
+    connections.forEach(
+        connection -> connection.expireRequests(nowNanos - RESPONSE_TIMEOUT.toNanos()));
     connections.removeIf(connection -> !connection.getChannel().isOpen());
     int targetCount = Math.min(size, activeCount + (isReachable() ? 32 : 1));
     while (connections.size() < targetCount) {

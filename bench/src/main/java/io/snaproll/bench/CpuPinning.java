@@ -7,11 +7,17 @@ import java.util.Optional;
 
 /** Applies a {@link CpuLayout} with {@code taskset}, or reports that there is none. */
 final class CpuPinning {
+  private final String serverLabel;
   private final int serverCount;
   private final int coresPerServer;
   private final Optional<CpuLayout> layout;
 
   CpuPinning(int serverCount, int coresPerServer) throws IOException {
+    this("nodes", serverCount, coresPerServer);
+  }
+
+  CpuPinning(String serverLabel, int serverCount, int coresPerServer) throws IOException {
+    this.serverLabel = serverLabel;
     this.serverCount = serverCount;
     this.coresPerServer = coresPerServer;
     layout = CpuLayout.plan(serverCount, coresPerServer);
@@ -29,9 +35,10 @@ final class CpuPinning {
       throws IOException, InterruptedException {
     if (layout.isEmpty()) {
       out.printf(
-          "not pinning: %d nodes of %d cores and the generator need Linux and %d cores, and %d are"
+          "not pinning: %d %s of %d cores and the generator need Linux and %d cores, and %d are"
               + " available. The result is not comparable with a pinned run.%n",
           serverCount,
+          serverLabel,
           coresPerServer,
           serverCount * coresPerServer + CpuLayout.MIN_GENERATOR_CORES,
           Runtime.getRuntime().availableProcessors());
@@ -41,7 +48,7 @@ final class CpuPinning {
     String pid = Long.toString(ProcessHandle.current().pid());
     processes.runCommand("taskset", "--all-tasks", "--pid", "--cpu-list", generatorCores, pid);
     out.printf(
-        "nodes on cores %s; generator on cores %s%n",
-        String.join(" | ", layout.get().nodeCores()), generatorCores);
+        "%s on cores %s; generator on cores %s%n",
+        serverLabel, String.join(" | ", layout.get().nodeCores()), generatorCores);
   }
 }

@@ -4,7 +4,7 @@ package io.snaproll.bench;
 record DrillPhase(double seconds, QueryStats queries, EventStats events) {
   /** The share of tiles that were refused or failed, and the latency of all of them. */
   String formatReads() {
-    long unansweredCount = queries.refusedCount + queries.failedCount;
+    long unansweredCount = queries.countUnanswered();
     return "unanswered %.3f%%, page p99 %s ms, tile p99 %s ms, generator lag p99 %s ms"
         .formatted(
             100.0 * unansweredCount / Math.max(1, unansweredCount + queries.answeredCount),

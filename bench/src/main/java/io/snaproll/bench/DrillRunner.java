@@ -7,7 +7,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DrillRunner {
   private static final int BURST_MULTIPLIER = 15;
-  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration DRAINED_BACKLOG = Duration.ofSeconds(1);
   private static final Duration NODE_DRAIN_DURATION = Duration.ofMillis(500);
   private static final Duration OVERLOAD_RECOVERY_DURATION = Duration.ofSeconds(10);
   private static final Duration OBSERVATION_DURATION = Duration.ofSeconds(5);
@@ -25,7 +22,8 @@ final class DrillRunner {
 
   record Settings(int queryRate, int overloadRate, Duration faultDuration) {}
 
-  private interface Action {
+  /** Injects or repairs a fault. */
+  interface Action {
     void run() throws IOException, InterruptedException;
   }
 
@@ -35,6 +33,7 @@ final class DrillRunner {
   private final RunMonitor monitor;
   private final QueryLoad queryLoad;
   private final List<LocalNode> nodes;
+  private final ClusterProbe probe;
   private final LakeFaults lake;
   private final PartitionProxy proxy;
   private @Nullable RetainedAnswers retainedAnswers;
@@ -53,6 +52,7 @@ final class DrillRunner {
     client = server.client;
     monitor = workload.monitor;
     nodes = server.cluster.localNodes();
+    probe = new ClusterProbe(workload, server);
     lake = new LakeFaults(Path.of(requireNonNull(server.cluster.lake())));
   }
 
@@ -64,21 +64,18 @@ final class DrillRunner {
       retainedAnswers = new RetainedAnswers(workload, client);
     }
     for (Drill drill : drills) {
-      awaitServing(nodes);
-      awaitDrainedBacklog();
+      probe.awaitServing(nodes);
+      probe.awaitDrainedBacklog();
       out.println(drill + ": " + runDrill(drill));
     }
     queryLoad.cancel();
     queryLoad.awaitIdle();
     checker.catchUp();
-    return "drills finished: %,d answers equal the model, %,d were too stale to check"
-        .formatted(
-            TileType.ALL.stream().mapToLong(checker::getCheckedCount).sum(),
-            checker.getStaleSampleCount());
+    return "drills finished: " + checker.formatCounts();
   }
 
   private String runDrill(Drill drill) throws IOException, InterruptedException {
-    LocalNode node = findNode(drill.targetsLeader());
+    LocalNode node = probe.findNode(drill.targetsLeader());
     return switch (drill) {
       case KILL_LEADER, KILL_FOLLOWER ->
           runNodeFault(node, () -> LocalNode.killNodes(List.of(node)), node::restartProcess);
@@ -108,7 +105,7 @@ final class DrillRunner {
     inject.run();
     DrillPhase fault = observePhase(settings.faultDuration());
     repair.run();
-    double readySeconds = awaitServing(List.of(node));
+    double readySeconds = probe.awaitServing(List.of(node));
     setActiveNodes(nodes);
     DrillPhase recovery = observePhase(OBSERVATION_DURATION);
     return "%s, %s | ready in %.1f s | %s, %s"
@@ -125,7 +122,7 @@ final class DrillRunner {
     LocalNode.killNodes(List.of(node));
     node.deleteDataDirectory();
     node.restartProcess();
-    double readySeconds = awaitServing(List.of(node));
+    double readySeconds = probe.awaitServing(List.of(node));
     DrillPhase restore = endPhase();
     setActiveNodes(nodes);
     DrillPhase recovery = observePhase(settings.faultDuration());
@@ -146,8 +143,8 @@ final class DrillRunner {
     for (LocalNode node : nodes) {
       node.restartProcess();
     }
-    double readySeconds = awaitServing(nodes);
-    double drainSeconds = readySeconds + awaitDrainedBacklog();
+    double readySeconds = probe.awaitServing(nodes);
+    double drainSeconds = readySeconds + probe.awaitDrainedBacklog();
     DrillPhase outage = endPhase();
     DrillPhase recovery = observePhase(OBSERVATION_DURATION);
     answers.requireUnchanged();
@@ -175,9 +172,9 @@ final class DrillRunner {
     long lastSnapshotId = workload.events.getAcknowledgedSnapshotId();
     repair.run();
     double commitSeconds =
-        measureWait(
+        probe.measureWait(
             "commits resume", () -> workload.events.getAcknowledgedSnapshotId() > lastSnapshotId);
-    double drainSeconds = commitSeconds + awaitDrainedBacklog();
+    double drainSeconds = commitSeconds + probe.awaitDrainedBacklog();
     return "%s, %d events acknowledged, %d writes got 503, staleness_ms %d | commits in %.1f s, backlog visible in %.1f s | %s"
         .formatted(
             fault.formatReads(),
@@ -190,7 +187,7 @@ final class DrillRunner {
   }
 
   private String runOverload(Action begin, Action end) throws IOException, InterruptedException {
-    double initialPeakGib = readPeakResidentGib();
+    double initialPeakGib = probe.readPeakResidentGib();
     long initialRefusalCount = client.getResponseCount(429);
     endPhase();
     begin.run();
@@ -199,7 +196,7 @@ final class DrillRunner {
     long refusalCount = client.getResponseCount(429) - initialRefusalCount;
     observePhase(OVERLOAD_RECOVERY_DURATION);
     DrillPhase recovery = observePhase(OBSERVATION_DURATION);
-    double drainSeconds = awaitDrainedBacklog();
+    double drainSeconds = probe.awaitDrainedBacklog();
     return ("%s, %s, %d tiles refused, %d writes got 429, %d skipped, peak memory %.1f -> %.1f GiB"
             + " | 10 s later: %s, visible p99 %s ms | backlog visible after another %.1f s")
         .formatted(
@@ -209,25 +206,10 @@ final class DrillRunner {
             refusalCount,
             overload.events().skippedRequestCount,
             initialPeakGib,
-            readPeakResidentGib(),
+            probe.readPeakResidentGib(),
             recovery.formatReads(),
             recovery.events().visibility.formatPercentile(99),
             drainSeconds);
-  }
-
-  private LocalNode findNode(boolean isLeader) throws InterruptedException {
-    long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < RECOVERY_TIMEOUT.toNanos()) {
-      String leaderId = client.callJson(0, "GET", "/v1/status", "").path("leader_id").asString("");
-      if (nodes.stream().anyMatch(node -> node.nodeId.equals(leaderId))) {
-        return nodes.stream()
-            .filter(node -> node.nodeId.equals(leaderId) == isLeader)
-            .findFirst()
-            .orElseThrow();
-      }
-      monitor.sleep(NODE_DRAIN_DURATION);
-    }
-    throw new RunFailedException("leader_id was null for " + RECOVERY_TIMEOUT.toSeconds() + " s");
   }
 
   /** Moves the clients to the other nodes, so that the next phase measures only those. */
@@ -242,39 +224,6 @@ final class DrillRunner {
     queryLoad.setActiveNodes(nodeIndexes);
   }
 
-  /**
-   * Returns the seconds until each node is ready and answers at the newest acknowledged snapshot.
-   */
-  private double awaitServing(List<LocalNode> awaitedNodes) throws InterruptedException {
-    double seconds = 0;
-    for (LocalNode node : awaitedNodes) {
-      seconds += measureWait(node.nodeId + " serves", () -> isServing(node));
-    }
-    return seconds;
-  }
-
-  private boolean isServing(LocalNode node) {
-    EventStream events = workload.events;
-    return client.isNodeReady(node.index)
-        && client.isAnswered(
-            node.index,
-            Tile.formatProbeTarget(workload.marketplace)
-                + "&min_snapshot="
-                + events.getAcknowledgedSnapshotId());
-  }
-
-  private double awaitDrainedBacklog() throws InterruptedException {
-    return measureWait(
-        "ingest catches up", () -> workload.events.getBacklog().compareTo(DRAINED_BACKLOG) < 0);
-  }
-
-  private double measureWait(String expectation, BooleanSupplier condition)
-      throws InterruptedException {
-    long startNanos = System.nanoTime();
-    monitor.requireWithin(RECOVERY_TIMEOUT, expectation, condition);
-    return (System.nanoTime() - startNanos) / 1e9;
-  }
-
   private DrillPhase observePhase(Duration remainingDuration) throws InterruptedException {
     monitor.sleep(remainingDuration);
     return endPhase();
@@ -285,13 +234,5 @@ final class DrillRunner {
     phaseStartNanos = System.nanoTime();
     return new DrillPhase(
         (phaseStartNanos - startNanos) / 1e9, queryLoad.takeStats(), workload.events.takeStats());
-  }
-
-  private double readPeakResidentGib() throws IOException {
-    long bytes = 0;
-    for (LocalNode node : nodes) {
-      bytes = Math.max(bytes, node.readPeakResidentBytes());
-    }
-    return (double) bytes / (1 << 30);
   }
 }

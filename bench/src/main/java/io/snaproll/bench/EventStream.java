@@ -73,6 +73,10 @@ final class EventStream implements AutoCloseable {
     rateMultiplier = multiplier;
   }
 
+  synchronized boolean hasCommittedSince(long timeNanos) {
+    return commitProgress.hasIncreasedSince(timeNanos);
+  }
+
   synchronized long getAcknowledgedSnapshotId() {
     return commitProgress.getSnapshotId();
   }

@@ -56,11 +56,23 @@ final class Latencies {
         .formatted(formatPercentile(50), formatPercentile(99), formatPercentile(99.9));
   }
 
+  long getPercentileMicros(double percentile) {
+    return histogram.getValueAtPercentile(percentile);
+  }
+
   String formatPercentile(double percentile) {
+    return formatMillis(percentile, "%.2f");
+  }
+
+  String formatWholeMillis(double percentile) {
+    return formatMillis(percentile, "%.0f");
+  }
+
+  private String formatMillis(double percentile, String format) {
     if (getCount() == 0) {
       return "-";
     }
-    long micros = histogram.getValueAtPercentile(percentile);
-    return micros >= INFINITE_MICROS ? "inf" : String.format(Locale.ROOT, "%.2f", micros / 1000.0);
+    long micros = getPercentileMicros(percentile);
+    return micros >= INFINITE_MICROS ? "inf" : String.format(Locale.ROOT, format, micros / 1000.0);
   }
 }

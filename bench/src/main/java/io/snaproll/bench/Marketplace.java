@@ -74,6 +74,10 @@ final class Marketplace {
     return sellerIdByRank[0];
   }
 
+  int getLeastReadSellerId() {
+    return sellerIdByRank[sellerIdByRank.length - 1];
+  }
+
   /** Draws from Zipf(1) over all sellers. */
   int drawSellerId(SplittableRandom random) {
     return sellerIdByRank[drawZipfRank(random, sellerIdByRank.length)];

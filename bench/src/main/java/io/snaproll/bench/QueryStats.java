@@ -31,6 +31,10 @@ final class QueryStats {
     return requireNonNull(tiles.get(type));
   }
 
+  long countUnanswered() {
+    return refusedCount + failedCount;
+  }
+
   Latencies mergeTileLatencies() {
     Latencies merged = new Latencies();
     tiles.values().forEach(merged::add);

@@ -9,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 /** A pin and a tag on different snapshots, and the answers that they gave when they were new. */
 final class RetainedAnswers {
   /** Longer than the default snapshot retention, so that only the pin and the tag hold them. */
-  private static final Duration MIN_AGE = Duration.ofSeconds(65);
+  static final Duration MIN_AGE = Duration.ofSeconds(65);
 
   private static final List<String> QUERIES =
       List.of("group_by=day,currency", "group_by=seller_id,currency");

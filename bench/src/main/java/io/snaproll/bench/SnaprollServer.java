@@ -16,7 +16,7 @@ final class SnaprollServer implements Server {
 
   private final Settings settings;
   private final Launcher launcher;
-  private final ProcessGroup processes;
+  final ProcessGroup processes;
   private final ClusterClient clusterClient;
   private @Nullable PinnedReads pins;
 

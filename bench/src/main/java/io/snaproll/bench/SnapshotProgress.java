@@ -14,6 +14,10 @@ final class SnapshotProgress {
     return snapshotId;
   }
 
+  boolean hasIncreasedSince(long timeNanos) {
+    return lastIncreaseNanos - timeNanos > 0;
+  }
+
   void recordSnapshot(long observedSnapshotId, long nowNanos) {
     if (observedSnapshotId > snapshotId) {
       snapshotId = observedSnapshotId;

@@ -31,7 +31,7 @@ record StepResult(
     if (queries.pages.countSlowerThan(PAGE_P99_LIMIT) * 100 > queries.pages.getCount()) {
       reasons.add("page p99 above " + PAGE_P99_LIMIT.toMillis() + " ms");
     }
-    long unansweredCount = queries.refusedCount + queries.failedCount;
+    long unansweredCount = queries.countUnanswered();
     if (unansweredCount > MAX_UNANSWERED_SHARE * (unansweredCount + queries.answeredCount)) {
       reasons.add("more than 0.1% of tiles refused or failed");
     }

@@ -82,6 +82,8 @@ class BenchCommandTest {
     assertThat(runMain("bench", "--sellers", "9").output()).contains("--sellers=9");
     assertThat(runMain("bench", "--drills", "flood").output()).contains("'flood'", "kill-leader");
     assertThat(runMain("bench", "--drills", "lake-full").output()).contains("--lake", "tmpfs");
+    assertThat(runMain("bench", "--tail-drills", "old-tag").output())
+        .contains("needs --workload=production");
   }
 
   private static void assertFails(CommandOutcome outcome, String... expectedParts) {

@@ -32,6 +32,7 @@ class DistributedRunTest {
       assertThat(outcome.output())
           .contains("240 queries/s for 3 s")
           .containsPattern("tiles +(1[5-9]|2[0-9]|3[0-3])[0-9]/s answered")
+          .containsPattern("lag p99 .* generator\\R +[0-9.]+ .*tiles1\\R +[0-9.]+ .*tiles2")
           .containsPattern("samples: all [1-9][0-9]* answers")
           .containsPattern("final state: all [0-9,]+ groups");
     }

@@ -7,6 +7,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs each reference at a tiny size. {@code .ci/run} installs PostgreSQL. */
 @EnabledOnOs(OS.LINUX)
@@ -46,6 +48,16 @@ class ReferenceServerTest {
         .containsPattern("(?s)fixed body: ([1-9][0-9,]{2,}) bytes.*mean body \\1 bytes");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"http2", "http2 --workload production", "pages --workload production"})
+  void nettyAnswersEveryTileOfEachProtocol(String options) {
+    assertThat(
+            runBench(
+                "--server netty --tiles seller-series --query-rate 300 --connections 8 --protocol "
+                    + options))
+        .containsPattern("tiles +[1-9][0-9]*/s answered, 0 refused, 0 failed, mean body [1-9]");
+  }
+
   @Test
   @EnabledIfSystemProperty(
       named = "snaproll.pinot",
@@ -76,7 +88,7 @@ class ReferenceServerTest {
   }
 
   /** Below the ephemeral ports, which any client connection may take. */
-  private static int findFreePort() {
+  static int findFreePort() {
     for (int port = 20_000 + (int) (ProcessHandle.current().pid() % 200) * 30; ; port += 30) {
       try {
         return ProcessGroup.listFreeNodeUrls(port, 3).getFirst().getPort();

@@ -1,0 +1,128 @@
+package io.snaproll.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** Runs {@code deploy/haproxy.cfg} in front of three servers that refuse each request once. */
+class LoadBalancerTest {
+  private final Map<String, List<Integer>> portsByTarget = new ConcurrentHashMap<>();
+  private final List<HttpsServer> servers = new ArrayList<>();
+  private final AtomicInteger failedCheckCount = new AtomicInteger();
+  private volatile int readinessStatus = 200;
+
+  @Test
+  void repeatsReadsButNoWritesWithAndWithoutReadyNodes() throws Exception {
+    assumeTrue(ProcessGroup.isOnPath("haproxy"), "haproxy is not on the PATH");
+    RunMonitor monitor = new RunMonitor();
+    try (ProcessGroup processes = new ProcessGroup(monitor);
+        ApiClient client = startBalancer(processes)) {
+      assertOnlyReadsAreRepeated(client, "ready");
+
+      readinessStatus = 503;
+      monitor.requireWithin(
+          Duration.ofMinutes(1), "the checks fail", () -> failedCheckCount.get() >= 20);
+      assertOnlyReadsAreRepeated(client, "unready");
+    } finally {
+      servers.forEach(server -> server.stop(0));
+    }
+  }
+
+  private void assertOnlyReadsAreRepeated(ApiClient client, String phase)
+      throws InterruptedException {
+    Map<String, String> methodsByRead =
+        Map.of(
+            "/v1/rollups/v?min_snapshot=1&",
+            "GET",
+            "/v1/rollups/v?format=csv&",
+            "GET",
+            "/v1/queries?",
+            "POST",
+            "/v1/sql?",
+            "POST");
+    for (var read : methodsByRead.entrySet()) {
+      String target = read.getKey() + phase;
+      String body = read.getValue().equals("POST") ? "{}" : "";
+      assertThat(client.sendOnce(read.getValue(), target, body)).as(target).isEqualTo(200);
+      assertThat(portsByTarget.get(target)).as(target).hasSize(2).doesNotHaveDuplicates();
+    }
+    String write = "/v1/events?" + phase;
+    assertThat(client.sendOnce("POST", write, "{}")).isEqualTo(503);
+    assertThat(portsByTarget.get(write)).hasSize(1);
+  }
+
+  private ApiClient startBalancer(ProcessGroup processes) throws Exception {
+    LocalSecrets secrets = LocalSecrets.createFiles(processes);
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forServer(
+                    secrets.certificateFile().toFile(), secrets.keyFile().toFile())
+                .sslProvider(SslProvider.JDK)
+                .build();
+    List<URI> urls = new ArrayList<>();
+    while (urls.size() < LoadBalancer.NODE_COUNT) {
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+      HttpsServer server = HttpsServer.create(address, 0, "/", this::handleRequest);
+      server.setHttpsConfigurator(new HttpsConfigurator(tls.context()));
+      server.setExecutor(Thread::startVirtualThread);
+      server.start();
+      servers.add(server);
+      urls.add(URI.create("https://127.0.0.1:" + server.getAddress().getPort()));
+    }
+    ClusterEndpoints endpoints = secrets.createEndpoints(urls);
+    // The JDK's first handshake can outlast a health check.
+    try (ApiClient directClient = new ApiClient(urls, endpoints.credentials())) {
+      processes.monitor.requireWithin(
+          Duration.ofMinutes(1), "the servers are ready", directClient::areAllNodesReady);
+    }
+    var options = new BenchCluster.Options();
+    options.firstPort = ReferenceServerTest.findFreePort();
+    var cluster = new BenchCluster(endpoints, null, List.of(), secrets, null);
+    // No machine has this many cores, so the test's process is not pinned.
+    LoadBalancer balancer =
+        LoadBalancer.start(cluster, options, 9999, processes, new PrintWriter(new StringWriter()));
+    return new ApiClient(List.of(balancer.url()), endpoints.credentials());
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().readAllBytes();
+      exchange.sendResponseHeaders(
+          chooseStatus(exchange.getRequestURI().toString(), exchange.getLocalAddress().getPort()),
+          -1);
+    }
+  }
+
+  private int chooseStatus(String target, int port) {
+    if (target.equals("/health/ready") && readinessStatus != 200) {
+      failedCheckCount.incrementAndGet();
+      return readinessStatus;
+    }
+    if (target.startsWith("/health/")) {
+      return 200;
+    }
+    List<Integer> ports = portsByTarget.computeIfAbsent(target, _ -> new CopyOnWriteArrayList<>());
+    ports.add(port);
+    return ports.size() == 1 ? 503 : 200;
+  }
+}
