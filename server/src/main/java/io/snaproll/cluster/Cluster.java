@@ -22,6 +22,7 @@ public final class Cluster {
   private final Peers peers;
   private final Sequencer sequencer;
   private final FailoverMonitor failoverMonitor;
+  private volatile long unwritableAtSnapshotId = -1;
 
   /** Blocks while it reads the log. Nothing runs until {@link #start}. */
   public Cluster(Environment environment, Transport network, Lake lake, Member self)
@@ -106,6 +107,21 @@ public final class Cluster {
 
   public boolean isDrained() {
     return state().getMembership().isDrained(self);
+  }
+
+  /** Records that this process cannot join yet, because the lake refuses writes. */
+  public void markLakeUnwritable() {
+    unwritableAtSnapshotId = state().getLatest().id();
+  }
+
+  /**
+   * Returns whether this process is a member, or replaces the member with its node id while the log
+   * cannot record that.
+   */
+  public boolean isActingMember() {
+    return isMember()
+        || (state().getLatest().id() == unwritableAtSnapshotId
+            && state().getMembership().findMember(self.nodeId()) != null);
   }
 
   public boolean isMember() {

@@ -110,6 +110,24 @@ public final class Peers {
     announce();
   }
 
+  /**
+   * Returns the live process with the node id of {@code member}, or else {@code member}. The log
+   * cannot record a restart while the lake is full, and derived data is the same in any process.
+   */
+  public Member resolveProcess(Member member) {
+    if (member.nodeId().equals(self.nodeId())) {
+      return self;
+    }
+    if (isLive(member)) {
+      return member;
+    }
+    return peersByIncarnation.values().stream()
+        .map(Peer::member)
+        .filter(process -> process.nodeId().equals(member.nodeId()) && isLive(process))
+        .findFirst()
+        .orElse(member);
+  }
+
   public boolean isLive(Member member) {
     return isSelf(member) || findLiveHeartbeat(member) != null;
   }

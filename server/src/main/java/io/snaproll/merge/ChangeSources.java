@@ -46,7 +46,10 @@ final class ChangeSources {
   Map<Member, BitSet> choose(long[] nextSnapshotIds) {
     Membership membership = cluster.state().getMembership();
     List<Member> servers = membership.listMembers(Member.Role.SERVE);
-    List<Member> mergers = membership.listMembers(Member.Role.MERGE);
+    List<Member> mergers =
+        membership.listMembers(Member.Role.MERGE).stream()
+            .map(cluster.peers()::resolveProcess)
+            .toList();
     // A fixed order needs few sources, and its reverse gives each replica half of the servers.
     mergers =
         new ArrayList<>(servers.indexOf(cluster.self()) % 2 == 0 ? mergers : mergers.reversed());

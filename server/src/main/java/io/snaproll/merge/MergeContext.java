@@ -70,8 +70,8 @@ record MergeContext(
     List<Member> owners = new ArrayList<>();
     for (String nodeId : membership.bucketOwners().get(bucketId)) {
       Member member = membership.findMember(nodeId);
-      if (member != null && cluster.peers().isLive(member)) {
-        owners.add(member);
+      if (member != null && cluster.peers().isLive(cluster.peers().resolveProcess(member))) {
+        owners.add(cluster.peers().resolveProcess(member));
       }
     }
     return owners;

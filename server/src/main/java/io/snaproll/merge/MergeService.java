@@ -98,7 +98,7 @@ public final class MergeService implements AutoCloseable {
     long[] snapshotIds = buckets.stream().mapToLong(Bucket::getSnapshotId).toArray();
     cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds));
     caughtUp =
-        cluster.isMember()
+        cluster.isActingMember()
             && buckets.stream()
                 .allMatch(
                     bucket -> !bucket.isAssigned() || context.isCaughtUp(bucket.getSnapshotId()));

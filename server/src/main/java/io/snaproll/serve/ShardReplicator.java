@@ -96,9 +96,11 @@ final class ShardReplicator implements ShardReplay.Listener {
 
   private boolean isCaughtUp(long snapshotId) {
     long servedId = served.snapshotId();
+    // On a full lake, the newest changes may be only on peers that this process cannot reach.
+    boolean mayNeverCatchUp = !cluster.isMember() && cluster.isActingMember();
     return servedId >= 0
         ? snapshotId >= servedId
-        : cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
+        : mayNeverCatchUp || cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
   }
 
   private void handleLogEntry() {

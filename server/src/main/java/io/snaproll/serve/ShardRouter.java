@@ -45,7 +45,8 @@ final class ShardRouter {
     }
     List<Member> members = membership.members();
     for (int i = 0; i < members.size(); i++) {
-      Member member = members.get(Math.floorMod(rotation + i, members.size()));
+      Member member =
+          cluster.peers().resolveProcess(members.get(Math.floorMod(rotation + i, members.size())));
       ServeProgress progress = cluster.peers().getServeProgress(member);
       if (progress.snapshotId() >= 0 && !member.equals(cluster.self())) {
         replicas.add(new Replica(member, progress, false));

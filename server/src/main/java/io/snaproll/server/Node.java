@@ -135,7 +135,7 @@ public final class Node {
   boolean isCurrent() {
     ready =
         !stopping
-            && cluster.isMember()
+            && cluster.isActingMember()
             && !cluster.isDrained()
             && (ready ? isFresh(MAX_READY_STALENESS_MILLIS) : isCaughtUp());
     return ready;

@@ -19,6 +19,7 @@ import io.snaproll.runtime.ShutdownHook;
 import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.BoundStore;
 import io.snaproll.store.ObjectStores;
+import io.snaproll.store.UnsupportedStoreException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -47,7 +48,7 @@ public final class NodeProcess {
     BoundStore store = ObjectStores.bind(unbound.store(), Lake.CONFIG_KEY);
     store.startRenewals();
     Lake lake = new Lake(MeteredStore.wrap(store, registry), unbound.config(), unbound.catalog());
-    lake.store().checkConditionalWrites();
+
     MaintenanceSchedule schedule = MaintenanceSchedule.load();
     Files.createDirectories(options.dataDirectory());
     CompletableFuture<Boolean> stopped = new CompletableFuture<>();
@@ -99,6 +100,7 @@ public final class NodeProcess {
               new Cluster(environment, transport, lake, self),
               new FileKeyIndexFactory(options.dataDirectory(), lake),
               schedule);
+      checkLakeIsWritable(node.getCluster());
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);
       ApiRouter router = new ApiRouter(node, metrics, security.authenticator());
       WarmUp.start(
@@ -139,6 +141,22 @@ public final class NodeProcess {
       }
     }
     node.findMerge().ifPresent(MergeService::close);
+  }
+
+  /** A lake that has had members can be read while it is full. */
+  private static void checkLakeIsWritable(Cluster cluster) throws IOException {
+    try {
+      cluster.lake().store().checkConditionalWrites();
+    } catch (IOException e) {
+      if (e instanceof UnsupportedStoreException
+          || cluster.state().getMembership().members().isEmpty()) {
+        throw e;
+      }
+      LOG.atWarn()
+          .addKeyValue("error", e.toString())
+          .log("Serving only reads until the lake accepts writes");
+      cluster.markLakeUnwritable();
+    }
   }
 
   private static @Nullable KafkaIngest startKafkaIngest(

@@ -66,7 +66,7 @@ final class StartupGate {
   private boolean isAnyServerRestoring() {
     Membership membership = cluster.state().getMembership();
     Peers peers = cluster.peers();
-    return (cluster.self().hasRole(Role.SERVE) && !cluster.isMember())
+    return (cluster.self().hasRole(Role.SERVE) && !cluster.isActingMember())
         || membership.listMembers(Role.SERVE).stream()
             .filter(
                 member -> peers.isLive(member) && peers.getServeProgress(member).snapshotId() < 0)

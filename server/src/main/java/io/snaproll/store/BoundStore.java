@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import io.snaproll.store.ObjectStore.PartSource;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -62,6 +63,7 @@ public final class BoundStore implements ObjectStore {
   private final List<String> replacedSentinelKeys = new ArrayList<>();
   private volatile @Nullable String sentinelKey;
   private volatile boolean lastCheckFoundCopy;
+  private volatile boolean conditionalWritesInDoubt;
   private Set<String> keysAtLastCleanup = Set.of();
   private long renewalCount;
 
@@ -140,7 +142,7 @@ public final class BoundStore implements ObjectStore {
   /** The result counts only after a call of {@link #findLastMarker}. */
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
-    checkBeforeRequest();
+    checkBeforeConditionalWrite();
     return store.putIfAbsent(key, content);
   }
 
@@ -190,7 +192,7 @@ public final class BoundStore implements ObjectStore {
 
   @Override
   public void putMarker(String key) throws IOException {
-    checkBeforeRequest();
+    checkBeforeConditionalWrite();
     store.putMarker(key);
     checkIdentity();
   }
@@ -203,9 +205,12 @@ public final class BoundStore implements ObjectStore {
     return key;
   }
 
+  /** If it fails, as on a full store, each conditional write repeats it until it has passed. */
   @Override
   public void checkConditionalWrites() throws IOException {
+    conditionalWritesInDoubt = true;
     store.checkConditionalWrites();
+    conditionalWritesInDoubt = false;
   }
 
   @Override
@@ -252,6 +257,13 @@ public final class BoundStore implements ObjectStore {
   private void checkBeforeRequest() throws IOException {
     if (latency == Latency.LOW || lastCheckFoundCopy) {
       checkIdentity();
+    }
+  }
+
+  private void checkBeforeConditionalWrite() throws IOException {
+    checkBeforeRequest();
+    if (conditionalWritesInDoubt) {
+      checkConditionalWrites();
     }
   }
 

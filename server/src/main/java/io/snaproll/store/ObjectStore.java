@@ -108,7 +108,7 @@ public interface ObjectStore {
     boolean works = putIfAbsent(key, new byte[1]) && !putIfAbsent(key, new byte[2]);
     delete(key);
     if (!works) {
-      throw new IOException(locate("") + " does not support an atomic put-if-absent");
+      throw new UnsupportedStoreException(locate("") + " does not support an atomic put-if-absent");
     }
   }
 

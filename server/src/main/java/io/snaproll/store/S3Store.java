@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import io.snaproll.store.ObjectStore.PartSource;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -159,7 +160,7 @@ final class S3Store implements ObjectStore {
     boolean isIgnored = bucket.putObject(key, request, new byte[2]);
     delete(key);
     if (isIgnored) {
-      throw new IOException(locate("") + " ignores If-Match in a write");
+      throw new UnsupportedStoreException(locate("") + " ignores If-Match in a write");
     }
   }
 
