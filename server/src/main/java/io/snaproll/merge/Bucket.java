@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class Bucket {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
   private static final long NO_RESTORE = -1;
+  private static final long PEER_DISCOVERY_MILLIS = 3_000;
 
   /** Replaying one event of the lake costs a bucket as much time as downloading these bytes. */
   private static final long DOWNLOAD_BYTES_PER_EVENT = 100;
@@ -34,6 +35,7 @@ final class Bucket {
   private final Cluster cluster;
   private final KeyIndexFactory factory;
   private final int bucketId;
+  private final long discoveryEndMillis;
   private final Consumer<BucketReplica> openListener;
   private @Nullable BucketReplica replica;
   private long maxRestoreSnapshotId = NO_RESTORE;
@@ -56,6 +58,7 @@ final class Bucket {
     this.factory = factory;
     this.bucketId = bucketId;
     this.openListener = openListener;
+    discoveryEndMillis = context.getNowMillis() + PEER_DISCOVERY_MILLIS;
     cluster = context.cluster();
   }
 
@@ -75,7 +78,21 @@ final class Bucket {
   }
 
   boolean isAssigned() {
-    return getOwnerIds().contains(cluster.self().nodeId());
+    return getOwnerIds().contains(cluster.self().nodeId()) || mustReplaceOwners();
+  }
+
+  /**
+   * A process that started on a lake without room even for an empty object reaches no peer, and the
+   * placement cannot change. It then merges the other buckets too, if that at most doubles its
+   * share.
+   */
+  private boolean mustReplaceOwners() {
+    return !cluster.isMember()
+        && cluster.isActingMember()
+        && context.getNowMillis() > discoveryEndMillis
+        && cluster.state().getMembership().listMembers(Member.Role.MERGE).size()
+            <= 2 * getOwnerIds().size()
+        && MergeContext.listLiveOwners(cluster, bucketId).isEmpty();
   }
 
   /** Takes the next step toward the placement. */

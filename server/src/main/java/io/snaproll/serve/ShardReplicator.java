@@ -96,11 +96,9 @@ final class ShardReplicator implements ShardReplay.Listener {
 
   private boolean isCaughtUp(long snapshotId) {
     long servedId = served.snapshotId();
-    // On a full lake, the newest changes may be only on peers that this process cannot reach.
-    boolean mayNeverCatchUp = !cluster.isMember() && cluster.isActingMember();
     return servedId >= 0
         ? snapshotId >= servedId
-        : mayNeverCatchUp || cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
+        : cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
   }
 
   private void handleLogEntry() {

@@ -60,7 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private final MeteredRequestDecoder decoder;
   private final RequestResources resources;
   private final ResponseSender sender;
-  private final int connectionId;
+
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private State state = State.RECEIVING;
   private @Nullable HttpRequest head;
@@ -77,14 +77,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       EventLoopState eventLoop,
       MeteredRequestDecoder decoder,
       RequestResources resources,
-      ResponseSender sender,
-      int connectionId) {
+      ResponseSender sender) {
     this.router = router;
     this.eventLoop = eventLoop;
     this.decoder = decoder;
     this.resources = resources;
     this.sender = sender;
-    this.connectionId = connectionId;
   }
 
   @Override
@@ -250,7 +248,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     int ownerHash =
         switch (requireNonNull(admission)) {
           case Answered(ApiResponse response) -> response.status().code();
-          case Accepted accepted -> RequestOwners.computeHash(accepted.caller(), connectionId);
+          case Accepted accepted ->
+              RequestOwners.computeHash(accepted.caller(), resources.getOwnerConnectionId());
         };
     state = State.ANSWERING;
     if (++roundRequestCount <= MAX_REQUESTS_PER_ROUND && eventLoop.quota().hasQuota(ownerHash)) {

@@ -120,7 +120,7 @@ final class HttpServer implements AutoCloseable {
         .addLast(
             new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
             decoder,
-            new HttpConnection(router, eventLoop, decoder, resources, sender, connectionId));
+            new HttpConnection(router, eventLoop, decoder, resources, sender));
     if (tls != null) {
       tls.secure(channel);
     }

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestResources implements Supplier<RequestContext> {
   private static final int CHUNK_OVERHEAD_BYTES = 32;
+  private static final int MAX_SMALL_QUERY_BYTES = 4 * 1024;
+  private static final int SHARED_CONNECTION_ID = 0;
 
   private final Environment environment;
   private final MemoryAccount memory;
@@ -27,6 +29,7 @@ final class RequestResources implements Supplier<RequestContext> {
   private List<byte[]> bodyChunks = List.of();
   private @Nullable RequestContext bodyContext;
   private @Nullable RequestContext context;
+  private long bodyBytes;
   private boolean disconnected;
 
   RequestResources(Environment environment, MemoryAccount memory, int connectionId) {
@@ -46,7 +49,18 @@ final class RequestResources implements Supplier<RequestContext> {
       bodyChunks = new ArrayList<>();
     }
     bodyContext.reserve((long) content.readableBytes() + CHUNK_OVERHEAD_BYTES);
+    bodyBytes += content.readableBytes();
     bodyChunks.add(ByteBufUtil.getBytes(content));
+  }
+
+  /**
+   * Returns what identifies the owner on a node without tokens. Large queries share one value, or
+   * each connection of a flood would get its turn to parse one on the event loop.
+   */
+  int getOwnerConnectionId() {
+    return bodyBytes > MAX_SMALL_QUERY_BYTES && selectPool() == MemoryPool.QUERIES
+        ? SHARED_CONNECTION_ID
+        : connectionId;
   }
 
   List<byte[]> getBodyChunks() {
@@ -67,6 +81,7 @@ final class RequestResources implements Supplier<RequestContext> {
   /** Stops the request's work and releases its memory. */
   void endRequest() {
     accepted = null;
+    bodyBytes = 0;
     if (bodyContext != null) {
       bodyContext.close();
       bodyContext = null;
@@ -96,7 +111,9 @@ final class RequestResources implements Supplier<RequestContext> {
 
   private RequestContext createContext(MemoryPool pool) {
     String owner =
-        accepted == null ? "anonymous" : RequestOwners.formatName(accepted.caller(), connectionId);
+        accepted == null
+            ? "anonymous"
+            : RequestOwners.formatName(accepted.caller(), getOwnerConnectionId());
     return new RequestContext(environment, memory, pool, owner);
   }
 }

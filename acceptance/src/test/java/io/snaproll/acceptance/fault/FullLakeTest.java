@@ -24,7 +24,7 @@ class FullLakeTest {
 
   @Test
   void restartedNodesServeReadsAndThenRecover() throws IOException {
-    try (Cluster cluster = Cluster.builder("full-lake").addNodes(2).startCluster()) {
+    try (Cluster cluster = Cluster.builder("full-lake").addNodes(3).startCluster()) {
       long snapshotId =
           commitOrders(
               cluster.getClient(0),
