@@ -127,7 +127,7 @@ public final class Query {
     return QueryCost.isScan(this);
   }
 
-  SeriesFilter createSeriesFilter() {
+  public SeriesFilter createSeriesFilter() {
     return new SeriesFilter(view, readsTotals(), filters, timeRanges);
   }
 

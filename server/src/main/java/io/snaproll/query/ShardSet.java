@@ -37,7 +37,10 @@ public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTot
 
   /** Returns the combined totals if they alone answer {@code query} at a snapshot, or null. */
   @Nullable Shard findCombinedTotals(Query query, long snapshotId) {
-    return combinedTotals != null && query.readsTotals() && combinedTotals.canRead(snapshotId)
+    return combinedTotals != null
+            && query.readsTotals()
+            && combinedTotals.canRead(snapshotId)
+            && combinedTotals.hasView(query.view())
         ? combinedTotals
         : null;
   }

@@ -1,5 +1,7 @@
 package io.snaproll.rollup;
 
+import io.snaproll.rollup.segment.Block;
+
 /**
  * Operations on blocks. A block holds the cells of one series in {@link #SLOT_COUNT} consecutive
  * time buckets: one row of accumulators for each occupied slot. A row is the running total up to
@@ -14,8 +16,8 @@ package io.snaproll.rollup;
  * A {@link Table} keeps the multiples of that bound elsewhere.
  */
 final class Blocks {
-  static final int SLOT_COUNT = Integer.SIZE;
-  static final int CELL_BITS = 56;
+  static final int SLOT_COUNT = Block.SLOT_COUNT;
+  static final int CELL_BITS = Block.CELL_BITS;
 
   private static final int ROW_CAPACITY_STEP = 4;
   private static final long WIDE_FLAG = 1L << 31;

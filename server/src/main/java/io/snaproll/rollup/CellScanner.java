@@ -57,8 +57,8 @@ public final class CellScanner {
     this.terms = terms;
     this.consumer = consumer;
     this.shift = shift;
-    width = selections[0].reader().table().layout().accumulatorCount();
-    snapshotId = selections[0].reader().snapshotId();
+    width = selections[0].reader().layout().accumulatorCount();
+    snapshotId = getReader(selections[0]).snapshotId();
     slices = new Slice[capacity];
     positions = new int[capacity];
     entries = new int[capacity];
@@ -80,11 +80,17 @@ public final class CellScanner {
    */
   public static void scan(
       SeriesSelection[] selections, boolean byTime, long[] buffer, CellConsumer consumer) {
+    for (SeriesSelection selection : selections) {
+      if (selection.reader() instanceof LayeredReader) {
+        scanSeparately(selections, byTime, buffer, consumer);
+        return;
+      }
+    }
     for (int shift = 0; shift <= Blocks.CELL_BITS; shift += Blocks.CELL_BITS) {
       long blockCount = 0;
       for (SeriesSelection selection : selections) {
         blockCount +=
-            (long) selection.series().length * selection.reader().getSlices(shift != 0).size();
+            (long) selection.series().length * getReader(selection).getSlices(shift != 0).size();
       }
       if (blockCount > 0) {
         int capacity = (int) Math.min(blockCount, MAX_BATCH_SIZE);
@@ -93,18 +99,39 @@ public final class CellScanner {
     }
   }
 
+  private static void scanSeparately(
+      SeriesSelection[] selections, boolean byTime, long[] buffer, CellConsumer consumer) {
+    int nextPosition = 0;
+    for (SeriesSelection selection : selections) {
+      int firstPosition = nextPosition;
+      nextPosition += selection.series().length;
+      CellConsumer shifted =
+          (position, startTime, slotMask, addends, shift) ->
+              consumer.accept(firstPosition + position, startTime, slotMask, addends, shift);
+      if (selection.reader() instanceof LayeredReader reader) {
+        new LayeredScanner(reader, selection.series(), byTime, buffer, shifted).scanSeries();
+      } else {
+        scan(new SeriesSelection[] {selection}, byTime, buffer, shifted);
+      }
+    }
+  }
+
+  private static HeapReader getReader(SeriesSelection selection) {
+    return (HeapReader) selection.reader();
+  }
+
   private void scanSelections() {
     int firstPosition = 0;
     for (SeriesSelection selection : selections) {
-      stampsAreAmbiguous |= selection.reader().hasAmbiguousStamps();
-      addBlocks(selection.reader().getSlices(shift != 0), selection.series(), firstPosition);
+      stampsAreAmbiguous |= getReader(selection).hasAmbiguousStamps();
+      addBlocks(getReader(selection).getSlices(shift != 0), selection.series(), firstPosition);
       firstPosition += selection.series().length;
     }
     readBatch();
     for (int i = 0; i < modifiedBlocks.length; i++) {
       ModifiedBlocks blocks = modifiedBlocks[i];
       if (blocks != null) {
-        selections[i].reader().undoChanges(blocks, shift != 0);
+        getReader(selections[i]).undoChanges(blocks, shift != 0);
         blocks.passCells(byTime, shift, consumer);
       }
     }
@@ -199,13 +226,13 @@ public final class CellScanner {
     }
     ModifiedBlocks blocks = modifiedBlocks[index];
     if (blocks == null) {
-      blocks = new ModifiedBlocks(selections[index].reader().table().layout());
+      blocks = new ModifiedBlocks(selections[index].reader().layout());
       modifiedBlocks[index] = blocks;
     }
     return blocks;
   }
 
-  private static Int2IntOpenHashMap indexPositions(int[] series) {
+  static Int2IntOpenHashMap indexPositions(int[] series) {
     Int2IntOpenHashMap positions = new Int2IntOpenHashMap(series.length);
     for (int position = 0; position < series.length; position++) {
       positions.put(series[position], position);

@@ -31,7 +31,7 @@ public final class LeaderSelector {
     }
   }
 
-  private static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
+  static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
 
   private static final int MAX_USEFUL_SHARE_DIVISOR = 10;
 
@@ -50,7 +50,7 @@ public final class LeaderSelector {
   public LeaderSelector(TableReader reader, SeriesFilter filter, int accumulatorIndex) {
     this.filter = filter;
     this.accumulatorIndex = accumulatorIndex;
-    TableLayout layout = reader.table().layout();
+    TableLayout layout = reader.layout();
     boolean oneUnit =
         filter.values().length == 1 && filter.indexedDimension() == layout.findUnitDimension();
     fromPartition = oneUnit ? layout.units().getPartition(filter.values()[0]) : 0;
@@ -59,7 +59,29 @@ public final class LeaderSelector {
 
   /** Returns a total that no matching series exceeds. */
   public long findMaxBound(TableReader reader) {
-    long maxBound = filter.allowsRankingIndexes(reader) ? 0 : Long.MAX_VALUE;
+    if (!filter.allowsRankingIndexes(reader)) {
+      return Long.MAX_VALUE;
+    }
+    return switch (reader) {
+      case HeapReader heap -> findHeapBound(heap);
+      case LayeredReader layered ->
+          saturatedAdd(findHeapBound(layered.overlay()), layered.findBaseBound(accumulatorIndex));
+    };
+  }
+
+  public Leaders findLeaders(TableReader reader, long threshold) {
+    if (!filter.allowsRankingIndexes(reader)) {
+      return UNBOUNDED;
+    }
+    return switch (reader) {
+      case HeapReader heap -> findHeapLeaders(heap, threshold);
+      case LayeredReader layered ->
+          new LayeredRanking(layered, filter, accumulatorIndex).findLeaders(threshold);
+    };
+  }
+
+  private long findHeapBound(HeapReader reader) {
+    long maxBound = 0;
     for (int partition = fromPartition; partition < toPartition; partition++) {
       long bound = 0;
       for (Slice slice : reader.slices()) {
@@ -71,10 +93,7 @@ public final class LeaderSelector {
     return maxBound;
   }
 
-  public Leaders findLeaders(TableReader reader, long threshold) {
-    if (!filter.allowsRankingIndexes(reader)) {
-      return UNBOUNDED;
-    }
+  private Leaders findHeapLeaders(HeapReader reader, long threshold) {
     selected.clear();
     long otherBound = 0;
     for (int partition = fromPartition; partition < toPartition; partition++) {

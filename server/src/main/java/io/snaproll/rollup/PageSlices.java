@@ -27,23 +27,33 @@ final class PageSlices {
 
   static List<Slice> findSlices(PageTree pages, TimeRanges timeRanges, long bucketWidth) {
     List<Slice> slices = new ArrayList<>(4);
-    long pageSpan = (SLOT_COUNT - 1) * bucketWidth;
     for (int i = 0; i < timeRanges.size(); i++) {
       long firstTime = timeRanges.getFirstTime(i);
       long lastTime = timeRanges.getLastTime(i);
       pages.forEach(
-          LongMath.saturatedSubtract(firstTime, pageSpan),
+          computeMinStartTime(firstTime, bucketWidth),
           lastTime,
           page -> {
-            long start = page.startTime();
-            long fromSlot = firstTime <= start ? 0 : Math.ceilDiv(firstTime - start, bucketWidth);
-            long span = LongMath.saturatedSubtract(lastTime, start);
-            long toSlot = span >= pageSpan ? SLOT_COUNT : span / bucketWidth + 1;
-            if (fromSlot < toSlot) {
-              slices.add(new Slice(page, (int) fromSlot, (int) toSlot));
+            int slotMask = selectSlots(page.startTime(), firstTime, lastTime, bucketWidth);
+            if (slotMask != 0) {
+              int fromSlot = Integer.numberOfTrailingZeros(slotMask);
+              slices.add(new Slice(page, fromSlot, fromSlot + Integer.bitCount(slotMask)));
             }
           });
     }
     return slices;
+  }
+
+  /** Returns the start time of the earliest page that can have a time from {@code firstTime} on. */
+  static long computeMinStartTime(long firstTime, long bucketWidth) {
+    return LongMath.saturatedSubtract(firstTime, (SLOT_COUNT - 1) * bucketWidth);
+  }
+
+  /** Returns the mask of the slots in a closed interval, of a page whose span overlaps it. */
+  static int selectSlots(long startTime, long firstTime, long lastTime, long bucketWidth) {
+    long fromSlot = firstTime <= startTime ? 0 : Math.ceilDiv(firstTime - startTime, bucketWidth);
+    long span = LongMath.saturatedSubtract(lastTime, startTime);
+    long toSlot = span >= (SLOT_COUNT - 1) * bucketWidth ? SLOT_COUNT : span / bucketWidth + 1;
+    return fromSlot < toSlot ? Blocks.createSlotMask((int) fromSlot, (int) toSlot) : 0;
   }
 }

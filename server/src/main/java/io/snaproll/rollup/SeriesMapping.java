@@ -1,6 +1,7 @@
 package io.snaproll.rollup;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,8 @@ final class SeriesMapping {
   /** By source series, 1 + the target series, or 0 if it is not known yet. */
   private int[] targetIndexes = IntArrays.EMPTY_ARRAY;
 
-  private @Nullable SeriesDictionary targetDictionary;
+  /** Weak, so that it keeps no evicted table on the heap. */
+  private WeakReference<@Nullable SeriesDictionary> targetDictionary = new WeakReference<>(null);
 
   SeriesMapping(SeriesDictionary source) {
     this.source = source;
@@ -24,10 +26,9 @@ final class SeriesMapping {
   }
 
   /** Returns the series of each delta in {@code target}, to which new ones are added. */
-  @SuppressWarnings("ReferenceEquality")
   int[] mapSeries(Deltas deltas, Table target) {
-    if (targetDictionary != target.dictionary()) {
-      targetDictionary = target.dictionary();
+    if (!targetDictionary.refersTo(target.dictionary())) {
+      targetDictionary = new WeakReference<>(target.dictionary());
       targetIndexes = IntArrays.EMPTY_ARRAY;
     }
     if (targetIndexes.length < source.catalog().seriesCount()) {

@@ -38,16 +38,27 @@ public final class SeriesPruner {
    * unless every page has {@link CoarseColumns}, which it then requests for later queries.
    */
   public int[] findCandidates(TableReader reader, long threshold) {
-    int[] series = filter.allowsRankingIndexes(reader) ? selectByColumns(reader, threshold) : null;
+    int[] series = null;
+    if (filter.allowsRankingIndexes(reader)) {
+      series =
+          switch (reader) {
+            case HeapReader heap -> selectByColumns(heap, threshold);
+            case LayeredReader layered ->
+                new LayeredRanking(layered, filter, accumulatorIndex)
+                    .selectSeries(
+                        descending ? threshold : Long.MIN_VALUE,
+                        descending ? Long.MAX_VALUE : threshold);
+          };
+    }
     return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);
   }
 
   /** Returns those of {@code series} that can reach {@code threshold}, from their blocks. */
   public int[] pruneSeries(TableReader reader, int[] series, long threshold) {
-    if (series.length == 0 || !reader.hasOneTermPerCell()) {
+    if (series.length == 0 || !(reader instanceof HeapReader heap) || !heap.hasOneTermPerCell()) {
       return series;
     }
-    totals.sumSeries(reader, series);
+    totals.sumSeries(heap, series);
     long min = descending ? threshold : Long.MIN_VALUE;
     long max = descending ? Long.MAX_VALUE : threshold;
     IntArrayList selected = new IntArrayList();
@@ -59,7 +70,7 @@ public final class SeriesPruner {
     return selected.toIntArray();
   }
 
-  private int @Nullable [] selectByColumns(TableReader reader, long threshold) {
+  private int @Nullable [] selectByColumns(HeapReader reader, long threshold) {
     List<Slice> slices = reader.slices();
     CoarseColumns[] columns = new CoarseColumns[slices.size()];
     boolean complete = true;

@@ -18,19 +18,13 @@ public record SeriesSelection(TableReader reader, int[] series) {
     SeriesSelection[] selections = new SeriesSelection[readers.length];
     int remainingCount = maxCount;
     for (int i = 0; i < readers.length; i++) {
-      SeriesCatalog catalog = readers[i].catalog();
-      int dimension = filter.indexedDimension();
-      int[] series =
-          dimension >= 0
-              ? catalog.findSeries(dimension, values[i], remainingCount)
-              : catalog.seriesCount() <= remainingCount ? catalog.listSeries() : null;
+      DimensionValue value = filter.indexedDimension() >= 0 ? values[i] : null;
+      int[] series = readers[i].trySelectSeries(filter, value, remainingCount);
       if (series == null) {
         return null;
       }
       remainingCount -= series.length;
-      selections[i] =
-          new SeriesSelection(
-              readers[i], catalog.retainMatches(series, filter.filters(), dimension));
+      selections[i] = new SeriesSelection(readers[i], readers[i].retainMatches(series, filter));
     }
     return selections;
   }

@@ -47,7 +47,7 @@ final class SeriesTotals {
   }
 
   /** Sums {@code series}, which are distinct. The reader {@link TableReader#hasOneTermPerCell}. */
-  void sumSeries(TableReader reader, int[] series) {
+  void sumSeries(HeapReader reader, int[] series) {
     totals = new long[series.length];
     flags = new byte[series.length];
     positions = IntArrays.EMPTY_ARRAY;
@@ -70,7 +70,7 @@ final class SeriesTotals {
         || (flags[position] != 0 && totals[position] >= min && totals[position] <= max);
   }
 
-  private void traverseDirectory(TableReader reader, Slice slice, int[] series) {
+  private void traverseDirectory(HeapReader reader, Slice slice, int[] series) {
     indexPositions(reader, series);
     Page page = slice.page();
     int count = 0;
@@ -88,7 +88,7 @@ final class SeriesTotals {
     addBatch(reader, slice, count);
   }
 
-  private void probeDirectory(TableReader reader, Slice slice, int[] series) {
+  private void probeDirectory(HeapReader reader, Slice slice, int[] series) {
     Page page = slice.page();
     for (int start = 0; start < series.length; start += BATCH_SIZE) {
       int end = Math.min(series.length, start + BATCH_SIZE);
@@ -106,7 +106,7 @@ final class SeriesTotals {
   }
 
   /** The loads from the slab have a short loop of their own, so that their cache misses overlap. */
-  private void addBatch(TableReader reader, Slice slice, int count) {
+  private void addBatch(HeapReader reader, Slice slice, int count) {
     Page page = slice.page();
     int[] slab = page.slab();
     int width = reader.table().layout().accumulatorCount();
@@ -149,7 +149,7 @@ final class SeriesTotals {
     flags[position] |= (byte) (Math.abs(totals[position]) >= 1L << 62 ? UNKNOWN : 0);
   }
 
-  private void undoChanges(TableReader reader, int[] series) {
+  private void undoChanges(HeapReader reader, int[] series) {
     List<Slice> slices = reader.slices();
     TableLayout layout = reader.table().layout();
     // A few series are read exactly for less than a second pass over the log would cost.
@@ -191,7 +191,7 @@ final class SeriesTotals {
         });
   }
 
-  private void replaceCell(TableReader reader, Page page, int seriesIndex, int slot, long image) {
+  private void replaceCell(HeapReader reader, Page page, int seriesIndex, int slot, long image) {
     int position = positions[seriesIndex + 1] - 1;
     int entry = page.findEntry(seriesIndex);
     long location = entry == Page.ABSENT ? 0 : page.getLocation(entry);
@@ -222,7 +222,7 @@ final class SeriesTotals {
     return -1;
   }
 
-  private void indexPositions(TableReader reader, int[] series) {
+  private void indexPositions(HeapReader reader, int[] series) {
     if (positions.length == 0) {
       positions = new int[reader.catalog().seriesCount() + 2];
       for (int position = 0; position < series.length; position++) {

@@ -1,17 +1,13 @@
 package io.snaproll.rollup;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
-import io.snaproll.common.ByteReader;
-import io.snaproll.common.ByteWriter;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentTable;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
+import java.io.IOException;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +18,17 @@ import org.jspecify.annotations.Nullable;
  * reader takes no lock and never waits: it detects the blocks that have changed since its snapshot,
  * and takes their earlier cells from the {@link UndoLog}.
  *
+ * <p>A table that does not fit the heap has a {@link TableBase} of mapped files. An apply never
+ * reads it.
+ *
  * <p>One writer thread calls {@link #apply}, {@link #updateSchema} and {@link #release}; any thread
  * may call the rest.
  */
 public final class Shard {
-  private static final int TABLES_PER_VIEW = 2;
-  private static final int COMBINED_SHARD_ID = -1;
+  @FunctionalInterface
+  interface TableFactory {
+    @Nullable Table createTable(TableLayout layout);
+  }
 
   /**
    * @param heldSnapshotIds the readable snapshots that are held, ascending
@@ -56,97 +57,30 @@ public final class Shard {
 
   /** Creates an empty shard at snapshot 0. */
   public Shard(Schema schema, int shardId) {
-    this(schema, shardId, 0, layout -> Table.createEmpty(layout, 0));
+    this(schema, shardId, 0, 0, layout -> Table.createEmpty(layout, 0));
   }
 
-  private Shard(
-      Schema schema, int shardId, long snapshotId, Function<TableLayout, Table> tableLoader) {
+  Shard(
+      Schema schema,
+      int shardId,
+      long oldestSnapshotId,
+      long snapshotId,
+      TableFactory tableFactory) {
     this.shardId = shardId;
     this.schema = schema;
-    tables = loadTables(schema, tableLoader);
-    state = new State(snapshotId, snapshotId, new long[0]);
+    tables = loadTables(schema, tableFactory);
+    state = new State(snapshotId, oldestSnapshotId, new long[0]);
   }
 
-  private static @Nullable Table[] loadTables(
-      Schema schema, Function<TableLayout, Table> tableLoader) {
-    @Nullable Table[] loaded = new Table[TABLES_PER_VIEW * schema.nextViewId()];
+  private static @Nullable Table[] loadTables(Schema schema, TableFactory tableFactory) {
+    @Nullable Table[] loaded = new Table[TableLayout.TABLES_PER_VIEW * schema.nextViewId()];
     for (View view : schema.views()) {
-      loaded[getTableIndex(view, false)] = tableLoader.apply(TableLayout.of(view, false));
-      loaded[getTableIndex(view, true)] = tableLoader.apply(TableLayout.of(view, true));
+      loaded[TableLayout.computeTableId(view, false)] =
+          tableFactory.createTable(TableLayout.of(view, false));
+      loaded[TableLayout.computeTableId(view, true)] =
+          tableFactory.createTable(TableLayout.of(view, true));
     }
     return loaded;
-  }
-
-  /** Returns the schema version that {@link #restore} needs at least for {@code payload}. */
-  public static int readSchemaVersion(byte[] payload) {
-    return new ByteReader(payload).readUnsignedInt();
-  }
-
-  /**
-   * Creates a shard from the result of {@link #writeCheckpoint} at {@code snapshotId}. A view that
-   * the checkpoint lacks was created after that snapshot, so it is empty.
-   */
-  public static Shard restore(Schema schema, int shardId, long snapshotId, byte[] payload) {
-    ByteReader reader = new ByteReader(payload);
-    checkArgument(
-        reader.readUnsignedInt() <= schema.version(), "the checkpoint is of a later schema");
-    long storedShardId = reader.readUnsigned();
-    long storedSnapshotId = reader.readUnsigned();
-    if (storedShardId != shardId || storedSnapshotId != snapshotId) {
-      throw new IllegalArgumentException(
-          "the checkpoint is of shard_id=%d at snapshot=%d; expected shard_id=%d at snapshot=%d"
-              .formatted(storedShardId, storedSnapshotId, shardId, snapshotId));
-    }
-    Map<Integer, Integer> offsetsByTableIndex = new HashMap<>();
-    while (reader.hasRemaining()) {
-      int tableIndex = reader.readUnsignedInt();
-      int length = reader.readUnsignedInt();
-      offsetsByTableIndex.put(tableIndex, reader.position());
-      reader.skip(length);
-    }
-    return new Shard(
-        schema,
-        shardId,
-        snapshotId,
-        layout -> {
-          Integer offset = offsetsByTableIndex.get(getTableIndex(layout.view(), layout.totals()));
-          if (offset == null) {
-            return Table.createEmpty(layout, snapshotId);
-          }
-          reader.seek(offset);
-          return TableCheckpoint.read(reader, layout, snapshotId);
-        });
-  }
-
-  /**
-   * Creates the combined totals: a shard without groups whose totals are the sum of those of {@code
-   * shards}, from their snapshot on. The writer thread of {@code shards} calls it.
-   *
-   * @throws IllegalArgumentException if {@code shards} are not all at one snapshot
-   */
-  public static Shard combineTotals(Schema schema, List<Shard> shards) {
-    long snapshotId = shards.getFirst().snapshotId();
-    for (Shard shard : shards) {
-      if (shard.snapshotId() != snapshotId) {
-        throw new IllegalArgumentException(
-            "shard_id=%d is at snapshot=%d; expected snapshot=%d"
-                .formatted(shard.shardId, shard.snapshotId(), snapshotId));
-      }
-    }
-    return new Shard(
-        schema,
-        COMBINED_SHARD_ID,
-        snapshotId,
-        layout -> {
-          TableWriter sum = new TableWriter(Table.createEmpty(layout, snapshotId));
-          if (layout.totals()) {
-            for (Shard shard : shards) {
-              sum.addTable(shard.openReader(layout.view(), true, TimeRanges.of(null), snapshotId));
-            }
-          }
-          sum.applyChanges(snapshotId);
-          return sum.table();
-        });
   }
 
   /** Applies one snapshot to shards that have no combined totals. */
@@ -159,8 +93,8 @@ public final class Shard {
    * before it. Shards at or past {@code snapshotId} are skipped.
    *
    * @param shardsById has one element for each shard id, null for a shard that is not held
-   * @param combinedTotals null, or the result of {@link #combineTotals} for these shards, which has
-   *     been passed to each of their applies since
+   * @param combinedTotals null, or the result of {@link CombinedTotals#create} for these shards,
+   *     which has been passed to each of their applies since
    * @throws IllegalStateException if a shard is further behind, in which case no shard changes, or
    *     if a row count would be negative, after which that shard stays at its snapshot for good
    */
@@ -202,15 +136,28 @@ public final class Shard {
    */
   public void updateSchema(Schema latest) {
     if (latest.version() > schema.version()) {
+      int firstNewViewId = schema.nextViewId();
+      State current = state;
       schema = latest;
       tables =
           loadTables(
               latest,
               layout ->
-                  Objects.requireNonNullElseGet(
-                      findTable(layout.view(), layout.totals()),
-                      () -> Table.createEmpty(layout, snapshotId())));
+                  layout.view().id() < firstNewViewId
+                      ? findTable(layout.view(), layout.totals())
+                      : Table.createEmpty(layout, 0)
+                          .release(current.oldestSnapshotId, current.heldSnapshotIds));
     }
+  }
+
+  /** Returns false for a dropped view, and for one that combined totals omit. */
+  public boolean hasView(View view) {
+    return findTable(view, true) != null;
+  }
+
+  /** Returns the snapshot from which on all are readable. */
+  public long oldestSnapshotId() {
+    return state.oldestSnapshotId;
   }
 
   public int shardId() {
@@ -239,12 +186,16 @@ public final class Shard {
             .filter(id -> id >= oldestRetainedSnapshotId && id < oldestId);
     long[] heldIds =
         LongStream.concat(Arrays.stream(heldSnapshotIds), stillRetainedIds)
-            .filter(current::canRead)
+            .filter(id -> id <= current.snapshotId)
             .sorted()
             .distinct()
             .toArray();
-    // A reader checks its snapshot after it takes an undo log, so the state changes first.
-    state = new State(current.snapshotId, oldestId, heldIds);
+    // A table keeps a held snapshot that another has given up, for the sake of its open readers.
+    state =
+        new State(
+            current.snapshotId,
+            oldestId,
+            Arrays.stream(heldIds).filter(current::canRead).toArray());
     @Nullable Table[] released = tables.clone();
     for (int i = 0; i < released.length; i++) {
       Table table = released[i];
@@ -261,47 +212,44 @@ public final class Shard {
    */
   public TableReader openReader(View view, boolean totals, TimeRanges timeRanges, long snapshotId) {
     State current = getReadableState(snapshotId);
-    return new TableReader(
-        this, getTable(view, totals), snapshotId, current.snapshotId, timeRanges);
+    Table table = getTable(view, totals);
+    HeapReader reader = new HeapReader(this, table, snapshotId, current.snapshotId, timeRanges);
+    return table.base() == null ? reader : new LayeredReader(table.base(), reader, timeRanges);
   }
 
   /**
-   * Encodes every view at a snapshot, for {@link #restore}.
-   *
-   * @throws SnapshotUnavailableException if the snapshot is not readable
+   * Counts the groups of {@code view}; during an apply, some of its changes may be included. For a
+   * table with a base it is an upper bound, because a group counts once in each layer.
    */
-  public byte[] writeCheckpoint(long snapshotId) {
-    State current = getReadableState(snapshotId);
-    List<TableReader> readers =
-        Arrays.stream(tables)
-            .filter(Objects::nonNull)
-            .map(
-                table ->
-                    new TableReader(
-                        this, table, snapshotId, current.snapshotId, TimeRanges.of(null)))
-            .toList();
-    ByteWriter writer = new ByteWriter();
-    writer.writeUnsigned(schema.version());
-    writer.writeUnsigned(shardId);
-    writer.writeUnsigned(snapshotId);
-    ByteWriter tableWriter = new ByteWriter();
-    for (TableReader reader : readers) {
-      tableWriter.clear();
-      TableCheckpoint.write(reader, tableWriter);
-      TableLayout layout = reader.table().layout();
-      writer.writeUnsigned(getTableIndex(layout.view(), layout.totals()));
-      writer.writeUnsigned(tableWriter.size());
-      writer.writeRaw(tableWriter.array(), 0, tableWriter.size());
-    }
-    return writer.toByteArray();
-  }
-
-  /** Counts the groups of {@code view}; during an apply, some of its changes may be included. */
   public long countGroups(View view) {
     Table table = findTable(view, false);
     return table == null
         ? 0
-        : table.cells().pages().listPages().stream().mapToLong(Page::cellCount).sum();
+        : table.cells().pages().listPages().stream().mapToLong(Page::cellCount).sum()
+            + table.listLayers().stream().mapToLong(SegmentTable::cellCount).sum();
+  }
+
+  /** Returns the segments that the bases of the tables map. */
+  public List<Segment> listSegments() {
+    return listTables().stream()
+        .flatMap(table -> table.listLayers().stream())
+        .map(SegmentTable::segment)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether all that a scan with {@code filter} reads is known to be local. */
+  public boolean isLoaded(SeriesFilter filter) {
+    Table table = findTable(filter.view(), filter.totals());
+    return table == null || table.base() == null || table.base().isLoaded(filter);
+  }
+
+  /** Fetches what a scan with {@code filter} reads, in few requests. */
+  public void loadPages(SeriesFilter filter, long snapshotId) throws IOException {
+    if (openReader(filter.view(), filter.totals(), filter.timeRanges(), snapshotId)
+        instanceof LayeredReader reader) {
+      reader.loadPages(filter);
+    }
   }
 
   /** Estimates the heap that all readable snapshots occupy. */
@@ -337,18 +285,37 @@ public final class Shard {
     state = new State(current.snapshotId + 1, current.oldestSnapshotId, current.heldSnapshotIds);
   }
 
-  void checkReadable(long snapshotId) {
-    var _ = getReadableState(snapshotId);
+  List<Table> listTables() {
+    return Arrays.stream(tables).filter(Objects::nonNull).toList();
   }
 
-  private @Nullable Table findTable(View view, boolean totals) {
+  /**
+   * Replaces a table, and gives up the held snapshots that {@code replacement} cannot read. Open
+   * readers keep the old table, which no longer changes.
+   */
+  void replaceTable(TableLayout layout, @Nullable Table replacement) {
+    if (replacement != null) {
+      State current = state;
+      long[] heldIds =
+          Arrays.stream(current.heldSnapshotIds)
+              .filter(replacement.cells().undoLog()::canUndoTo)
+              .toArray();
+      state = new State(current.snapshotId, current.oldestSnapshotId, heldIds);
+    }
+    @Nullable Table[] replaced = tables.clone();
+    replaced[layout.tableId()] = replacement;
+    tables = replaced;
+  }
+
+  HeapReader openHeapReader(Table table, TimeRanges timeRanges, long snapshotId) {
+    return new HeapReader(
+        this, table, snapshotId, getReadableState(snapshotId).snapshotId, timeRanges);
+  }
+
+  @Nullable Table findTable(View view, boolean totals) {
     @Nullable Table[] current = tables;
-    int index = getTableIndex(view, totals);
+    int index = TableLayout.computeTableId(view, totals);
     return index < current.length ? current[index] : null;
-  }
-
-  private static int getTableIndex(View view, boolean totals) {
-    return TABLES_PER_VIEW * view.id() + (totals ? 1 : 0);
   }
 
   private static @Nullable Shard[] selectPreceding(@Nullable Shard[] shardsById, long snapshotId) {

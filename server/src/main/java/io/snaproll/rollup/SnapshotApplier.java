@@ -51,10 +51,13 @@ final class SnapshotApplier {
 
   private void applyToShards(Shard[] shards, @Nullable Shard combinedTotals) {
     prefetchTables(shards);
-    TableWriter[] combinedWriters =
-        combinedTotals == null ? null : createWriters(combinedTotals, true);
+    @Nullable TableWriter[] combinedWriters = new TableWriter[views.size()];
     if (combinedTotals != null) {
       combinedTotals.startApply();
+      for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
+        Table table = combinedTotals.findTable(views.get(viewIndex), true);
+        combinedWriters[viewIndex] = table == null ? null : new TableWriter(table);
+      }
     }
     for (Shard shard : shards) {
       shard.startApply();
@@ -66,14 +69,16 @@ final class SnapshotApplier {
               shard,
               viewIndex,
               Objects.requireNonNullElse(stagedGroups, groupWriters[viewIndex]),
-              combinedWriters == null ? null : combinedWriters[viewIndex]);
+              combinedWriters[viewIndex]);
         }
       }
       shard.finishApply();
     }
-    if (combinedTotals != null && combinedWriters != null) {
+    if (combinedTotals != null) {
       for (TableWriter writer : combinedWriters) {
-        writer.applyChanges(snapshotId);
+        if (writer != null) {
+          writer.applyChanges(snapshotId);
+        }
       }
       combinedTotals.finishApply();
     }

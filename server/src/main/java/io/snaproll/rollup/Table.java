@@ -1,16 +1,22 @@
 package io.snaproll.rollup;
 
+import io.snaproll.rollup.segment.SegmentTable;
 import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One table of a shard. The writer modifies its parts in place, until a compaction replaces it.
  *
+ * @param base null, or the cells up to some snapshot; the other parts, the <em>overlay</em>, then
+ *     hold the sum of the later changes, whose row counts may be negative
  * @param excess in units of 2^{@link Blocks#CELL_BITS}, the part of each cell that is too large for
  *     {@code cells}; nearly always empty
  * @param retainedGarbageCount the garbage that the last compaction had to keep for old snapshots
  */
 record Table(
     TableLayout layout,
+    @Nullable TableBase base,
     SeriesDictionary dictionary,
     Cells cells,
     Cells excess,
@@ -20,9 +26,15 @@ record Table(
   private static final int MIN_COMPACTED_GARBAGE_COUNT = 64;
 
   static Table createEmpty(TableLayout layout, long snapshotId) {
+    return createOverlay(layout, snapshotId, List.of());
+  }
+
+  /** Creates a table whose cells at {@code snapshotId} are the sum of {@code layers}. */
+  static Table createOverlay(TableLayout layout, long snapshotId, List<SegmentTable> layers) {
     SeriesDictionary dictionary = new SeriesDictionary(layout);
     return new Table(
         layout,
+        layers.isEmpty() ? null : new TableBase(layers),
         dictionary,
         new Cells(layout, snapshotId),
         new Cells(layout, snapshotId),
@@ -65,7 +77,7 @@ record Table(
         usedSeries.set(index.getSeriesIndex(number));
       }
     }
-    Table copy = createEmpty(layout, 0);
+    Table copy = createOverlay(layout, 0, listLayers());
     int[] newIndexes = new int[catalog.seriesCount()];
     for (int i = usedSeries.nextSetBit(0); i >= 0; i = usedSeries.nextSetBit(i + 1)) {
       newIndexes[i] = copy.dictionary.intern(catalog.encodeKey(i, layout.seriesDimensions()));
@@ -74,6 +86,7 @@ record Table(
     excess.copyBlocks(excessBlocks, newIndexes, copy.excess);
     return new Table(
         layout,
+        copy.base,
         copy.dictionary,
         copy.cells,
         copy.excess,
@@ -82,7 +95,15 @@ record Table(
         copy.estimateGarbageCount());
   }
 
+  List<SegmentTable> listLayers() {
+    return base == null ? List.of() : base.layers();
+  }
+
+  /** Estimates the heap that the table occupies. */
   long estimateSizeBytes() {
-    return dictionary.estimateSizeBytes() + cells.estimateSizeBytes() + excess.estimateSizeBytes();
+    return (base == null ? 0 : base.estimateSizeBytes())
+        + dictionary.estimateSizeBytes()
+        + cells.estimateSizeBytes()
+        + excess.estimateSizeBytes();
   }
 }

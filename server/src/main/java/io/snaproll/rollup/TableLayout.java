@@ -3,9 +3,12 @@ package io.snaproll.rollup;
 import static io.snaproll.change.Changes.NULL_TIME;
 
 import com.google.common.collect.MapMaker;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The shape of a table. A view has two: one with every dimension, and one of totals, without the
@@ -20,6 +23,8 @@ record TableLayout(
     int accumulatorCount,
     long bucketWidth,
     UnitPartitions units) {
+  static final int TABLES_PER_VIEW = 2;
+
   private static final Map<Key, TableLayout> LAYOUTS = new MapMaker().weakValues().makeMap();
 
   private record Key(View view, boolean totals) {}
@@ -27,6 +32,12 @@ record TableLayout(
   /** Returns the one instance that the tables of all shards share. */
   static TableLayout of(View view, boolean totals) {
     return LAYOUTS.computeIfAbsent(new Key(view, totals), _ -> create(view, totals));
+  }
+
+  static List<TableLayout> listLayouts(Schema schema) {
+    return schema.views().stream()
+        .flatMap(view -> Stream.of(of(view, false), of(view, true)))
+        .toList();
   }
 
   private static TableLayout create(View view, boolean totals) {
@@ -42,6 +53,15 @@ record TableLayout(
         view.accumulatorCount(),
         view.timeBucketWidth(),
         new UnitPartitions());
+  }
+
+  /** Numbers the tables of a shard, in memory and in segments. */
+  static int computeTableId(View view, boolean totals) {
+    return TABLES_PER_VIEW * view.id() + (totals ? 1 : 0);
+  }
+
+  int tableId() {
+    return computeTableId(view, totals);
   }
 
   /** Returns the index of the unit dimension, or -1 unless it identifies a series. */

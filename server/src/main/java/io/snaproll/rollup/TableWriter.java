@@ -76,13 +76,22 @@ final class TableWriter {
               mask != 0;
               mask &= mask - 1, offset += cell.length) {
             long time = table.layout().computeTime(startTime, Integer.numberOfTrailingZeros(mask));
-            if (shift == 0) {
-              addDelta(seriesIndex, time, cells, offset, 1);
-            } else {
-              excessDeltas.add(seriesIndex, time, cells, offset);
-            }
+            addTerm(seriesIndex, time, cells, offset, shift != 0);
           }
         });
+  }
+
+  void addTerm(int seriesIndex, long time, long[] addends, int offset, boolean excess) {
+    if (excess) {
+      excessDeltas.add(seriesIndex, time, addends, offset);
+    } else {
+      addDelta(seriesIndex, time, addends, offset, 1);
+    }
+  }
+
+  /** Estimates the heap that the table will occupy with the collected changes. */
+  long estimateSizeBytes() {
+    return table.estimateSizeBytes() + deltas.size() * 2L * (cell.length + 2) * Long.BYTES;
   }
 
   /**
@@ -143,7 +152,7 @@ final class TableWriter {
         // An excess is at most 2^7 for each row of the group, so it never carries.
         values[index] = addWithCarry(cell[i], values[index], 1, seriesIndex, time, i);
       }
-      if (values[number * cell.length] < 0) {
+      if (values[number * cell.length] < 0 && table.base() == null) {
         throw new IllegalStateException(
             "a group of view=%s at time=%d would have row_count=%d"
                 .formatted(table.layout().view().name(), time, values[number * cell.length]));

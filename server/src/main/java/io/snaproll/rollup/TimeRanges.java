@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A filter on the time dimension, as disjoint closed intervals in ascending order. Immutable. */
 public final class TimeRanges {
+  static final TimeRanges NONE = createInterval(1, 0);
+
   private static final TimeRanges ALL = createInterval(Long.MIN_VALUE, NULL_TIME);
 
   private final long[] firstTimes;
@@ -34,7 +36,7 @@ public final class TimeRanges {
     };
   }
 
-  private static TimeRanges createInterval(long firstTime, long lastTime) {
+  static TimeRanges createInterval(long firstTime, long lastTime) {
     return firstTime <= lastTime
         ? new TimeRanges(new long[] {firstTime}, new long[] {lastTime})
         : new TimeRanges(new long[0], new long[0]);

@@ -61,6 +61,12 @@ record UndoLog(
         IMAGE_OFFSET + accumulatorCount, UndoSegments.NONE, snapshotId, new Chunk[0], 0, 0);
   }
 
+  /** Returns whether the log has every image that a reader of a snapshot needs. */
+  boolean canUndoTo(long snapshotId) {
+    return snapshotId >= baseSnapshotId
+        || Arrays.binarySearch(segments.heldSnapshotIds(), snapshotId) >= 0;
+  }
+
   /** Returns a log with {@code recordCount} more records, for {@link #setRecord} to fill. */
   UndoLog extend(int recordCount) {
     int newEnd = Math.addExact(end, recordCount);
@@ -159,11 +165,12 @@ record UndoLog(
   }
 
   /**
-   * Returns a log that serves only the snapshots from {@code oldestSnapshotId} on and the held
-   * ones, which are ascending, distinct and readable.
+   * Returns a log that serves only the snapshots from {@code oldestSnapshotId} on and those of the
+   * held ones, which are ascending and distinct, that this log serves.
    */
   UndoLog release(long oldestSnapshotId, long[] heldSnapshotIds) {
-    UndoSegments retained = consolidateRecords(oldestSnapshotId, heldSnapshotIds);
+    long[] servedIds = Arrays.stream(heldSnapshotIds).filter(this::canUndoTo).toArray();
+    UndoSegments retained = consolidateRecords(oldestSnapshotId, servedIds);
     int newStart = findFirstAfter(oldestSnapshotId);
     int droppedChunkCount = newStart / CHUNK_RECORD_COUNT;
     int droppedRecordCount = droppedChunkCount * CHUNK_RECORD_COUNT;
@@ -245,7 +252,7 @@ record UndoLog(
   }
 
   /** Returns the index of the first chunk record that belongs to a later snapshot, or the end. */
-  private int findFirstAfter(long snapshotId) {
+  int findFirstAfter(long snapshotId) {
     // Most reads are at a recent snapshot, so the search gallops backward from the end.
     int high = end;
     int step = 1;
@@ -265,7 +272,7 @@ record UndoLog(
     return low;
   }
 
-  private long[] copyRecords(int fromIndex, int toIndex) {
+  long[] copyRecords(int fromIndex, int toIndex) {
     long[] records = new long[Math.multiplyExact(toIndex - fromIndex, stride)];
     for (int index = fromIndex; index < toIndex; index++) {
       long[] source = chunks[index / CHUNK_RECORD_COUNT].records;

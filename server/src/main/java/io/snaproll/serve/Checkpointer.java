@@ -1,24 +1,21 @@
 package io.snaproll.serve;
 
-import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Retention;
-import io.snaproll.lake.Snapshot;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.SnapshotUnavailableException;
-import io.snaproll.runtime.Trigger;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes this node's share of the shard checkpoints: one for each pin or tag that has left the
- * retention window, then one at the window's start, from which a replay restores every retained
- * snapshot. It reads old versions like any query, so applies go on. Runs on its own executor.
+ * Writes this node's share of the shard checkpoints, at the newest snapshot, and makes sure that
+ * they cover every held snapshot. It reads the shards like any query, so applies go on. Runs on its
+ * own executor.
  */
 final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
@@ -26,50 +23,56 @@ final class Checkpointer {
   /** How many snapshots without rows make a new checkpoint worthwhile. */
   private static final long MAX_IDLE_SNAPSHOT_COUNT = 1_000;
 
+  /** So many events end an interval early, which bounds the replay of a restart. */
+  private static final long MAX_INTERVAL_ROW_COUNT = 1_000_000;
+
+  private static final int CHECKS_PER_INTERVAL = 6;
+
   private final Cluster cluster;
   private final CheckpointCatalog catalog;
+  private final ShardCheckpoints checkpoints;
   private final ShardReplicator replicator;
-  private final Executor executor;
-  private final Trigger auditTrigger;
   private final long[] checkpointedRowCounts;
+  private long visitedRowCount;
+  private int remainingCheckCount;
 
   Checkpointer(Cluster cluster, CheckpointCatalog catalog, ShardReplicator replicator) {
     this.cluster = cluster;
     this.catalog = catalog;
     this.replicator = replicator;
-    executor = cluster.environment().createBackgroundExecutor("checkpoint-write", 1);
-    auditTrigger = new Trigger(executor, () -> visitShards(false));
+    checkpoints = catalog.getCheckpoints();
     checkpointedRowCounts = new long[cluster.lake().config().shardCount()];
   }
 
   void start(long intervalMillis) {
-    cluster.environment().repeat(intervalMillis, executor, () -> visitShards(true));
+    cluster
+        .environment()
+        .repeat(
+            Math.ceilDiv(intervalMillis, CHECKS_PER_INTERVAL),
+            cluster.environment().createBackgroundExecutor("checkpoint-write", 1),
+            this::visitShardsIfDue);
   }
 
-  /** Looks for held snapshots that are neither in memory nor in the lake, and repairs them. */
-  void requestAudit() {
-    auditTrigger.fire();
+  /** Restores a shard again, with a snapshot that is neither in memory nor in the lake. */
+  void repairSnapshot(int shardId, long snapshotId) {
+    if (catalog.recordLostSnapshot(shardId, snapshotId)) {
+      replicator.requestRepair(shardId);
+    }
   }
 
-  private void visitShards(boolean write) {
+  private void visitShardsIfDue() {
+    long rowCount = cluster.state().getLatest().totalRowCount();
+    if (--remainingCheckCount > 0 && rowCount - visitedRowCount < MAX_INTERVAL_ROW_COUNT) {
+      return;
+    }
+    remainingCheckCount = CHECKS_PER_INTERVAL;
+    visitedRowCount = rowCount;
     try {
-      ShardCheckpoints.Listing listing = catalog.refresh();
+      checkpoints.listAllShards();
       ServedShards served = replicator.getServed();
       for (Shard shard : served.listShards()) {
-        Retention retention = cluster.state().getRetention();
-        boolean isWriter = write && isWriter(shard.shardId());
-        for (long heldId : retention.listHeldSnapshotIds()) {
-          if (heldId > served.snapshotId() || listing.contains(shard.shardId(), heldId)) {
-            continue;
-          }
-          if (!shard.canRead(heldId)) {
-            repairIfStillHeld(shard, heldId);
-          } else if (isWriter && heldId < retention.oldestSnapshotId()) {
-            writeIfReadable(shard, heldId);
-          }
-        }
-        if (isWriter) {
-          writeRestorePoint(shard, listing.chooseRestorePoint(shard.shardId(), retention));
+        if (isWriter(shard.shardId())) {
+          visitShard(shard, served.snapshotId());
         }
       }
     } catch (IOException e) {
@@ -77,32 +80,28 @@ final class Checkpointer {
     }
   }
 
-  /** A pin that was deleted during this visit has been released, which needs no repair. */
-  private void repairIfStillHeld(Shard shard, long heldId) {
-    if (Longs.contains(cluster.state().getRetention().listHeldSnapshotIds(), heldId)) {
-      replicator.requestRepair(shard.shardId());
-    }
-  }
-
-  private void writeRestorePoint(Shard shard, long previousId) throws IOException {
-    Snapshot oldest = cluster.state().findSnapshot(cluster.state().getOldestRetainedSnapshotId());
-    if (oldest != null
-        && oldest.id() > previousId
-        && (oldest.totalRowCount() != checkpointedRowCounts[shard.shardId()]
-            || oldest.id() - previousId >= MAX_IDLE_SNAPSHOT_COUNT
-            || previousId == 0)
-        && writeIfReadable(shard, oldest.id())) {
-      checkpointedRowCounts[shard.shardId()] = oldest.totalRowCount();
-    }
-  }
-
-  private boolean writeIfReadable(Shard shard, long snapshotId) throws IOException {
+  private void visitShard(Shard shard, long snapshotId) throws IOException {
+    int shardId = shard.shardId();
+    Retention retention = cluster.state().getRetention();
     try {
-      catalog.getCheckpoints().write(shard, snapshotId);
-      return true;
+      if (needsCheckpoint(shard, snapshotId)) {
+        catalog.getWriter().writeChanges(shard, snapshotId, retention);
+        checkpointedRowCounts[shardId] = visitedRowCount;
+      }
+      catalog.getWriter().coverHolds(shard, retention).forEach(id -> repairSnapshot(shardId, id));
+      catalog.getWriter().separateHolds(shardId, retention);
     } catch (SnapshotUnavailableException e) {
-      return false;
+      LOG.atDebug().addKeyValue("error", e).log("A snapshot was released during its checkpoint");
     }
+  }
+
+  private boolean needsCheckpoint(Shard shard, long snapshotId) {
+    long previousId = checkpoints.getIds(shard.shardId()).last();
+    return snapshotId > previousId
+        && (visitedRowCount != checkpointedRowCounts[shard.shardId()]
+            || snapshotId - previousId >= MAX_IDLE_SNAPSHOT_COUNT
+            || previousId == 0
+            || ShardEncoder.hasChanges(shard, previousId));
   }
 
   /** Spreads the shards over the nodes that serve them; two writers at once are harmless. */

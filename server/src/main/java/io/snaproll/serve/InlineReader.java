@@ -8,6 +8,7 @@ import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.query.ShardSet;
 import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.serve.SnapshotSelector.Selection;
 import java.util.Arrays;
 import java.util.List;
@@ -53,7 +54,7 @@ final class InlineReader {
       return results == null
           ? null
           : new Answer(snapshotId, selection.commitTimeMillis(), stalenessMillis, results);
-    } catch (RequestException | SnapshotUnavailableException e) {
+    } catch (RequestException | SnapshotUnavailableException | MissingExtentException e) {
       return null;
     }
   }

@@ -7,8 +7,10 @@ import io.snaproll.query.PartialResult;
 import io.snaproll.query.PointQuery;
 import io.snaproll.query.Query;
 import io.snaproll.query.ShardSet;
+import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
@@ -29,19 +31,16 @@ final class LocalReader {
   private final Cluster cluster;
   private final ShardReplicator replicator;
   private final ArchivedShards archivedShards;
-  private final Checkpointer checkpointer;
   private final ScanPool scanPool;
 
   LocalReader(
       Cluster cluster,
       ShardReplicator replicator,
       ArchivedShards archivedShards,
-      Checkpointer checkpointer,
       ScanPool scanPool) {
     this.cluster = cluster;
     this.replicator = replicator;
     this.archivedShards = archivedShards;
-    this.checkpointer = checkpointer;
     this.scanPool = scanPool;
   }
 
@@ -86,7 +85,8 @@ final class LocalReader {
     if (shards == null) {
       return CompletableFuture.failedFuture(refuse(snapshotId));
     }
-    if (canRead(shards, snapshotId)) {
+    List<SeriesFilter> filters = queries.stream().map(Query::createSeriesFilter).toList();
+    if (shards.stream().allMatch(shard -> ArchivedShards.isReady(shard, filters, snapshotId))) {
       ShardSet selected = served.toShardSet(shards);
       return scanPool.run(
           !served.isRecent(snapshotId) || isScan(queries, selected, snapshotId),
@@ -95,10 +95,7 @@ final class LocalReader {
     }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
     for (Shard shard : shards) {
-      loads.add(
-          shard.canRead(snapshotId)
-              ? CompletableFuture.completedFuture(shard)
-              : archivedShards.load(shard.shardId(), snapshotId));
+      loads.add(archivedShards.prepareShard(shard, queries, filters, snapshotId));
     }
     return CompletableFuture.allOf(loads.toArray(CompletableFuture[]::new))
         .thenCompose(
@@ -107,7 +104,6 @@ final class LocalReader {
               for (CompletableFuture<@Nullable Shard> load : loads) {
                 Shard shard = load.join();
                 if (shard == null) {
-                  checkpointer.requestAudit();
                   throw refuse(snapshotId);
                 }
                 loaded.add(shard);
@@ -123,7 +119,7 @@ final class LocalReader {
     try {
       return queries.size() > ScanPool.MAX_INLINE_QUERY_COUNT
           || queries.stream().anyMatch(query -> PointQuery.plan(query, shards, snapshotId) == null);
-    } catch (SnapshotUnavailableException e) {
+    } catch (SnapshotUnavailableException | MissingExtentException e) {
       return false; // The execution refuses it at once.
     }
   }
@@ -144,7 +140,7 @@ final class LocalReader {
                   .formatted(results.size(), MAX_PAGE_ROW_COUNT));
         }
       }
-    } catch (SnapshotUnavailableException e) {
+    } catch (SnapshotUnavailableException | MissingExtentException e) {
       throw refuse(snapshotId);
     }
     return results;

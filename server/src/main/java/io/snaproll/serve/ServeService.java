@@ -27,25 +27,30 @@ public final class ServeService {
   private final ReadableViews views;
   private final ShardReplicator replicator;
   private final Checkpointer checkpointer;
+  private final SegmentPrefetcher prefetcher;
   private final CoordinatedRead.Context readContext;
   private final ScanCache scanCache;
   private final InlineReader inlineReader;
   private final AtomicInteger readCount = new AtomicInteger();
 
-  public ServeService(Cluster cluster, long checkpointIntervalMillis) {
+  public ServeService(Cluster cluster, RollupStorage storage, long checkpointIntervalMillis) {
     this.cluster = cluster;
     this.checkpointIntervalMillis = checkpointIntervalMillis;
     views = new ReadableViews(cluster);
-    CheckpointCatalog catalog = new CheckpointCatalog(cluster);
+    CheckpointCatalog catalog = new CheckpointCatalog(cluster, storage.directory());
+    RollupMemory memory =
+        new RollupMemory(cluster.environment(), cluster.memory(), storage.maxHeapBytes());
     replicator =
-        new ShardReplicator(new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog));
+        new ShardReplicator(
+            new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog, memory));
     checkpointer = new Checkpointer(cluster, catalog, replicator);
     inlineReader = new InlineReader(cluster, replicator);
     scanCache = new ScanCache(cluster);
     ScanPool scanPool = new ScanPool(cluster.environment());
-    ArchivedShards archivedShards = new ArchivedShards(cluster.environment(), catalog);
-    LocalReader localReader =
-        new LocalReader(cluster, replicator, archivedShards, checkpointer, scanPool);
+    ArchivedShards archivedShards =
+        new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
+    prefetcher = new SegmentPrefetcher(catalog, replicator, archivedShards);
+    LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool);
     readContext =
         new CoordinatedRead.Context(
             cluster, localReader, new RemoteReads(cluster, views, localReader), scanPool);
@@ -55,6 +60,7 @@ public final class ServeService {
     replicator.start();
     scanCache.start();
     checkpointer.start(checkpointIntervalMillis);
+    prefetcher.start(cluster.environment(), checkpointIntervalMillis);
   }
 
   /**

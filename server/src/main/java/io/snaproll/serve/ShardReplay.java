@@ -1,9 +1,8 @@
 package io.snaproll.serve;
 
 import io.snaproll.cluster.Cluster;
-import io.snaproll.lake.Hold;
-import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
+import io.snaproll.rollup.CombinedTotals;
 import io.snaproll.rollup.Shard;
 import io.snaproll.runtime.Trigger;
 import io.snaproll.schema.Schema;
@@ -13,23 +12,20 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies the change feed to a fixed set of shards, one snapshot after the other, and frees their
- * expired versions. Shards that start ahead of the others skip snapshots until they are level. One
- * single-threaded executor owns the shards until {@link #close}, except while a {@link
- * ParallelApplier} has them.
+ * Applies the change feed to a fixed set of shards, one snapshot after the other, within the heap
+ * that its {@link ShardEvictor} allows. Shards that start ahead of the others skip snapshots until
+ * they are level. One single-threaded executor owns the shards until {@link #close}, except while a
+ * {@link ParallelApplier} has them.
  */
 final class ShardReplay {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplay.class);
   private static final int MAX_PARALLEL_BATCH_SIZE = 64;
   private static final long MAX_BATCH_BYTES = 4L << 20;
-  private static final long RELEASE_INTERVAL_MILLIS = 500;
   private static final long GAP_CHECK_INTERVAL_MILLIS = 1_000;
 
   /** Called on the replay's executor; it may close the replay. */
@@ -41,7 +37,8 @@ final class ShardReplay {
   }
 
   /** What all replays of a node share. */
-  record Context(Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog) {}
+  record Context(
+      Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) {}
 
   private final Cluster cluster;
   private final CheckpointCatalog catalog;
@@ -53,11 +50,12 @@ final class ShardReplay {
   private final List<ChunkApplier> appliers;
   private final Listener listener;
   private final Trigger trigger;
+  private final ShardEvictor evictor;
+  private final long maxCombinedBytes;
   private final ChangeFeed.Subscription subscription;
   private @Nullable Shard combinedTotals;
   private long snapshotId;
   private int schemaVersion;
-  private long nextReleaseTurn = Long.MIN_VALUE;
   private long nextGapCheckMillis = Long.MIN_VALUE;
   private volatile boolean hasChanges;
   private boolean applying;
@@ -90,6 +88,8 @@ final class ShardReplay {
             ? List.of(new ChunkApplier(shardsById, snapshotId + 1))
             : parallelApplier.createGroups(this.shards, shardsById.length, snapshotId + 1);
     trigger = new Trigger(executor, this::advance);
+    evictor = new ShardEvictor(context, this.shards, trigger::fire);
+    maxCombinedBytes = context.memory().getCombinedTotalsBytes();
     subscription = context.feed().subscribe(shardIds, snapshotId + 1, executor, trigger::fire);
   }
 
@@ -107,7 +107,7 @@ final class ShardReplay {
     if (combinedTotals == null
         && shards.size() == shardsById.length
         && shards.stream().allMatch(shard -> shard.snapshotId() == snapshotId)) {
-      combinedTotals = Shard.combineTotals(updateSchema(), shards);
+      combinedTotals = CombinedTotals.create(updateSchema(), shards, maxCombinedBytes);
     }
     return new ServedShards(shardsById, shardIds, combinedTotals, snapshotId, commitTimeMillis);
   }
@@ -127,6 +127,7 @@ final class ShardReplay {
   void close() {
     closed = true;
     subscription.close();
+    evictor.close();
   }
 
   private void advance() {
@@ -165,7 +166,10 @@ final class ShardReplay {
     // The local log tells which snapshots are held, so the shards never run ahead of it.
     long snapshotCount = cluster.state().getLatest().id() - snapshotId;
     long byteCount = 0;
-    while (snapshotCount > 0 && batch.size() < maxSize && byteCount < MAX_BATCH_BYTES) {
+    while (!evictor.isFull()
+        && snapshotCount > 0
+        && batch.size() < maxSize
+        && byteCount < MAX_BATCH_BYTES) {
       ChangeFeed.Chunks chunks = subscription.poll();
       if (chunks == null) {
         checkGap();
@@ -173,8 +177,12 @@ final class ShardReplay {
       }
       batch.add(chunks);
       byteCount += chunks.countBytes();
-      snapshotCount -= chunks.endsSnapshot() ? 1 : 0;
+      if (chunks.endsSnapshot()) {
+        // Memory is freed only after a batch that ends with a snapshot.
+        snapshotCount = hasStagedChanges ? 0 : snapshotCount - 1;
+      }
     }
+    evictor.recordChanges(byteCount);
     return batch;
   }
 
@@ -186,36 +194,11 @@ final class ShardReplay {
     }
     listener.onProgress(this);
     if (!closed && !hasStagedChanges) {
-      releaseDueShards();
+      evictor.freeMemory(combinedTotals);
     }
     if (!closed && !batch.isEmpty()) {
       trigger.fire();
     }
-  }
-
-  /** Releases each shard once in an interval, in turn, so that no snapshot waits for them all. */
-  private void releaseDueShards() {
-    long turnCount = shards.size() + 1L;
-    long dueTurn =
-        Math.floorDiv(cluster.environment().monotonicMillis() * turnCount, RELEASE_INTERVAL_MILLIS);
-    nextReleaseTurn = Math.max(nextReleaseTurn, dueTurn - turnCount + 1);
-    for (; nextReleaseTurn <= dueTurn; nextReleaseTurn++) {
-      int index = (int) Math.floorMod(nextReleaseTurn, turnCount);
-      if (index < shards.size()) {
-        Shard shard = shards.get(index);
-        releaseVersions(shard, tagId -> !catalog.isListed(shard.shardId(), tagId));
-      } else if (combinedTotals != null) {
-        releaseVersions(combinedTotals, _ -> false);
-      }
-    }
-  }
-
-  /** A pin stays in memory; a tag, which may last for years, only until it has a checkpoint. */
-  private void releaseVersions(Shard shard, LongPredicate needsTag) {
-    Retention retention = cluster.state().getRetention();
-    LongStream pinnedIds = retention.pins().stream().mapToLong(Hold::snapshotId);
-    LongStream taggedIds = retention.tags().stream().mapToLong(Hold::snapshotId).filter(needsTag);
-    shard.release(retention.oldestSnapshotId(), LongStream.concat(pinnedIds, taggedIds).toArray());
   }
 
   private void checkGap() {
@@ -227,8 +210,8 @@ final class ShardReplay {
     catalog.executeIo(
         () -> {
           try {
-            ShardCheckpoints.Listing listing = catalog.refresh();
-            executor.execute(() -> resolveGap(gapSnapshotId, listing));
+            catalog.getCheckpoints().listAllShards();
+            executor.execute(() -> resolveGap(gapSnapshotId));
           } catch (IOException e) {
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
           }
@@ -239,12 +222,11 @@ final class ShardReplay {
         });
   }
 
-  private void resolveGap(long gapSnapshotId, ShardCheckpoints.Listing listing) {
+  private void resolveGap(long gapSnapshotId) {
     if (closed || applying || snapshotId != gapSnapshotId) {
       return;
     }
-    Retention retention = cluster.state().getRetention();
-    if (shardIds.stream().allMatch(id -> listing.chooseRestorePoint(id, retention) > snapshotId)) {
+    if (shardIds.stream().allMatch(id -> catalog.chooseRestorePoint(id) > snapshotId)) {
       LOG.atInfo()
           .addKeyValue("snapshot_id", snapshotId)
           .log("The next changes have expired; restoring checkpoints");

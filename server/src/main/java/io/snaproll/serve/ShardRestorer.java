@@ -1,7 +1,6 @@
 package io.snaproll.serve;
 
 import io.snaproll.cluster.Cluster;
-import io.snaproll.lake.Retention;
 import io.snaproll.rollup.Shard;
 import java.io.IOException;
 import java.util.BitSet;
@@ -45,11 +44,10 @@ final class ShardRestorer {
     catalog.executeIo(
         () -> {
           try {
-            ShardCheckpoints.Listing listing = catalog.refresh();
-            Retention retention = cluster.state().getRetention();
+            catalog.getCheckpoints().listAllShards();
             catalog.loadAll(
                 shardIds,
-                shardId -> listing.chooseRestorePoint(shardId, retention),
+                context.memory().computeShardShareBytes(shardIds.cardinality()),
                 shards -> executor.execute(() -> replay(shards, callback)));
           } catch (IOException e) {
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");

@@ -5,20 +5,16 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
 import io.snaproll.kafka.KafkaStatistics;
-import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member.Role;
-import io.snaproll.lake.Retention;
 import io.snaproll.maintenance.Maintenance;
-import io.snaproll.merge.ChangeLog;
 import io.snaproll.merge.MergeService;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.serve.BackfillDriver;
+import io.snaproll.serve.CheckpointGarbage;
+import io.snaproll.serve.RollupStorage;
 import io.snaproll.serve.SchemaRetry;
 import io.snaproll.serve.ServeService;
-import io.snaproll.serve.ShardCheckpoints;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -42,22 +38,27 @@ public final class Node {
   private volatile boolean warmingUp;
   private volatile boolean stopping;
 
-  public Node(Cluster cluster, KeyIndexFactory keyIndexFactory, MaintenanceSchedule schedule) {
+  public Node(
+      Cluster cluster,
+      KeyIndexFactory keyIndexFactory,
+      RollupStorage rollupStorage,
+      MaintenanceSchedule schedule) {
     this.cluster = cluster;
     long checkpointMillis = schedule.checkpointIntervalMillis();
     ingest = hasRole(Role.INGEST) ? new IngestService(cluster) : null;
     merge =
         hasRole(Role.MERGE) ? new MergeService(cluster, keyIndexFactory, checkpointMillis) : null;
-    serve = hasRole(Role.SERVE) ? new ServeService(cluster, checkpointMillis) : null;
+    serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
     querySample = new QuerySample(cluster);
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     startupGate = new StartupGate(cluster);
+    CheckpointGarbage checkpointGarbage = new CheckpointGarbage(cluster.lake());
     maintenance =
         new Maintenance(
             cluster,
             schedule.maintenanceIntervalMillis(),
             List.of(
-                this::listExpiredRollupData,
+                () -> checkpointGarbage.listExpiredKeys(cluster.state().getRetention()),
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())));
   }
 
@@ -172,14 +173,5 @@ public final class Node {
               .formatted(cluster.self().nodeId(), role.name().toLowerCase(Locale.ROOT)));
     }
     return service;
-  }
-
-  private List<String> listExpiredRollupData() throws IOException {
-    Lake lake = cluster.lake();
-    Retention retention = cluster.state().getRetention();
-    ShardCheckpoints.Listing listing = new ShardCheckpoints(lake).list();
-    List<String> keys = new ArrayList<>(listing.listExpiredKeys(retention));
-    keys.addAll(ChangeLog.listExpiredKeys(lake, listing.getReplayFloor(retention)));
-    return keys;
   }
 }

@@ -17,6 +17,7 @@ import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.runtime.Logging;
 import io.snaproll.runtime.ShutdownHook;
 import io.snaproll.runtime.SystemEnvironment;
+import io.snaproll.serve.RollupStorage;
 import io.snaproll.store.BoundStore;
 import io.snaproll.store.ObjectStores;
 import io.snaproll.store.UnsupportedStoreException;
@@ -99,6 +100,7 @@ public final class NodeProcess {
           new Node(
               new Cluster(environment, transport, lake, self),
               new FileKeyIndexFactory(options.dataDirectory(), lake),
+              RollupStorage.create(options.dataDirectory(), environment.heapBytes()),
               schedule);
       checkLakeIsWritable(node.getCluster());
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);

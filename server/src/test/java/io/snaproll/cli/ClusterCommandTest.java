@@ -8,7 +8,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.View;
-import io.snaproll.serve.ShardCheckpoints;
+import io.snaproll.serve.CheckpointFixture;
 import io.snaproll.verify.LakeBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -76,7 +76,7 @@ final class ClusterCommandTest {
     }
     Shard shard = new Shard(builder.lake.schema(), 0);
     Shard.apply(new Shard[] {shard}, snapshotId, List.of(changes.finish()));
-    new ShardCheckpoints(builder.lake).write(shard, snapshotId);
+    CheckpointFixture.writeCheckpoint(builder.lake, shard, directory.resolve("segments"));
 
     startCluster(1);
     waitForOutput("The cluster is ready");

@@ -8,6 +8,8 @@ import io.snaproll.query.RollupModel.Fact;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.schema.View;
+import io.snaproll.serve.CheckpointFixture;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -62,6 +64,7 @@ final class QueryModelTest {
   private Random random;
   private RollupFixture fixture;
   private int sellerCount;
+  @TempDir private Path directory;
   private boolean extremeAmounts;
   private int combinedReadCount;
   private int formattedRowCount;
@@ -76,12 +79,8 @@ final class QueryModelTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void answersEqualTheModel(int seed) {
-    random = new Random(seed * 0x9E3779B97F4A7C15L);
-    fixture = new RollupFixture(DDL, 1 + random.nextInt(4));
-    sellerCount = seed % 2 == 0 ? 6 : 400;
-    extremeAmounts = seed % 4 >= 2;
-    readableSnapshots.put(0L, List.of());
+  void answersEqualTheModel(int seed) throws IOException {
+    createShards(seed);
     for (long snapshotId = 1; snapshotId <= 60; snapshotId++) {
       applyRandomChanges(snapshotId);
       if (random.nextInt(3) == 0) {
@@ -104,6 +103,43 @@ final class QueryModelTest {
     assertThat(combinedReadCount).isPositive();
     assertThat(streamedExportCount).isPositive();
     assertThat(formattedRowCount).as("rows formatted straight from cells").isGreaterThan(50);
+  }
+
+  /** Every snapshot is retained, so the checkpoints must serve each that they have passed. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void answersFromSegmentsEqualTheModel(int seed) throws IOException {
+    createShards(seed);
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
+    for (long snapshotId = 1; snapshotId <= 30; snapshotId++) {
+      applyRandomChanges(snapshotId);
+      long oldestId = fixture.shards[0].oldestSnapshotId();
+      if (random.nextInt(3) == 0) {
+        oldestId = random.nextInt(3) == 0 ? snapshotId : random.nextLong(oldestId, snapshotId + 1);
+        checkpoints.writeCheckpoints(oldestId, 0);
+        long maxHeapBytes = List.of(0, 0, 30_000, Integer.MAX_VALUE).get(random.nextInt(4));
+        if (oldestId == snapshotId && random.nextBoolean()) {
+          checkpoints.restoreShards(snapshotId, maxHeapBytes);
+          fixture.combineTotals();
+        } else {
+          checkpoints.evictShards(oldestId, maxHeapBytes);
+        }
+        RollupFixture served = fixture;
+        long archivedId = random.nextLong(oldestId + 1);
+        fixture = checkpoints.openArchived(archivedId);
+        checkQueries(archivedId);
+        fixture = served;
+      }
+      checkQueries(random.nextLong(oldestId, snapshotId + 1));
+    }
+  }
+
+  private void createShards(int seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    fixture = new RollupFixture(DDL, 1 + random.nextInt(4));
+    sellerCount = seed % 2 == 0 ? 6 : 400;
+    extremeAmounts = seed % 4 >= 2;
+    readableSnapshots.put(0L, List.of());
   }
 
   private void applyRandomChanges(long snapshotId) {
@@ -160,12 +196,18 @@ final class QueryModelTest {
   }
 
   /** Restores an arbitrary snapshot and checks it, then continues from the newest. */
-  private void restoreShards(long newestId) {
+  private void restoreShards(long newestId) throws IOException {
     Shard[] originals = fixture.shards.clone();
     fixture.combinedTotals = null;
     for (long id : List.of(drawReadableSnapshot(), newestId)) {
       for (int i = 0; i < originals.length; i++) {
-        fixture.shards[i] = Shard.restore(fixture.schema, i, id, originals[i].writeCheckpoint(id));
+        fixture.shards[i] =
+            CheckpointFixture.copyShard(
+                fixture.schema,
+                originals[i],
+                id,
+                directory,
+                random.nextBoolean() ? 0 : Long.MAX_VALUE);
       }
       checkQueries(id);
     }

@@ -4,13 +4,18 @@ import static io.snaproll.query.BenchmarkData.COMMITS_PER_SECOND;
 import static io.snaproll.query.BenchmarkData.COMMIT_EVENT_COUNT;
 import static io.snaproll.query.BenchmarkData.TODAY;
 
+import com.google.common.io.MoreFiles;
 import com.sun.management.ThreadMXBean;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.snaproll.maintenance.Maintenance;
 import io.snaproll.query.BenchmarkData.Distribution;
 import io.snaproll.query.BenchmarkData.Shape;
-import io.snaproll.rollup.Shard;
+import io.snaproll.serve.CheckpointFixture;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -37,6 +42,7 @@ final class RollupBenchmark {
     SHAPES.put("standard", new Shape(Distribution.SPARSE_ZIPF, 60_000, 400, 4, 1));
     SHAPES.put("zipf", new Shape(Distribution.DENSE_ZIPF, 60_000, 90, 4, 1));
     SHAPES.put("equal", new Shape(Distribution.DENSE_EQUAL, 60_000, 90, 1, 1));
+    SHAPES.put("production", new Shape(Distribution.DENSE_ZIPF, 60_000, 400, 4, 1));
     SHAPES.put("sparse", new Shape(Distribution.SPARSE_EQUAL, 60_000, 760, 4, 1L << 32));
     SHAPES.put("currencies", new Shape(Distribution.SPARSE_ZIPF, 60_000, 400, 150, 1));
     SHAPES.put("large", new Shape(Distribution.SPARSE_ZIPF, 600_000, 760, 4, 1));
@@ -45,6 +51,8 @@ final class RollupBenchmark {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final long[] EVICTION_BUFFER = new long[(64 << 20) / Long.BYTES];
   private static final long MEASUREMENT_NANOS = 60_000_000;
+  private static final int CHECKPOINT_COUNT = 10;
+  private static final int CHECKPOINT_EVENT_COUNT = 1_000_000;
   private static final int WARM_ROUND_COUNT = 7;
   private static final int COLD_SAMPLE_COUNT = 21;
   private static final String TOP = "currency=C0&group_by=seller_id&order_by=-net_cents&limit=";
@@ -52,11 +60,13 @@ final class RollupBenchmark {
   private final BenchmarkData data;
   private final ByteBuf output = Unpooled.buffer();
   private final long pinnedId;
+  private RollupFixture source;
   private long readId;
 
   private RollupBenchmark(Shape shape) {
     long baseBytes = measureHeapBytes();
     data = new BenchmarkData(shape);
+    source = data.fixture;
     pinnedId = data.snapshotId;
     long heapBytes = measureHeapBytes() - baseBytes;
     long groupCount = data.countGroups();
@@ -64,7 +74,7 @@ final class RollupBenchmark {
         "%,d groups, %.1f heap bytes each%n", groupCount, (double) heapBytes / groupCount);
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     for (String name : arguments.length == 0 ? SHAPES.keySet() : List.of(arguments)) {
       Shape shape = SHAPES.get(name);
       if (shape == null) {
@@ -75,7 +85,7 @@ final class RollupBenchmark {
     }
   }
 
-  private void run() {
+  private void run() throws IOException {
     readId = data.snapshotId;
     timeQuery("top 10, 7 days, never asked", () -> TOP + 10 + formatRange(7, 0), false);
     timeQuery("top 10, 7 days", () -> TOP + 10 + formatRange(7, 0));
@@ -90,6 +100,12 @@ final class RollupBenchmark {
     readId = pinnedId;
     timeTiles("pinned: ");
     timeBulkOperations();
+    Path directory = Files.createTempDirectory("snaproll-bench-rollup");
+    try {
+      timeSegments(directory);
+    } finally {
+      MoreFiles.deleteRecursively(directory);
+    }
   }
 
   /** Applies 87,000 events for each simulated second, with 40 s of retention and one pin. */
@@ -147,22 +163,64 @@ final class RollupBenchmark {
   private void timeBulkOperations() {
     List<byte[]> changes = data.drawChanges(200_000);
     long applyNanos = measureCpuNanos(() -> data.applyChanges(changes));
-    Shard[] shards = data.fixture.shards;
-    byte[][] payloads = new byte[shards.length][];
-    long id = data.snapshotId - 30L * COMMITS_PER_SECOND;
-    long writeNanos =
-        measureCpuNanos(() -> Arrays.setAll(payloads, i -> shards[i].writeCheckpoint(id)));
-    long restoreNanos =
-        measureCpuNanos(
-            () ->
-                Arrays.setAll(shards, i -> Shard.restore(data.fixture.schema, i, id, payloads[i])));
-    long exportNanos = measureCpuNanos(() -> exportGroups(id));
+    long exportNanos = measureCpuNanos(() -> exportGroups(data.snapshotId));
     System.out.printf(
-        "200,000 events %d ms; checkpoint %d ms; restore %d ms; CSV of all groups %d ms%n",
-        applyNanos / 1_000_000,
-        writeNanos / 1_000_000,
-        restoreNanos / 1_000_000,
-        exportNanos / 1_000_000);
+        "200,000 events %d ms; CSV of all groups %d ms%n",
+        applyNanos / 1_000_000, exportNanos / 1_000_000);
+  }
+
+  /** Checkpoints 2 minutes of peak ingest, and reads the shards from the segments. */
+  private void timeSegments(Path directory) throws IOException {
+    CheckpointFixture checkpoints = new CheckpointFixture(data.fixture, directory);
+    timeStorage(
+        "first checkpoint",
+        checkpoints,
+        () -> checkpoints.writeCheckpoints(data.snapshotId, data.snapshotId));
+    for (int i = 0; i < CHECKPOINT_COUNT; i++) {
+      data.fixture.release(data.snapshotId);
+      applyEvents(CHECKPOINT_EVENT_COUNT);
+      timeStorage(
+          "next checkpoint", checkpoints, () -> checkpoints.writeCheckpoints(data.snapshotId, 0));
+    }
+    long lastId = data.snapshotId;
+    timeStorage(
+        "restore to the heap",
+        checkpoints,
+        () -> checkpoints.restoreShards(lastId, Long.MAX_VALUE));
+    timeStorage("restore by mapping", checkpoints, () -> checkpoints.restoreShards(lastId, 0));
+    applyEvents(CHECKPOINT_EVENT_COUNT);
+    readId = data.snapshotId;
+    timeTiles("mapped: ");
+    readId = lastId - CHECKPOINT_EVENT_COUNT / COMMIT_EVENT_COUNT / 2;
+    source = checkpoints.openArchived(readId);
+    timeTiles("in history: ");
+    timeStorage("tag", checkpoints, () -> checkpoints.separateHolds(data.snapshotId, readId));
+    source = checkpoints.openArchived(readId);
+    timeTiles("tagged: ");
+    for (String text : List.of(drawSellers(1, "day,currency"), TOP + 10)) {
+      String query = "revenue?" + text + formatRange(30, 0);
+      checkpoints.replaceDisk();
+      timeStorage(
+          "first read of " + text, checkpoints, () -> checkpoints.readArchived(query, readId));
+    }
+  }
+
+  private void applyEvents(int eventCount) {
+    for (int i = 0; i < eventCount / COMMIT_EVENT_COUNT; i++) {
+      data.applyChanges(data.drawChanges(COMMIT_EVENT_COUNT));
+    }
+  }
+
+  private void timeStorage(String label, CheckpointFixture checkpoints, Maintenance.StoreTask task)
+      throws IOException {
+    long start = THREADS.getCurrentThreadCpuTime();
+    task.run();
+    System.out.printf(
+        "%s: %d ms, %s, %,d heap bytes%n",
+        label,
+        (THREADS.getCurrentThreadCpuTime() - start) / 1_000_000,
+        checkpoints.takeTraffic(),
+        data.fixture.estimateSizeBytes());
   }
 
   private void exportGroups(long snapshotId) {
@@ -223,7 +281,7 @@ final class RollupBenchmark {
   }
 
   private void runQuery(Query query) {
-    data.fixture.runQuery(query, readId).writeJson(output.clear());
+    source.runQuery(query, readId).writeJson(output.clear());
   }
 
   private Query parse(Supplier<String> parameters) {

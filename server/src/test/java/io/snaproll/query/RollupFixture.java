@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.rollup.CombinedTotals;
 import io.snaproll.rollup.Shard;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Contribution;
@@ -81,7 +82,7 @@ public final class RollupFixture {
   }
 
   void combineTotals() {
-    combinedTotals = Shard.combineTotals(schema, List.of(shards));
+    combinedTotals = CombinedTotals.create(schema, List.of(shards), Long.MAX_VALUE);
   }
 
   ShardSet getShardSet() {

@@ -3,9 +3,11 @@ package io.snaproll.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.query.RollupFixture;
+import io.snaproll.serve.CheckpointFixture;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -51,10 +54,9 @@ final class RankingModelTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void rankingsEqualTheModel(int seed) {
-    random = new Random(seed * 0x9E3779B97F4A7C15L);
-    amounts = Amounts.values()[seed % Amounts.values().length];
-    currencyCount = seed % 5 == 4 ? 300 : 2;
+  void rankingsEqualTheModel(int seed, @TempDir Path directory) throws IOException {
+    chooseShape(seed);
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
     long pinnedId = 5;
     boolean hadColumns = false;
     for (long id = 1; id <= 50; id++) {
@@ -62,18 +64,36 @@ final class RankingModelTest {
       fixture.release(id - 3, pinnedId);
       salesBySnapshot.headMap(id - 3).keySet().removeIf(oldId -> oldId != pinnedId);
       if (id == 40 && random.nextBoolean()) {
-        Arrays.setAll(
-            fixture.shards,
-            i -> Shard.restore(fixture.schema, i, 40, fixture.shards[i].writeCheckpoint(40)));
+        checkpoints.writeCheckpoints(id, id);
+        checkpoints.restoreShards(id, Long.MAX_VALUE);
         salesBySnapshot.headMap(id).clear();
       }
       List<Long> readableIds = List.copyOf(salesBySnapshot.keySet());
       for (int i = 0; i < 10; i++) {
-        checkRanking(i < 5 ? id : readableIds.get(random.nextInt(readableIds.size())));
+        checkRanking(fixture, i < 5 ? id : readableIds.get(random.nextInt(readableIds.size())));
       }
       hadColumns |= hasColumns();
     }
     assertThat(hadColumns).isTrue();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void rankingsOfSegmentsEqualTheModel(int seed, @TempDir Path directory) throws IOException {
+    chooseShape(seed);
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
+    for (long id = 1; id <= 30; id++) {
+      applyRandomChanges(id);
+      if (id % 5 == 0) {
+        checkpoints.writeCheckpoints(id - 2, 0);
+        checkpoints.evictShards(id - 2, 0);
+        for (int i = 0; i < 20; i++) {
+          checkRanking(fixture, id - random.nextInt(3));
+          long archivedId = random.nextLong(1, id - 1);
+          checkRanking(checkpoints.openArchived(archivedId), archivedId);
+        }
+      }
+    }
   }
 
   @Test
@@ -92,6 +112,12 @@ final class RankingModelTest {
       fixture.release(id);
     }
     assertThat(hasColumns()).isFalse();
+  }
+
+  private void chooseShape(int seed) {
+    random = new Random(seed * 0x9E3779B97F4A7C15L);
+    amounts = Amounts.values()[seed % Amounts.values().length];
+    currencyCount = seed % 5 == 4 ? 300 : 2;
   }
 
   /** Snapshot 25 retracts most rows, so that the tables are compacted. */
@@ -122,7 +148,7 @@ final class RankingModelTest {
     };
   }
 
-  private void checkRanking(long snapshotId) {
+  private void checkRanking(RollupFixture source, long snapshotId) {
     int firstDay = random.nextInt(DAY_COUNT);
     int lastDay = firstDay + random.nextInt(1 << random.nextInt(7));
     String currency = "C" + (random.nextBoolean() ? 0 : random.nextInt(currencyCount + 1));
@@ -154,7 +180,7 @@ final class RankingModelTest {
                 descending ? "-" : "",
                 byCount ? "sale_count" : "net_cents",
                 limit);
-    assertThat(fixture.readRows(text, snapshotId))
+    assertThat(source.readRows(text, snapshotId))
         .as("%s at snapshot %d", text, snapshotId)
         .isEqualTo(expected);
   }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.change.DimensionValue;
-import io.snaproll.common.ByteWriter;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.serve.CheckpointFixture;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,11 +20,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 final class ShardTest {
   private static final String TOTAL = "daily?group_by=currency";
   private static final int GROUP_COUNT = 40;
 
+  @TempDir private Path directory;
   private final RollupFixture fixture = new RollupFixture(RollupFixture.SALES_DDL, 2);
 
   @Test
@@ -138,13 +142,9 @@ final class ShardTest {
     String[] statements = RollupFixture.SALES_DDL.split(";", 2);
     Schema initial = SchemaDefinition.capture(statements[0]).compile();
     Schema changed = SchemaDefinition.capture(initial, statements[1]).compileChange(initial);
-    ByteWriter checkpoint = new ByteWriter();
-    checkpoint.writeUnsigned(initial.version());
-    checkpoint.writeUnsigned(0);
-    checkpoint.writeUnsigned(firstId);
     for (Schema restoredSchema : List.of(initial, changed)) {
       RollupFixture late = new RollupFixture(changed, 1);
-      late.shards[0] = Shard.restore(restoredSchema, 0, firstId, checkpoint.toByteArray());
+      late.shards[0] = ShardLoader.mapShard(restoredSchema, 0, firstId, firstId, List.of());
       late.shards[0].updateSchema(changed);
       for (long id = firstId + 1; id <= firstId + 2; id++) {
         late.addRow(1, 0, "USD", 5);
@@ -153,13 +153,6 @@ final class ShardTest {
 
       assertThat(late.readRows(TOTAL, firstId + 1)).isEqualTo("[[\"USD\",1,5]]");
     }
-  }
-
-  @Test
-  void restoreRefusesAnotherSnapshot() {
-    byte[] payload = fixture.shards[0].writeCheckpoint(0);
-    assertThatThrownBy(() -> Shard.restore(fixture.schema, 0, 9, payload))
-        .hasMessageContaining("expected shard_id=0 at snapshot=9");
   }
 
   @Test
@@ -231,6 +224,7 @@ final class ShardTest {
                     while (!finished.get()) {
                       readCount.addAndGet(checkRandomSnapshot(random) ? 1 : 0);
                     }
+                    return null;
                   }));
         }
         for (long id = 2;
@@ -262,7 +256,7 @@ final class ShardTest {
   }
 
   /** Returns false if the snapshot was not readable. */
-  private boolean checkRandomSnapshot(Random random) {
+  private boolean checkRandomSnapshot(Random random) throws IOException {
     long newestId = fixture.shards[0].snapshotId();
     long id = random.nextInt(10) == 0 ? 1 : Math.max(1, newestId - random.nextInt(20));
     String total = "[[\"USD\",%d,%d]]".formatted(GROUP_COUNT, GROUP_COUNT * id);
@@ -274,9 +268,10 @@ final class ShardTest {
                   "daily?currency=USD&group_by=seller_id&order_by=-net_cents&limit=1", id))
           .isEqualTo("[[%d,1,%d]]", id, id);
       RollupFixture restored = new RollupFixture(fixture.schema, fixture.shards.length);
-      Arrays.setAll(
-          restored.shards,
-          i -> Shard.restore(fixture.schema, i, id, fixture.shards[i].writeCheckpoint(id)));
+      for (Shard shard : fixture.shards) {
+        restored.shards[shard.shardId()] =
+            CheckpointFixture.copyShard(fixture.schema, shard, id, directory, Long.MAX_VALUE);
+      }
       for (String text : List.of("daily", "daily?group_by=day,currency")) {
         assertThat(restored.readRows(text, id)).isEqualTo(fixture.readRows(text, id));
       }

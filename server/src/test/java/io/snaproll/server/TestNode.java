@@ -19,6 +19,7 @@ import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.serve.RollupStorage;
 import io.snaproll.serve.ServeService;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.InterceptedStore;
@@ -80,6 +81,7 @@ public final class TestNode implements AutoCloseable {
         new Node(
             new Cluster(environment, new LocalTransport.Network().connect(self), lake, self),
             new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake),
+            RollupStorage.create(directory.resolve("node"), environment.heapBytes()),
             new MaintenanceSchedule(600_000, 600_000));
     node.start();
   }

@@ -18,10 +18,12 @@ final class DerivedDataCheck implements Storage.Listener {
 
   private final Scheduler scheduler;
   private final History history;
+  private final Storage storage;
   private final Set<Position> segmentEnds = new HashSet<>();
   private boolean damaged;
 
-  DerivedDataCheck(Scheduler scheduler, History history) {
+  DerivedDataCheck(Scheduler scheduler, History history, Storage storage) {
+    this.storage = storage;
     this.scheduler = scheduler;
     this.history = history;
   }
@@ -48,9 +50,16 @@ final class DerivedDataCheck implements Storage.Listener {
       segmentEnds.add(Position.parse(key));
     } else if (key.startsWith("checkpoints/") && !damaged) {
       long[] heldIds = history.getState().getRetention().listHeldSnapshotIds();
+      long deletedId = SnapshotKeys.parse(key);
+      long previousId =
+          storage.list(key.substring(0, key.lastIndexOf('/') + 1)).stream()
+              .mapToLong(SnapshotKeys::parse)
+              .filter(id -> id < deletedId)
+              .max()
+              .orElse(0);
       scheduler.check(
-          Arrays.binarySearch(heldIds, SnapshotKeys.parse(key)) < 0,
-          "%s was deleted while a pin or a tag holds its snapshot",
+          Arrays.stream(heldIds).noneMatch(id -> id > previousId && id <= deletedId),
+          "%s was deleted while a pin or a tag holds one of its snapshots",
           key);
     }
   }

@@ -19,7 +19,7 @@ final class FaultInjector {
   private static final int MAX_MACHINE_COUNT = 6;
   private static final long MAX_CLOCK_ERROR_MILLIS = 3 * 86_400_000L;
   private static final List<String> DERIVED_PREFIXES =
-      List.of("changelog/", "index/", "checkpoints/");
+      List.of("changelog/", "index/", "checkpoints/", "rollups/");
   private static final List<String> TRIGGER_PREFIXES =
       List.of(
           "log/",
@@ -31,7 +31,8 @@ final class FaultInjector {
           "boundary/",
           "changelog/",
           "index/",
-          "checkpoints/");
+          "checkpoints/",
+          "rollups/");
 
   private enum Kind {
     CRASH,

@@ -14,6 +14,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.merge.index.KeyIndexFactory;
+import io.snaproll.serve.RollupStorage;
 import io.snaproll.server.Node;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -261,6 +262,15 @@ final class Machine {
     return refusal;
   }
 
+  /** Under random faults, half of the processes have so little heap that they evict shards. */
+  private RollupStorage chooseRollupStorage(Member self) {
+    boolean evicts = simulation.scenario.faultEndMicros() > 0 && self.incarnation() % 2 == 0;
+    long shardHeapBytes = 40_000L + Math.floorMod(self.incarnation(), 200_000);
+    return RollupStorage.create(
+        disk.getDirectory(),
+        evicts ? shardHeapBytes * simulation.scenario.config().shardCount() : 1L << 30);
+  }
+
   private void startNode(SimulatedProcess started) {
     Scenario scenario = simulation.scenario;
     Member self = new Member(nodeId, started.nextRandomLong(), nodeId, port, roles);
@@ -274,7 +284,8 @@ final class Machine {
       observeState(cluster);
       cluster.log().addListener(() -> observeState(cluster));
       indexFactory = new SimulatedKeyIndexFactory(scheduler, disk, lake);
-      Node created = new Node(cluster, indexFactory, scenario.schedule());
+      Node created =
+          new Node(cluster, indexFactory, chooseRollupStorage(self), scenario.schedule());
       created.start();
       node = created;
     } catch (CorruptDataException e) {

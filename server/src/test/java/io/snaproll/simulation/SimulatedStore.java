@@ -82,7 +82,11 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public byte[] getDurable(String key) throws IOException {
-    return read(key, () -> storage.getDurable(key));
+    byte[] content = read(key, () -> storage.getDurable(key));
+    if (content != null) {
+      countRead(key);
+    }
+    return content;
   }
 
   @Override
@@ -186,20 +190,25 @@ final class SimulatedStore implements ObjectStore {
     if (key.startsWith("changelog/")) {
       scheduler.count(Coverage.CHANGE_LOG_READ);
     } else if (key.contains("/packed/")) {
-      boolean isReplay =
-          StackWalker.getInstance()
-              .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith(".EventReader")));
-      if (isReplay) {
+      if (isCalledFrom("EventReader")) {
         scheduler.count(
             key.contains("/packed/0/") ? Coverage.PACK_READ : Coverage.MERGED_PACK_READ);
       }
     } else if (key.startsWith("index/") && key.contains("/files/")) {
       scheduler.count(Coverage.INDEX_RESTORE);
     } else if (key.startsWith("checkpoints/")) {
-      boolean isArchiveLoad =
-          StackWalker.getInstance()
-              .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith(".ArchivedShards")));
-      scheduler.count(isArchiveLoad ? Coverage.ARCHIVE_LOAD : Coverage.SHARD_RESTORE);
+      if (isCalledFrom("ArchivedShards")) {
+        scheduler.count(Coverage.ARCHIVE_LOAD);
+      } else if (isCalledFrom("ShardEvictor")) {
+        scheduler.count(Coverage.SHARD_EVICTION);
+      } else if (isCalledFrom("CheckpointCatalog")) {
+        scheduler.count(Coverage.SHARD_RESTORE);
+      }
     }
+  }
+
+  private static boolean isCalledFrom(String className) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(f -> f.getClassName().endsWith("." + className)));
   }
 }

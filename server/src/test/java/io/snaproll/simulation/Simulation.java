@@ -42,7 +42,7 @@ final class Simulation implements AutoCloseable {
     schemas = new SchemaClients(this);
     faults = new FaultInjector(this);
     history = new History(scheduler, scenario, storage, writes::checkCommit);
-    derivedData = new DerivedDataCheck(scheduler, history);
+    derivedData = new DerivedDataCheck(scheduler, history, storage);
     storage.addListener(history);
     storage.addListener(derivedData);
   }

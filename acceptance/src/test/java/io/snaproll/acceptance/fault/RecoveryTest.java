@@ -37,7 +37,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {
   private static final List<String> DERIVED_DIRECTORIES =
-      List.of("changelog", "index", "checkpoints");
+      List.of("changelog", "index", "checkpoints", "rollups");
 
   @Test
   void survivesTheDeathOfAllNodesWithAndWithoutTheirDisks() {

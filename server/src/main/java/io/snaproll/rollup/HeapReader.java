@@ -1,0 +1,193 @@
+package io.snaproll.rollup;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.PageSlices.Slice;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the part of a {@link Table} that is on the heap, which is all of it unless it has a base.
+ */
+final class HeapReader extends TableReader {
+  /** Beyond this many snapshots, the stamps of the blocks are ambiguous. */
+  private static final long MAX_STAMPED_AGE = 1L << 30;
+
+  private final Shard shard;
+  private final Table table;
+  private final SeriesCatalog catalog;
+  private final long snapshotId;
+  private final long initialNewestId;
+  private final UndoLog initialUndoLog;
+  private final UndoLog initialExcessUndoLog;
+  private final List<Slice> slices;
+  private final List<Slice> excessSlices;
+
+  HeapReader(
+      Shard shard, Table table, long snapshotId, long newestSnapshotId, TimeRanges timeRanges) {
+    this.shard = shard;
+    this.table = table;
+    this.snapshotId = snapshotId;
+    catalog = table.dictionary().catalog();
+    initialNewestId = newestSnapshotId;
+    initialUndoLog = table.cells().undoLog();
+    initialExcessUndoLog = table.excess().undoLog();
+    checkReadable(initialUndoLog, snapshotId);
+    checkReadable(initialExcessUndoLog, snapshotId);
+    long bucketWidth = table.layout().bucketWidth();
+    slices = PageSlices.findSlices(table.cells().pages(), timeRanges, bucketWidth);
+    PageTree excessPages = table.excess().pages();
+    excessSlices =
+        excessPages.isEmpty()
+            ? List.of()
+            : PageSlices.findSlices(excessPages, timeRanges, bucketWidth);
+  }
+
+  @Override
+  public int[] selectSeries(SeriesFilter filter) {
+    return catalog.selectSeries(filter);
+  }
+
+  @Override
+  public int[] selectSeries(SeriesFilter filter, DimensionValue shardValue) {
+    int dimension = filter.view().shardDimensionIndex();
+    int[] series =
+        Objects.requireNonNull(catalog.findSeries(dimension, shardValue, Integer.MAX_VALUE));
+    return catalog.retainMatches(series, filter.filters(), dimension);
+  }
+
+  @Override
+  public long estimateCellCount() {
+    long count = 0;
+    for (Slice slice : slices) {
+      count += (long) slice.page().cellCount() * (slice.toSlot() - slice.fromSlot());
+    }
+    return count / Blocks.SLOT_COUNT;
+  }
+
+  @Override
+  public long countTimeBuckets() {
+    long count = 0;
+    for (Slice slice : slices) {
+      count += slice.toSlot() - slice.fromSlot();
+    }
+    return count;
+  }
+
+  @Override
+  public void copyValues(
+      int dimensionIndex, int[] series, DimensionValue[] target, int offset, int stride) {
+    for (int position = 0; position < series.length; position++) {
+      target[offset + position * stride] = catalog.getValue(dimensionIndex, series[position]);
+    }
+  }
+
+  @Override
+  public boolean hasOneTermPerCell() {
+    return excessSlices.isEmpty();
+  }
+
+  @Override
+  TableLayout layout() {
+    return table.layout();
+  }
+
+  @Override
+  int @Nullable [] trySelectSeries(
+      SeriesFilter filter, @Nullable DimensionValue value, int maxCount) {
+    return value != null
+        ? catalog.findSeries(filter.indexedDimension(), value, maxCount)
+        : catalog.seriesCount() <= maxCount ? catalog.listSeries() : null;
+  }
+
+  @Override
+  int[] retainMatches(int[] series, SeriesFilter filter) {
+    return catalog.retainMatches(series, filter.filters(), filter.indexedDimension());
+  }
+
+  /** Returns an undo log with every record after {@code afterId}, up to at least the snapshot. */
+  UndoLog getCompleteUndoLog(boolean excess, long afterId) {
+    UndoLog undoLog = excess ? initialExcessUndoLog : initialUndoLog;
+    if (afterId < undoLog.baseSnapshotId()) {
+      throw new SnapshotUnavailableException(shard.shardId(), afterId, initialNewestId);
+    }
+    return undoLog;
+  }
+
+  Table table() {
+    return table;
+  }
+
+  SeriesCatalog catalog() {
+    return catalog;
+  }
+
+  long snapshotId() {
+    return snapshotId;
+  }
+
+  List<Slice> slices() {
+    return slices;
+  }
+
+  List<Slice> getSlices(boolean excess) {
+    return excess ? excessSlices : slices;
+  }
+
+  @Override
+  int[] listSeries() {
+    return catalog.listSeries();
+  }
+
+  @Override
+  byte[] encodeKey(int seriesIndex) {
+    return catalog.encodeKey(seriesIndex, table.layout().seriesDimensions());
+  }
+
+  boolean hasAmbiguousStamps() {
+    return initialNewestId - snapshotId > MAX_STAMPED_AGE;
+  }
+
+  /** Returns whether what was just read from a block may be newer than the snapshot. */
+  boolean isModified(Page page, int entry) {
+    return page.isModifiedAfter(entry, snapshotId) || hasAmbiguousStamps();
+  }
+
+  /** Like {@link #isModified}, for the snapshot that was the newest when this was opened. */
+  boolean isModifiedSinceOpening(Page page, int entry) {
+    return page.isModifiedAfter(entry, initialNewestId) || hasAmbiguousStamps();
+  }
+
+  /** Passes undo records from the snapshot up to at least the opening; see {@link UndoLog}. */
+  void scanInitialUndoLog(UndoRuns.Selection selection, UndoRuns.RecordConsumer consumer) {
+    initialUndoLog.scanRecords(snapshotId, selection, consumer);
+  }
+
+  /**
+   * Returns the series that have changed since the snapshot. Returns null if it cannot tell, or if
+   * there were more than {@code maxChangeCount} changes.
+   */
+  @Nullable BitSet findModifiedSeries(int maxChangeCount) {
+    UndoLog undoLog = table.cells().undoLog();
+    return undoLog.canUndoTo(snapshotId) ? undoLog.findSeries(snapshotId, maxChangeCount) : null;
+  }
+
+  /** Takes {@code blocks}, which are complete, back to the snapshot. */
+  void undoChanges(ModifiedBlocks blocks, boolean excess) {
+    UndoLog undoLog = (excess ? table.excess() : table.cells()).undoLog();
+    if (undoLog.canUndoTo(snapshotId)) {
+      blocks.undoChanges(undoLog, snapshotId);
+    } else {
+      checkReadable(undoLog, initialNewestId);
+      blocks.undoChanges(excess ? initialExcessUndoLog : initialUndoLog, snapshotId);
+      blocks.undoChanges(undoLog, initialNewestId);
+    }
+  }
+
+  private void checkReadable(UndoLog undoLog, long id) {
+    if (!undoLog.canUndoTo(id)) {
+      throw new SnapshotUnavailableException(shard.shardId(), id, shard.snapshotId());
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package io.snaproll.rollup;
+
+import static com.google.common.math.LongMath.saturatedAdd;
+import static io.snaproll.rollup.segment.SegmentTable.ABSENT;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.segment.ByteRange;
+import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.rollup.segment.SegmentTable;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the sum of a {@link TableBase} and its overlay, by unified series indexes. Opening it reads
+ * no file; any other call may throw {@link MissingExtentException}.
+ */
+final class LayeredReader extends TableReader {
+  /** Up to this size, the pages of a few series take less time in one request than their blocks. */
+  private static final long MAX_WHOLE_RANGE_BYTES = 8L << 20;
+
+  private static final int MAX_SEPARATELY_LOADED_VALUE_COUNT = 64;
+
+  private final TableBase base;
+  private final HeapReader overlay;
+  private final TimeRanges timeRanges;
+  private final int layerCount;
+
+  /** By unified index, the overlay's index of each series that has been selected. */
+  private final Int2IntMap overlayIndexes = new Int2IntOpenHashMap(4);
+
+  private @Nullable List<LayeredSlice> slices;
+  private @Nullable List<LayeredSlice> excessSlices;
+
+  LayeredReader(TableBase base, HeapReader overlay, TimeRanges timeRanges) {
+    this.base = base;
+    this.overlay = overlay;
+    this.timeRanges = timeRanges;
+    layerCount = base.layers().size();
+  }
+
+  @Override
+  public int[] selectSeries(SeriesFilter filter) {
+    IntArrayList selected = new IntArrayList();
+    if (filter.listsShardValues()) {
+      for (DimensionValue value : filter.values()) {
+        addBaseSeries(value, Integer.MAX_VALUE, selected);
+      }
+    } else {
+      addBaseSeries(null, Integer.MAX_VALUE, selected);
+    }
+    return retainMatches(addOverlaySeries(overlay.selectSeries(filter), selected), filter);
+  }
+
+  @Override
+  public int[] selectSeries(SeriesFilter filter, DimensionValue shardValue) {
+    IntArrayList selected = new IntArrayList();
+    addBaseSeries(shardValue, Integer.MAX_VALUE, selected);
+    return retainMatches(
+        addOverlaySeries(overlay.selectSeries(filter, shardValue), selected), filter);
+  }
+
+  @Override
+  public long estimateCellCount() {
+    long count = 0;
+    for (LayeredSlice slice : getSlices(false)) {
+      for (LayeredSlice.Part part : slice.parts()) {
+        count += part.page().cellCount() * Integer.bitCount(slice.slotMask());
+      }
+    }
+    return count / Blocks.SLOT_COUNT + overlay.estimateCellCount();
+  }
+
+  @Override
+  public long countTimeBuckets() {
+    Long2IntMap slotMasks = new Long2IntOpenHashMap(4);
+    getSlices(false).forEach(slice -> slotMasks.put(slice.startTime(), slice.slotMask()));
+    for (PageSlices.Slice slice : overlay.slices()) {
+      slotMasks.mergeInt(
+          slice.page().startTime(), slice.getSlotMask(), (left, right) -> left | right);
+    }
+    return slotMasks.values().intStream().map(Integer::bitCount).sum();
+  }
+
+  /** Adjacent series often have equal values, which then share one instance. */
+  @Override
+  public void copyValues(
+      int dimensionIndex, int[] series, DimensionValue[] target, int offset, int stride) {
+    DimensionValue previous = DimensionValue.NULL;
+    for (int position = 0; position < series.length; position++) {
+      DimensionValue value = decodeValues(series[position])[dimensionIndex];
+      previous = value.equals(previous) ? previous : value;
+      target[offset + position * stride] = previous;
+    }
+  }
+
+  @Override
+  public boolean hasOneTermPerCell() {
+    return overlay.hasOneTermPerCell() && getSlices(true).isEmpty();
+  }
+
+  @Override
+  TableLayout layout() {
+    return overlay.layout();
+  }
+
+  @Override
+  int @Nullable [] trySelectSeries(
+      SeriesFilter filter, @Nullable DimensionValue value, int maxCount) {
+    int dimension = filter.indexedDimension();
+    boolean leading = dimension == StoredKeys.findLeadingDimension(layout());
+    int[] overlaySeries = overlay.trySelectSeries(filter, value, maxCount);
+    IntArrayList selected = new IntArrayList();
+    if (overlaySeries == null || !addBaseSeries(leading ? value : null, maxCount, selected)) {
+      return null;
+    }
+    if (value != null && !leading) {
+      selected.removeIf(index -> !decodeValues(index)[dimension].equals(value));
+    }
+    int[] series = addOverlaySeries(overlaySeries, selected);
+    return series.length <= maxCount ? series : null;
+  }
+
+  @Override
+  int[] retainMatches(int[] series, SeriesFilter filter) {
+    int count = 0;
+    for (int index : series) {
+      if (matchesFilter(index, filter)) {
+        series[count++] = index;
+      }
+    }
+    return IntArrays.trim(series, count);
+  }
+
+  @Override
+  int[] listSeries() {
+    IntArrayList selected = new IntArrayList();
+    addBaseSeries(null, Integer.MAX_VALUE, selected);
+    return addOverlaySeries(overlay.listSeries(), selected);
+  }
+
+  @Override
+  byte[] encodeKey(int seriesIndex) {
+    return StoredKeys.toDictionaryKey(layout(), getStoredKey(seriesIndex));
+  }
+
+  TableBase base() {
+    return base;
+  }
+
+  HeapReader overlay() {
+    return overlay;
+  }
+
+  List<LayeredSlice> getSlices(boolean excess) {
+    if (slices == null || excessSlices == null) {
+      slices = findSlices(false);
+      excessSlices = findSlices(true);
+    }
+    return excess ? excessSlices : slices;
+  }
+
+  /** Returns the unified index of a series of the overlay, and prepares the series for a scan. */
+  int registerOverlaySeries(int overlayIndex) {
+    int index = base.unifyOverlayIndex(overlay, overlayIndex);
+    overlayIndexes.put(index, overlayIndex);
+    return index;
+  }
+
+  /** Returns the overlay's index of a selected series, or {@link SegmentTable#ABSENT}. */
+  int findOverlayIndex(int seriesIndex) {
+    return overlayIndexes.getOrDefault(seriesIndex, ABSENT);
+  }
+
+  byte[] getStoredKey(int seriesIndex) {
+    int layer = base.findFirstLayer(seriesIndex);
+    int index = seriesIndex - base.getFirstIndex(layer);
+    return layer == layerCount
+        ? StoredKeys.encodeKey(overlay, index)
+        : base.layers().get(layer).getKey(index);
+  }
+
+  /** Ignores a list of shard values, by which series are selected. */
+  boolean matchesFilter(int seriesIndex, SeriesFilter filter) {
+    DimensionValue[] values = null;
+    for (int dimension : layout().seriesDimensions()) {
+      DimensionFilter condition = filter.filters()[dimension];
+      if (condition != null
+          && !(filter.listsShardValues() && dimension == filter.indexedDimension())) {
+        values = values == null ? decodeValues(seriesIndex) : values;
+        if (!condition.matches(values[dimension])) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns a total that no series exceeds in the base. */
+  long findBaseBound(int accumulatorIndex) {
+    long bound = 0;
+    for (LayeredSlice slice : getSlices(false)) {
+      for (LayeredSlice.Part part : slice.parts()) {
+        bound = saturatedAdd(bound, part.page().getBound(accumulatorIndex));
+      }
+    }
+    return bound;
+  }
+
+  /** Fetches what a scan with {@code filter} reads. */
+  void loadPages(SeriesFilter filter) throws IOException {
+    boolean selective =
+        filter.listsShardValues() && filter.values().length <= MAX_SEPARATELY_LOADED_VALUE_COUNT;
+    long maxBytes = selective ? MAX_WHOLE_RANGE_BYTES : Long.MAX_VALUE;
+    while (true) {
+      try {
+        for (SegmentTable layer : base.layers()) {
+          loadRanges(List.of(layer.getIndexRange()), maxBytes);
+          loadRanges(TableBase.listPageRanges(layer, filter), maxBytes);
+        }
+        if (selective) {
+          int[] series = selectSeries(filter);
+          for (int index : series) {
+            var _ = getStoredKey(index);
+          }
+          scan(series, true, (_, _, _, _, _) -> {});
+        }
+        return;
+      } catch (MissingExtentException e) {
+        e.fetchExtent();
+      }
+    }
+  }
+
+  private static void loadRanges(List<ByteRange> ranges, long maxBytes) throws IOException {
+    for (ByteRange range : ranges) {
+      if (range.sizeBytes() <= maxBytes) {
+        range.loadBytes();
+      }
+    }
+  }
+
+  private List<LayeredSlice> findSlices(boolean excess) {
+    return LayeredSlice.findSlices(
+        base.layers(), excess, timeRanges, layout().bucketWidth(), overlay.snapshotId());
+  }
+
+  private DimensionValue[] decodeValues(int seriesIndex) {
+    return StoredKeys.decodeKey(layout(), getStoredKey(seriesIndex));
+  }
+
+  /**
+   * Adds the series that have {@code leadingValue}, or all if it is null. Returns false instead of
+   * examining more than {@code maxCount} of one layer.
+   */
+  private boolean addBaseSeries(
+      @Nullable DimensionValue leadingValue, int maxCount, IntArrayList selected) {
+    byte[] prefix = leadingValue == null ? null : StoredKeys.encodePrefix(leadingValue);
+    for (int layer = 0; layer < layerCount; layer++) {
+      SegmentTable table = base.layers().get(layer);
+      int from = prefix == null ? 0 : table.findPrefixBound(prefix, false);
+      int to = prefix == null ? table.seriesCount() : table.findPrefixBound(prefix, true);
+      if (to - from > maxCount) {
+        return false;
+      }
+      for (int i = from; i < to; i++) {
+        int index = base.unifyIndex(layer, i);
+        if (index >= base.getFirstIndex(layer)) {
+          selected.add(index);
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns {@code selected}, and those of {@code overlaySeries} that the base lacks. */
+  private int[] addOverlaySeries(int[] overlaySeries, IntArrayList selected) {
+    for (int overlayIndex : overlaySeries) {
+      int index = registerOverlaySeries(overlayIndex);
+      if (index >= base.getFirstIndex(layerCount)) {
+        selected.add(index);
+      }
+    }
+    return selected.toIntArray();
+  }
+}

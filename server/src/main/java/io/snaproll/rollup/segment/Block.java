@@ -1,0 +1,122 @@
+package io.snaproll.rollup.segment;
+
+import static com.google.common.math.LongMath.saturatedAdd;
+
+import io.snaproll.common.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * A buffer that adds up the terms of one series in {@link #SLOT_COUNT} consecutive time buckets.
+ * <em>Packed</em> cells are the accumulators of the slots of a mask, slot by slot. One thread owns
+ * it.
+ */
+public final class Block {
+  public static final int SLOT_COUNT = Integer.SIZE;
+
+  /** The <em>excess</em> of a cell is in units of 2^CELL_BITS, and is stored apart from it. */
+  public static final int CELL_BITS = 56;
+
+  private final int width;
+  private final long[] cells;
+  private final ByteWriter history = new ByteWriter(0);
+
+  /** By accumulator, the magnitude of all negative changes in the history. */
+  private final long[] decreases;
+
+  private int slotMask;
+
+  public Block(int width) {
+    this.width = width;
+    cells = new long[SLOT_COUNT * width];
+    decreases = new long[width];
+  }
+
+  public void clear() {
+    if (slotMask != 0) {
+      Arrays.fill(
+          cells,
+          Integer.numberOfTrailingZeros(slotMask) * width,
+          (SLOT_COUNT - Integer.numberOfLeadingZeros(slotMask)) * width,
+          0);
+    }
+    slotMask = 0;
+    history.clear();
+    Arrays.fill(decreases, 0);
+  }
+
+  public void addValue(int slot, int accumulatorIndex, long value) {
+    slotMask |= 1 << slot;
+    cells[slot * width + accumulatorIndex] += value;
+  }
+
+  public void addPackedCells(int mask, long[] packed, int offset) {
+    for (int slots = mask; slots != 0; slots &= slots - 1) {
+      for (int i = 0; i < width; i++) {
+        addValue(Integer.numberOfTrailingZeros(slots), i, packed[offset++]);
+      }
+    }
+  }
+
+  /**
+   * Records that an added term belongs to the snapshot {@code age} before the segment's last, so
+   * that a reader of an earlier one can subtract it. Calls are in ascending order of {@code age}.
+   */
+  public void recordChange(long age, int slot, long[] addends, int offset) {
+    history.writeUnsigned(age * SLOT_COUNT + slot);
+    for (int i = 0; i < width; i++) {
+      history.writeSigned(addends[offset + i]);
+      decreases[i] = saturatedAdd(decreases[i], Math.max(0, -addends[offset + i]));
+    }
+  }
+
+  /** Packs the cells that are not all zeros into {@code packed}, and returns their mask. */
+  public int packCells(long[] packed) {
+    int packedMask = 0;
+    int length = 0;
+    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
+      int offset = Integer.numberOfTrailingZeros(slots) * width;
+      long bits = 0;
+      for (int i = 0; i < width; i++) {
+        packed[length + i] = cells[offset + i];
+        bits |= cells[offset + i];
+      }
+      if (bits != 0) {
+        packedMask |= Integer.lowestOneBit(slots);
+        length += width;
+      }
+    }
+    return packedMask;
+  }
+
+  /** Checks the invariant of a block that has all terms of its cells. */
+  public void checkRowCounts() {
+    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
+      long rowCount = cells[Integer.numberOfTrailingZeros(slots) * width];
+      if (rowCount < 0) {
+        throw new IllegalStateException("a stored group has row_count=" + rowCount);
+      }
+    }
+  }
+
+  int slotMask() {
+    return slotMask;
+  }
+
+  long getValue(int slot, int accumulatorIndex) {
+    return cells[slot * width + accumulatorIndex];
+  }
+
+  ByteWriter history() {
+    return history;
+  }
+
+  /** Returns a value that no total of an accumulator exceeds, for any slots and snapshot. */
+  long computeBound(int accumulatorIndex) {
+    long bound = decreases[accumulatorIndex];
+    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
+      long value = getValue(Integer.numberOfTrailingZeros(slots), accumulatorIndex);
+      bound = saturatedAdd(bound, Math.max(0, value));
+    }
+    return bound;
+  }
+}

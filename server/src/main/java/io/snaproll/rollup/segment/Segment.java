@@ -1,0 +1,90 @@
+package io.snaproll.rollup.segment;
+
+import io.snaproll.common.CorruptDataException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable file with the sum of the changes of a range of snapshots to the tables of one shard.
+ * A shard at a snapshot is the sum of a chain of segments. It is read in place; docs/lake-format.md
+ * has the layout. Thread-safe.
+ */
+public final class Segment {
+  private final SegmentReference reference;
+  private final SegmentFile file;
+  private final Map<Integer, SegmentTable> tablesById = new HashMap<>();
+
+  private Segment(SegmentReference reference, SegmentFile file, SegmentFooter footer) {
+    this.reference = reference;
+    this.file = file;
+    for (SegmentFooter.TableEntry entry : footer.tables()) {
+      tablesById.put(entry.tableId(), new SegmentTable(this, file, entry));
+    }
+  }
+
+  /**
+   * Maps the local copy at {@code path}, which may be missing, partial or corrupt, until {@code
+   * arena} ends. It reads only the footer.
+   */
+  public static Segment open(
+      SegmentReference reference, Path path, SegmentOrigin origin, Arena arena) throws IOException {
+    Files.createDirectories(path.getParent());
+    try (RandomAccessFile local = new RandomAccessFile(path.toFile(), "rw")) {
+      if (local.length() < reference.sizeBytes()) {
+        local.setLength(reference.sizeBytes());
+      }
+      long bodyBytes = reference.sizeBytes() - reference.footerBytes();
+      byte[] bytes = new byte[reference.footerBytes()];
+      local.seek(bodyBytes);
+      local.readFully(bytes);
+      SegmentFooter footer = tryDecodeFooter(reference, bytes);
+      if (footer == null) {
+        bytes = origin.readRange(bodyBytes, bytes.length);
+        footer = tryDecodeFooter(reference, bytes);
+        if (footer == null) {
+          throw origin.discardCopy();
+        }
+        local.seek(bodyBytes);
+        local.write(bytes);
+      }
+      MemorySegment memory = local.getChannel().map(MapMode.READ_ONLY, 0, bodyBytes, arena);
+      return new Segment(reference, new SegmentFile(reference.key(), path, memory, origin), footer);
+    }
+  }
+
+  /** Returns the parts of one table in {@code segments}, in their order. */
+  public static List<SegmentTable> findTables(List<Segment> segments, int tableId) {
+    return segments.stream()
+        .map(segment -> segment.tablesById.get(tableId))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  public SegmentReference reference() {
+    return reference;
+  }
+
+  /** Checks or fetches all of the file. */
+  public void loadAll() throws IOException {
+    file.loadRange(0, file.contentBytes());
+  }
+
+  private static @Nullable SegmentFooter tryDecodeFooter(SegmentReference reference, byte[] bytes) {
+    try {
+      SegmentFooter footer = SegmentFooter.decode(reference.key(), bytes);
+      return footer.key().equals(reference.key()) ? footer : null;
+    } catch (CorruptDataException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.snaproll.rollup.segment;
+
+import static io.snaproll.rollup.segment.Lines.CONTENT_BYTES;
+import static io.snaproll.rollup.segment.Lines.STORED_BYTES;
+import static io.snaproll.rollup.segment.Lines.WORD_COUNT;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import io.snaproll.common.CorruptDataException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/**
+ * The {@link Lines} of a segment, mapped from a sparse local file. Every read checks the lines that
+ * it returns, so the file needs no sync and no trust. A read never waits for the store: it throws
+ * {@link MissingExtentException} for a hole or a corrupt line, and only {@link #loadRange} fetches
+ * <em>extents</em>, which are runs of lines. Thread-safe.
+ */
+final class SegmentFile {
+  private static final int EXTENT_LINE_COUNT = 1024;
+  private static final int EXTENT_CONTENT_BYTES = EXTENT_LINE_COUNT * CONTENT_BYTES;
+  private static final int MAX_FETCHED_EXTENT_COUNT = 32;
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+  private final Path path;
+  private final MemorySegment memory;
+  private final long keyHash;
+  private final SegmentOrigin origin;
+
+  /** By extent, 1 if all its lines were intact when it was last checked. */
+  private final AtomicIntegerArray loadedFlags;
+
+  private final AtomicInteger loadedCount = new AtomicInteger();
+
+  SegmentFile(String key, Path path, MemorySegment memory, SegmentOrigin origin) {
+    this.path = path;
+    this.memory = memory;
+    this.origin = origin;
+    keyHash = Lines.hashKey(key);
+    loadedFlags = new AtomicIntegerArray((int) Math.ceilDiv(contentBytes(), EXTENT_CONTENT_BYTES));
+  }
+
+  long contentBytes() {
+    return memory.byteSize() / STORED_BYTES * CONTENT_BYTES;
+  }
+
+  /** {@code offset} is a multiple of 4. */
+  int getInt(long offset) {
+    return (int) (getLong(offset & -Long.BYTES) >>> (offset * Byte.SIZE));
+  }
+
+  /** {@code offset} is a multiple of 8. It selects the word without a branch. */
+  long getLong(long offset) {
+    long line = offset / CONTENT_BYTES;
+    int index = (int) (offset - line * CONTENT_BYTES) / Long.BYTES;
+    long checksum = Lines.computeSeed(keyHash, line);
+    long result = 0;
+    for (int i = 0; i < WORD_COUNT; i++) {
+      long word = getWord(line, i);
+      checksum += Lines.mixWord(word, i);
+      result |= word & (((i ^ index) - 1L) >> (Long.SIZE - 1));
+    }
+    if (checksum != getWord(line, WORD_COUNT)) {
+      throw reportMissing(line);
+    }
+    return result;
+  }
+
+  /** Copies {@code count} words from {@code offset}, a multiple of 8, to {@code words}. */
+  void copyWords(long offset, long[] words, int count) {
+    long line = offset / CONTENT_BYTES;
+    for (int first = (int) (line * CONTENT_BYTES - offset) / Long.BYTES;
+        first < count;
+        first += WORD_COUNT, line++) {
+      long checksum = Lines.computeSeed(keyHash, line);
+      for (int i = 0; i < WORD_COUNT; i++) {
+        long word = getWord(line, i);
+        checksum += Lines.mixWord(word, i);
+        if (first + i >= 0 && first + i < count) {
+          words[first + i] = word;
+        }
+      }
+      if (checksum != getWord(line, WORD_COUNT)) {
+        throw reportMissing(line);
+      }
+    }
+  }
+
+  byte[] getBytes(long offset, int length) {
+    int skippedBytes = (int) (offset % Long.BYTES);
+    long[] words = new long[Math.ceilDiv(skippedBytes + length, Long.BYTES)];
+    copyWords(offset - skippedBytes, words, words.length);
+    byte[] bytes = new byte[length];
+    for (int i = 0, source = skippedBytes; i < length; i++, source++) {
+      bytes[i] = (byte) (words[source / Long.BYTES] >>> (source * Byte.SIZE));
+    }
+    return bytes;
+  }
+
+  boolean isComplete() {
+    return loadedCount.get() == loadedFlags.length();
+  }
+
+  boolean isLoaded(long start, long end) {
+    for (long i = start / EXTENT_CONTENT_BYTES; i * EXTENT_CONTENT_BYTES < end; i++) {
+      if (loadedFlags.get((int) i) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Two threads may fetch one extent at once; both write the same bytes. */
+  void loadRange(long start, long end) throws IOException {
+    int endIndex = (int) Math.ceilDiv(end, EXTENT_CONTENT_BYTES);
+    for (int from = (int) (start / EXTENT_CONTENT_BYTES); from < endIndex && !isComplete(); ) {
+      int to = from;
+      while (to < endIndex && to - from < MAX_FETCHED_EXTENT_COUNT && !verifyExtent(to)) {
+        to++;
+      }
+      if (to > from) {
+        fetchExtents(from, to);
+      }
+      from = Math.max(to, from + 1);
+    }
+  }
+
+  private void fetchExtents(int from, int to) throws IOException {
+    long firstLine = getFirstLine(from);
+    byte[] bytes =
+        origin.readRange(
+            firstLine * STORED_BYTES, (int) (getFirstLine(to) - firstLine) * STORED_BYTES);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(LITTLE_ENDIAN);
+    for (long line = firstLine; buffer.hasRemaining(); line++) {
+      long checksum = Lines.computeSeed(keyHash, line);
+      for (int i = 0; i < WORD_COUNT; i++) {
+        checksum += Lines.mixWord(buffer.getLong(), i);
+      }
+      if (checksum != buffer.getLong()) {
+        throw origin.discardCopy();
+      }
+    }
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      file.seek(firstLine * STORED_BYTES);
+      file.write(bytes);
+    }
+    for (int i = from; i < to; i++) {
+      if (!verifyExtent(i)) {
+        throw new CorruptDataException(path + " was deleted or changed while it was mapped");
+      }
+    }
+  }
+
+  private boolean verifyExtent(int index) {
+    if (loadedFlags.get(index) == 0) {
+      for (long line = getFirstLine(index), end = getFirstLine(index + 1); line < end; line++) {
+        if (!isIntact(line)) {
+          return false;
+        }
+      }
+      loadedCount.addAndGet(1 - loadedFlags.getAndSet(index, 1));
+    }
+    return true;
+  }
+
+  private boolean isIntact(long line) {
+    long checksum = Lines.computeSeed(keyHash, line);
+    for (int i = 0; i < WORD_COUNT; i++) {
+      checksum += Lines.mixWord(getWord(line, i), i);
+    }
+    return checksum == getWord(line, WORD_COUNT);
+  }
+
+  private MissingExtentException reportMissing(long line) {
+    loadedCount.addAndGet(-loadedFlags.getAndSet((int) (line / EXTENT_LINE_COUNT), 0));
+    return new MissingExtentException(
+        path + " has no intact data at offset=" + line * STORED_BYTES,
+        new ByteRange(this, line * CONTENT_BYTES, (line + 1) * CONTENT_BYTES));
+  }
+
+  private long getWord(long line, int index) {
+    return memory.get(WORD, line * STORED_BYTES + (long) index * Long.BYTES);
+  }
+
+  private long getFirstLine(int extentIndex) {
+    return Math.min((long) extentIndex * EXTENT_LINE_COUNT, memory.byteSize() / STORED_BYTES);
+  }
+}

@@ -1,0 +1,97 @@
+package io.snaproll.rollup.segment;
+
+import io.snaproll.runtime.Interrupts;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** Writes little-endian values as {@link Lines}. One thread owns it. */
+final class SegmentOutput {
+  private static final int BUFFER_LINE_COUNT = 1024;
+
+  private final OutputStream stream;
+  private final long keyHash;
+  private final ByteBuffer buffer =
+      ByteBuffer.allocate(BUFFER_LINE_COUNT * Lines.STORED_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private long lineIndex;
+  private int wordIndex;
+  private long checksum;
+
+  // The bytes of an incomplete word.
+  private long pendingBits;
+  private int pendingBitCount;
+
+  SegmentOutput(String key, OutputStream stream) {
+    this.stream = stream;
+    keyHash = Lines.hashKey(key);
+  }
+
+  long offset() {
+    return lineIndex * Lines.CONTENT_BYTES
+        + (long) wordIndex * Long.BYTES
+        + pendingBitCount / Byte.SIZE;
+  }
+
+  /** The offset is a multiple of 4. */
+  void writeInt(int value) throws IOException {
+    writeBits(Integer.toUnsignedLong(value), Integer.SIZE);
+  }
+
+  /** The offset is a multiple of 8. */
+  void writeLong(long word) throws IOException {
+    buffer.putLong(word);
+    checksum += Lines.mixWord(word, wordIndex++);
+    if (wordIndex == Lines.WORD_COUNT) {
+      buffer.putLong(checksum + Lines.computeSeed(keyHash, lineIndex++));
+      wordIndex = 0;
+      checksum = 0;
+      if (!buffer.hasRemaining()) {
+        flushBuffer();
+      }
+    }
+  }
+
+  void writeLongs(LongArrayList values) throws IOException {
+    for (int i = 0; i < values.size(); i++) {
+      writeLong(values.getLong(i));
+    }
+  }
+
+  void writeBytes(byte[] bytes, int length) throws IOException {
+    for (int i = 0; i < length; i++) {
+      writeBits(Byte.toUnsignedLong(bytes[i]), Byte.SIZE);
+    }
+  }
+
+  /** Pads the content to a multiple of 8 bytes. */
+  void finishWord() throws IOException {
+    if (pendingBitCount > 0) {
+      writeBits(0, Long.SIZE - pendingBitCount);
+    }
+  }
+
+  void finishLines() throws IOException {
+    while (wordIndex > 0) {
+      writeLong(0);
+    }
+    flushBuffer();
+  }
+
+  private void writeBits(long bits, int bitCount) throws IOException {
+    pendingBits |= bits << pendingBitCount;
+    pendingBitCount += bitCount;
+    if (pendingBitCount == Long.SIZE) {
+      writeLong(pendingBits);
+      pendingBits = 0;
+      pendingBitCount = 0;
+    }
+  }
+
+  private void flushBuffer() throws IOException {
+    Interrupts.checkNotInterrupted();
+    stream.write(buffer.array(), 0, buffer.position());
+    buffer.clear();
+  }
+}

@@ -1,0 +1,190 @@
+package io.snaproll.rollup.segment;
+
+import com.google.common.primitives.Ints;
+import java.util.Arrays;
+
+/**
+ * One table of a {@link Segment}. Its series are sorted by key, and a bucket for the leading bits
+ * of the key's hash narrows the search. Nothing of it is on the heap. Thread-safe; any read may
+ * throw {@link MissingExtentException}.
+ */
+public final class SegmentTable {
+  public static final int ABSENT = -1;
+
+  private final Segment segment;
+  private final SegmentFile file;
+  private final SegmentFooter.TableEntry entry;
+  private final int bucketCount;
+
+  /** For each series and the end, twice the key's offset, plus 1 if the series has no block. */
+  private final long keyOffsetsOffset;
+
+  /** For each bucket and the end, the index of its first series. */
+  private final long bucketsOffset;
+
+  private final long pageEntriesOffset;
+
+  SegmentTable(Segment segment, SegmentFile file, SegmentFooter.TableEntry entry) {
+    this.segment = segment;
+    this.file = file;
+    this.entry = entry;
+    bucketCount = computeBucketCount(entry.seriesCount());
+    keyOffsetsOffset = entry.keysOffset() + entry.keysBytes();
+    bucketsOffset = keyOffsetsOffset + (entry.seriesCount() + 1L) * Long.BYTES;
+    pageEntriesOffset = bucketsOffset + (bucketCount + 1L) * Integer.BYTES;
+  }
+
+  /** The count is odd, so that the buckets and their end fill whole words. */
+  static int computeBucketCount(int seriesCount) {
+    return (seriesCount / 2) | 1;
+  }
+
+  static int computeBucket(byte[] key, int bucketCount) {
+    return (int) ((Integer.toUnsignedLong(Ints.fromByteArray(key)) * bucketCount) >>> Integer.SIZE);
+  }
+
+  public int seriesCount() {
+    return entry.seriesCount();
+  }
+
+  public Segment segment() {
+    return segment;
+  }
+
+  public long keysBytes() {
+    return entry.keysBytes();
+  }
+
+  public long blockCount() {
+    return entry.blockCount();
+  }
+
+  public long cellCount() {
+    return entry.cellCount();
+  }
+
+  public int countPages(boolean excess) {
+    return excess ? entry.excessPageCount() : entry.pageCount();
+  }
+
+  /** Returns whether the whole segment is known to be on the local disk. */
+  public boolean isLocal() {
+    return file.isComplete();
+  }
+
+  public ByteRange getPagesRange() {
+    return new ByteRange(file, entry.pagesOffset(), entry.keysOffset());
+  }
+
+  public ByteRange getIndexRange() {
+    long end = getPageEntryOffset(true, entry.excessPageCount());
+    return new ByteRange(file, entry.keysOffset(), end);
+  }
+
+  public byte[] getKey(int seriesIndex) {
+    long offset = getKeyOffset(seriesIndex);
+    return file.getBytes(offset, (int) (getKeyOffset(seriesIndex + 1) - offset));
+  }
+
+  /** Returns the index of the series with {@code key}, or {@link #ABSENT}. */
+  public int findSeries(byte[] key) {
+    int index = findPrefixBound(key, false);
+    return index < seriesCount() && compareKey(index, key) == 0 ? index : ABSENT;
+  }
+
+  /** Returns the start or the end of the series whose keys start with {@code prefix}. */
+  public int findPrefixBound(byte[] prefix, boolean end) {
+    long offset = bucketsOffset + (long) computeBucket(prefix, bucketCount) * Integer.BYTES;
+    int low = file.getInt(offset);
+    int high = file.getInt(offset + Integer.BYTES);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (compareKey(middle, prefix) < (end ? 1 : 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the index of the first page that starts at or after {@code startTime}. */
+  public int findFirstPage(boolean excess, long startTime) {
+    int low = 0;
+    int high = countPages(excess);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (file.getLong(getPageEntryOffset(excess, middle)) < startTime) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Opens a page at a snapshot that the segment's history covers, or at any later one. */
+  public SegmentPage openPage(boolean excess, int pageIndex, long snapshotId) {
+    long age =
+        entry.hasHistory() ? Math.max(0, segment.reference().lastSnapshotId() - snapshotId) : 0;
+    return new SegmentPage(
+        file, getPageEntryOffset(excess, pageIndex), entry.width(), seriesCount(), age);
+  }
+
+  /** Returns the terms at a snapshot, as for {@link #openPage}. */
+  public TableSource openSource(long snapshotId) {
+    return new Source(snapshotId);
+  }
+
+  private int compareKey(int seriesIndex, byte[] prefix) {
+    long offset = getKeyOffset(seriesIndex);
+    int length = (int) Math.min(prefix.length, getKeyOffset(seriesIndex + 1) - offset);
+    return Arrays.compareUnsigned(file.getBytes(offset, length), prefix);
+  }
+
+  private long getKeyOffset(int seriesIndex) {
+    return getKeyEntry(seriesIndex) >>> 1;
+  }
+
+  private long getKeyEntry(int seriesIndex) {
+    return file.getLong(keyOffsetsOffset + (long) seriesIndex * Long.BYTES);
+  }
+
+  private long getPageEntryOffset(boolean excess, int pageIndex) {
+    long index = (excess ? (long) entry.pageCount() : 0) + pageIndex;
+    return pageEntriesOffset + index * SegmentPage.computeEntryBytes(entry.width());
+  }
+
+  private final class Source implements TableSource {
+    private final long snapshotId;
+
+    Source(long snapshotId) {
+      this.snapshotId = snapshotId;
+    }
+
+    @Override
+    public int width() {
+      return entry.width();
+    }
+
+    @Override
+    public int seriesCount() {
+      return entry.seriesCount();
+    }
+
+    @Override
+    public byte[] getKey(int seriesIndex) {
+      return SegmentTable.this.getKey(seriesIndex);
+    }
+
+    @Override
+    public boolean mayHaveBlocks(int seriesIndex) {
+      return (getKeyEntry(seriesIndex) & 1) == 0;
+    }
+
+    @Override
+    public Cursor openCursor(boolean excess) {
+      return new PageCursor(SegmentTable.this, excess, snapshotId);
+    }
+  }
+}

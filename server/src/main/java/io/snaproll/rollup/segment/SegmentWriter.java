@@ -1,0 +1,205 @@
+package io.snaproll.rollup.segment;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** Streams tables to a new local {@link Segment} file. One thread owns it. */
+public final class SegmentWriter implements Closeable {
+  private final String key;
+  private final long lastSnapshotId;
+  private final OutputStream stream;
+  private final SegmentOutput output;
+  private final List<SegmentFooter.TableEntry> tables = new ArrayList<>();
+  private long historyBytes;
+
+  public SegmentWriter(String key, Path path, long lastSnapshotId) throws IOException {
+    this.key = key;
+    this.lastSnapshotId = lastSnapshotId;
+    Files.createDirectories(path.getParent());
+    stream = Files.newOutputStream(path, CREATE_NEW);
+    output = new SegmentOutput(key, stream);
+  }
+
+  public long lastSnapshotId() {
+    return lastSnapshotId;
+  }
+
+  public boolean isEmpty() {
+    return tables.isEmpty();
+  }
+
+  /** Appends a table, unless it has no block. */
+  public void writeTable(int tableId, TableSource source, boolean hasHistory) throws IOException {
+    new TableEncoder(source, hasHistory).writeTable(tableId);
+  }
+
+  public SegmentReference finishSegment() throws IOException {
+    output.finishLines();
+    long bodyBytes = output.offset() / Lines.CONTENT_BYTES * Lines.STORED_BYTES;
+    byte[] footer = new SegmentFooter(key, tables).encode();
+    stream.write(footer);
+    return new SegmentReference(
+        key,
+        lastSnapshotId,
+        bodyBytes + footer.length,
+        footer.length,
+        historyBytes / Lines.CONTENT_BYTES * Lines.STORED_BYTES);
+  }
+
+  @Override
+  public void close() throws IOException {
+    stream.close();
+  }
+
+  private final class TableEncoder {
+    private final TableSource source;
+    private final boolean hasHistory;
+    private final int width;
+    private final Block block;
+    private final long[] totals;
+    private final BitSet usedSeries = new BitSet();
+    private final LongArrayList directory = new LongArrayList();
+    private final LongArrayList pageEntries = new LongArrayList();
+    private int pageCount;
+    private long blockCount;
+    private long cellCount;
+
+    TableEncoder(TableSource source, boolean hasHistory) {
+      this.source = source;
+      this.hasHistory = hasHistory;
+      width = source.width();
+      block = new Block(width);
+      totals = new long[Block.SLOT_COUNT * width];
+    }
+
+    void writeTable(int tableId) throws IOException {
+      long pagesOffset = output.offset();
+      int cellPageCount = writePages(source.openCursor(false));
+      long groupCount = cellCount;
+      int excessPageCount = writePages(source.openCursor(true));
+      if (blockCount > 0) {
+        long keysOffset = output.offset();
+        long keysBytes = writeKeys();
+        output.writeLongs(pageEntries);
+        tables.add(
+            new SegmentFooter.TableEntry(
+                tableId,
+                width,
+                hasHistory,
+                source.seriesCount(),
+                cellPageCount,
+                excessPageCount,
+                blockCount,
+                groupCount,
+                pagesOffset,
+                keysOffset,
+                keysBytes));
+      }
+    }
+
+    /** Returns the number of pages written. */
+    private int writePages(TableSource.Cursor cursor) throws IOException {
+      int firstPageCount = pageCount;
+      for (boolean hasBlock = cursor.nextBlock(); hasBlock; ) {
+        hasBlock = writePage(cursor);
+      }
+      return pageCount - firstPageCount;
+    }
+
+    /** Writes the page of the cursor's block, and returns whether another page follows. */
+    private boolean writePage(TableSource.Cursor cursor) throws IOException {
+      long startTime = cursor.startTime();
+      long blocksOffset = output.offset();
+      long firstBlockCount = blockCount;
+      long firstCellCount = cellCount;
+      long[] bounds = new long[width];
+      directory.clear();
+      boolean hasBlock = true;
+      for (; hasBlock && cursor.startTime() == startTime; hasBlock = cursor.nextBlock()) {
+        block.clear();
+        cursor.addTo(block);
+        writeBlock(cursor.seriesIndex());
+        for (int i = 0; i < width; i++) {
+          bounds[i] = Math.max(bounds[i], block.computeBound(i));
+        }
+      }
+      if (!directory.isEmpty()) {
+        pageCount++;
+        pageEntries.addAll(
+            LongArrayList.of(
+                startTime,
+                blocksOffset,
+                output.offset(),
+                blockCount - firstBlockCount,
+                cellCount - firstCellCount));
+        pageEntries.addElements(pageEntries.size(), bounds);
+        output.writeLongs(directory);
+      }
+      return hasBlock;
+    }
+
+    private void writeBlock(int seriesIndex) throws IOException {
+      int slotMask = block.packCells(totals);
+      if (slotMask == 0 && block.history().size() == 0) {
+        return;
+      }
+      int length = Integer.bitCount(slotMask) * width;
+      boolean wide = false;
+      for (int i = 0; i < length; i++) {
+        totals[i] += i < width ? 0 : totals[i - width];
+        wide |= totals[i] != (int) totals[i];
+      }
+      usedSeries.set(seriesIndex);
+      blockCount++;
+      cellCount += Integer.bitCount(slotMask);
+      directory.add(((long) slotMask << Integer.SIZE) | seriesIndex);
+      directory.add(2 * output.offset() + (wide ? 1 : 0));
+      for (int i = 0; i < length; i++) {
+        if (wide) {
+          output.writeLong(totals[i]);
+        } else {
+          output.writeInt((int) totals[i]);
+        }
+      }
+      if (hasHistory) {
+        output.writeInt(block.history().size());
+        output.writeBytes(block.history().array(), block.history().size());
+        historyBytes += Integer.BYTES + block.history().size();
+      }
+      output.finishWord();
+    }
+
+    /** Writes the keys, their offsets and the buckets, and returns the size of the keys. */
+    private long writeKeys() throws IOException {
+      long keysOffset = output.offset();
+      LongArrayList keyOffsets = new LongArrayList(source.seriesCount() + 1);
+      int[] bucketSizes = new int[SegmentTable.computeBucketCount(source.seriesCount())];
+      for (int i = 0; i < source.seriesCount(); i++) {
+        byte[] seriesKey = source.getKey(i);
+        keyOffsets.add(2 * output.offset() + (usedSeries.get(i) ? 0 : 1));
+        bucketSizes[SegmentTable.computeBucket(seriesKey, bucketSizes.length)]++;
+        output.writeBytes(seriesKey, seriesKey.length);
+      }
+      keyOffsets.add(2 * output.offset());
+      output.finishWord();
+      long keysBytes = output.offset() - keysOffset;
+      output.writeLongs(keyOffsets);
+      int firstSeries = 0;
+      for (int size : bucketSizes) {
+        output.writeInt(firstSeries);
+        firstSeries += size;
+      }
+      output.writeInt(firstSeries);
+      return keysBytes;
+    }
+  }
+}
