@@ -53,4 +53,4 @@ a view, as it does for a tag. Concurrent requests share that read. A statement o
 
 Each simulated disk is a temporary directory, in `/dev/shm` where that exists. The index reads through the C library, which rules out a file system
 in Java. Its one input from the host is whether a read missed the page cache, which chooses the merging thread; the seed draws that. A crash
-cannot interrupt a local file operation, so lost files and flipped bits stand in for torn writes. The default seeds found no defect in the index.
+cannot interrupt a local file operation, so lost files and flipped bits stand in for torn writes. Seeds 1 to 2,000 pass.

@@ -37,6 +37,11 @@ on 2 cores that other jobs shared:
 | --- | --- | --- |
 | `ElasticityTest`, six nodes | Passed in 384 s | Answers up to 5.5 s stale; 0.8% of the reads refused |
 | `ElasticityTest`, four nodes with all shards | Passed in about 8 minutes | Up to 9.3 s stale, against 6.7 s in a run without the age limit; 0.8% refused, against 3.5% |
+| `ElasticityTest`, four nodes with 2 replicas | **Failed** | Three answers lacked a commit that was over 10 s old |
 | `HotSellerExpiryTest` | Passed in 117 s | Up to 3.4 s stale in the first minute; 25% of all reads refused |
 
-The margin is small. Cold nodes need seconds for their first commits, and no admission rule shortens that.
+That failure came while the machine's load average was 620 on 32 cores; it was 60 to 90 when the other clusters started. The leadership moved every
+few seconds, and the views stood for over 10 s before a commit of 1,208 rows. Only 177 more rows lay between it and the missing commit, so there was
+no backlog for admission to prevent. The run was not repeated, and this cluster has not been shown to pass on 2 cores of its own.
+
+The margin is small in the other runs too. A serving node whose heartbeats are 1 s late counts as down, and then holds no ingest.
