@@ -60,6 +60,16 @@ final class ChangeOrder {
     return last;
   }
 
+  boolean isReplaying() {
+    return previousRelation == Relation.REPEATED;
+  }
+
+  boolean isAtLastPosition(SourcePosition change) {
+    return last != null
+        && change.offset() == last.offset()
+        && change.transaction().equals(last.transaction());
+  }
+
   Relation classifyChange(SourcePosition change) {
     if (last == null) {
       return Relation.NEW;
@@ -75,11 +85,14 @@ final class ChangeOrder {
     if (change.timeMicros() > latestTimeMicros) {
       return Relation.DIVERGED;
     }
-    boolean mayBeUnread =
-        incompleteUntil != null
-            && (!incompleteUntil.isBefore(change)
-                || change.timeMicros() < incompleteUntil.timeMicros());
-    return mayBeUnread ? Relation.NEW : Relation.REPEATED;
+    return mayBeUnread(change) ? Relation.NEW : Relation.REPEATED;
+  }
+
+  /** A replay by GTID may come from another server's files. */
+  private boolean mayBeUnread(SourcePosition change) {
+    return incompleteUntil != null
+        && (!incompleteUntil.isBefore(change)
+            || (change.hasGtid() && change.timeMicros() <= incompleteUntil.timeMicros()));
   }
 
   Relation classifySnapshot(SourcePosition snapshot) {
@@ -110,7 +123,7 @@ final class ChangeOrder {
    * one may show that a change is new.
    */
   private boolean followsInBinlog(SourcePosition change, SourcePosition last) {
-    boolean replaying = previousRelation == Relation.REPEATED;
+    boolean replaying = isReplaying();
     // The events of a compressed transaction share one offset, and each counts its rows from 0.
     boolean sameEvent = change.segment() == last.segment() && change.offset() == last.offset();
     if (change.transaction().isEmpty()) {
@@ -120,7 +133,7 @@ final class ChangeOrder {
       // Only a replay that passed the transaction's known start is in the same server's files.
       boolean sameLog =
           change.equals(transactionStart) ? replaying || !sameEvent : transactionStart == null;
-      return !sameLog || !change.isBefore(last);
+      return !sameLog || change.segment() != last.segment() || !change.isBefore(last);
     }
     return change.parseGtidNumber() > gtidNumbers.getOrDefault(change.parseGtidOrigin(), -1L)
         || (!replaying && last.isBefore(change) && change.segment() <= last.segment() + 1);
@@ -129,9 +142,10 @@ final class ChangeOrder {
   void recordApplied(SourcePosition change) {
     if (last == null
         || transactionStart == null
+        || change.segment() != last.segment()
         || !change.transaction().equals(last.transaction())) {
       transactionStart = change;
-      if (change.database() == SourcePosition.Database.MYSQL && !change.transaction().isEmpty()) {
+      if (change.hasGtid()) {
         gtidNumbers.remove(change.parseGtidOrigin());
         gtidNumbers.put(change.parseGtidOrigin(), change.parseGtidNumber());
         if (gtidNumbers.size() > MAX_GTID_ORIGIN_COUNT) {

@@ -98,7 +98,7 @@ final class DebeziumDecoder {
         return position;
       }
     } catch (JacksonException | IllegalArgumentException | ArithmeticException _) {
-      state.order.recordGap();
+      state.recordGap();
     }
     return null;
   }
@@ -220,7 +220,16 @@ final class DebeziumDecoder {
               .formatted(state.order.findLastPosition(), position),
           accepted -> accepted.order = new ChangeOrder());
     }
+    // A replay's last change is at the last position, and a delete must not get a higher version.
+    boolean repeatsLastDelete =
+        deleted
+            && Objects.equals(state.appliedDeleteKeyHash, state.deletedKeyHash)
+            && state.order.isAtLastPosition(position);
     state.order.recordApplied(position);
+    state.appliedDeleteKeyHash = state.deletedKeyHash;
+    if (repeatsLastDelete) {
+      return List.of();
+    }
 
     boolean movable = mayChangePartition(table, key);
     if (movable) {

@@ -39,6 +39,9 @@ final class DebeziumState {
   /** The hash of the last record's key, if that record was a delete. */
   @Nullable Long deletedKeyHash;
 
+  /** The hash of the last applied change's key, if that change was a delete. */
+  @Nullable Long appliedDeleteKeyHash;
+
   /** The connector run that wrote the last record: empty if unknown, null without a record. */
   @Nullable String runId;
 
@@ -59,12 +62,21 @@ final class DebeziumState {
     copy.versionScale = versionScale;
     copy.partitionCount = partitionCount;
     copy.deletedKeyHash = deletedKeyHash;
+    copy.appliedDeleteKeyHash = appliedDeleteKeyHash;
     copy.runId = runId;
     copy.defaultValues = defaultValues;
     copy.requiredColumns = new TreeMap<>(requiredColumns);
     copy.firstPassedVersion = firstPassedVersion;
     copy.lastPassedVersion = lastPassedVersion;
     return copy;
+  }
+
+  /** After a dropped delete, compaction may have removed a later delete of the same key. */
+  void recordGap() {
+    order.recordGap();
+    if (order.isReplaying()) {
+      deletedKeyHash = null;
+    }
   }
 
   void recordPassed(SourcePosition change) {

@@ -85,7 +85,7 @@ final class PartitionReader {
   void passGap(long nextOffset, @Nullable Integer leaderEpoch) {
     if (nextOffset > position.offset) {
       position.advance(nextOffset, leaderEpoch);
-      updateState(state -> state.order.recordGap());
+      updateState(state -> state.recordGap());
     }
   }
 
@@ -97,7 +97,7 @@ final class PartitionReader {
     updateState(
         state -> {
           state.order.expectReplay();
-          state.order.recordGap();
+          state.recordGap();
         });
   }
 
@@ -220,7 +220,7 @@ final class PartitionReader {
     long expectedOffset = position.offset;
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (record.offset() > expectedOffset) {
-        state.order.recordGap();
+        state.recordGap();
       }
       expectedOffset = record.offset() + 1;
       rows.addAll(debezium.decodeRecord(table, record, state));

@@ -84,6 +84,10 @@ record SourcePosition(
     return LOG_ORDER.compare(this, other) < 0;
   }
 
+  boolean hasGtid() {
+    return database == Database.MYSQL && !transaction.isEmpty();
+  }
+
   /** Returns the GTID without its number, which MySQL separates by ':' and MariaDB by '-'. */
   String parseGtidOrigin() {
     return transaction.substring(

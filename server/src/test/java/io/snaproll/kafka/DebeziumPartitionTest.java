@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Joiner;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -151,6 +157,8 @@ final class DebeziumPartitionTest {
     readChange("c", 1, 10, formatWal(1, 9000, 100));
     readChange("d", 1, 10, formatWal(1, 9000, 200));
     readRecord(1, null);
+    readChange("c", 1, 10, formatWal(1, 9000, 100));
+    readChange("d", 1, 10, formatWal(1, 9000, 200));
     assertRows("1=12");
 
     readChange("c", 2, 20, formatWal(2, 90_000_000, 400));
@@ -227,6 +235,16 @@ final class DebeziumPartitionTest {
   }
 
   @Test
+  void appliesATombstoneThatFollowsARepeatedDeleteAndAGap() {
+    readChange("d", 1, 10, "'lsn':100");
+    readChange("c", 1, 11, "'lsn':200");
+    readChange("d", 1, 10, "'lsn':100");
+    gapOffsetCount = 3;
+    readRecord(1, null);
+    assertRows("");
+  }
+
+  @Test
   void appliesAReplayOfChangesThatCompactionHasRemovedOrUndone() {
     readChange("c", 1, 10, "'lsn':100");
     gapOffsetCount = 1;
@@ -238,6 +256,62 @@ final class DebeziumPartitionTest {
     readRecord(1, null);
     readChange("c", 1, 11, "'lsn':500");
     assertRows("1=11 2=20 3=30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "mysql", "mysql with GTIDs"})
+  void equalsTheSourceAfterRandomReplaysFailoversAndCompactions(String source) {
+    record Entry(int id, @Nullable String value) {}
+    for (int seed = 0; seed < Integer.getInteger("debezium.seeds", 300); seed++) {
+      Random random = new Random(seed);
+      List<Integer> ids = random.ints(12, 1, 5).boxed().toList();
+      BitSet deletes = BitSet.valueOf(new long[] {random.nextLong()});
+      Map<Integer, Integer> expected = new TreeMap<>();
+      NavigableMap<Long, Entry> topic = new TreeMap<>();
+      int fileNumber = 3;
+      for (int i = 0; i < ids.size(); i++) {
+        int id = ids.get(i);
+        int transactionId = 1 + i / 3;
+        String position =
+            source.equals("postgres")
+                ? formatWal(transactionId, 1000L * transactionId, 100 + i % 3)
+                : formatBinlog(
+                    source.equals("mysql") ? "" : "a:" + transactionId,
+                    fileNumber,
+                    100L * i,
+                    transactionId);
+        topic.put(
+            (long) topic.size(),
+            new Entry(id, formatChange(deletes.get(i) ? "d" : "c", id, i, position)));
+        expected.put(id, i);
+        if (deletes.get(i)) {
+          topic.put((long) topic.size(), new Entry(id, null));
+          expected.remove(id);
+        }
+        if (random.nextInt(6) == 0) {
+          i = Math.max(-1, i - random.nextInt(8));
+          fileNumber = source.endsWith("GTIDs") ? random.nextInt(1, 6) : fileNumber;
+        }
+      }
+      rowsById.clear();
+      cursorsByPartition.clear();
+      while (!topic.isEmpty()) {
+        if (random.nextInt(4) == 0) {
+          Set<Integer> laterIds = new HashSet<>();
+          topic
+              .headMap(topic.firstKey() + random.nextInt(20), true)
+              .descendingMap()
+              .values()
+              .removeIf(entry -> !laterIds.add(entry.id));
+        }
+        Map.Entry<Long, Entry> next = topic.pollFirstEntry();
+        gapOffsetCount = Math.toIntExact(next.getKey() - decodeCursor().offset);
+        readRecord(next.getValue().id, next.getValue().value);
+      }
+      assertThat(formatRows())
+          .as("seed=%d", seed)
+          .isEqualTo(Joiner.on(' ').withKeyValueSeparator('=').join(expected));
+    }
   }
 
   @Test
@@ -292,10 +366,12 @@ final class DebeziumPartitionTest {
   }
 
   private void readChange(String operation, int id, Number cents, String source) {
-    readRecord(
-        id,
-        "{'op':'%s','%s':{'id':%d,'cents':%s},'source':{%s}}"
-            .formatted(operation, operation.equals("d") ? "before" : "after", id, cents, source));
+    readRecord(id, formatChange(operation, id, cents, source));
+  }
+
+  private static String formatChange(String operation, int id, Number cents, String source) {
+    return "{'op':'%s','%s':{'id':%d,'cents':%s},'source':{%s}}"
+        .formatted(operation, operation.equals("d") ? "before" : "after", id, cents, source);
   }
 
   private void readRecord(int id, @Nullable String value) {
@@ -336,12 +412,14 @@ final class DebeziumPartitionTest {
   }
 
   private void assertRows(String expected) {
-    assertThat(
-            rowsById.entrySet().stream()
-                .filter(entry -> !entry.getValue().deleted)
-                .map(entry -> entry.getKey() + "=" + entry.getValue().cents)
-                .collect(Collectors.joining(" ")))
-        .isEqualTo(expected);
+    assertThat(formatRows()).isEqualTo(expected);
+  }
+
+  private String formatRows() {
+    return rowsById.entrySet().stream()
+        .filter(entry -> !entry.getValue().deleted)
+        .map(entry -> entry.getKey() + "=" + entry.getValue().cents)
+        .collect(Collectors.joining(" "));
   }
 
   private static void assertStop(String reason, Runnable read) {
