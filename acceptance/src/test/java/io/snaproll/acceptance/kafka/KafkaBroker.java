@@ -9,6 +9,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -132,6 +133,15 @@ final class KafkaBroker implements AutoCloseable {
     Properties properties = new Properties();
     properties.putAll(clientProperties);
     properties.putAll(overrides);
+    return properties;
+  }
+
+  /** Returns the client properties once for each prefix. */
+  Map<String, String> createPrefixedProperties(String... prefixes) {
+    Map<String, String> properties = new HashMap<>();
+    for (String prefix : prefixes) {
+      clientProperties.forEach((name, value) -> properties.put(prefix + name, value.toString()));
+    }
     return properties;
   }
 

@@ -1,0 +1,99 @@
+package io.snaproll.acceptance.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.acceptance.harness.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** MySQL with GTIDs, whose primary writes binlog file 6 and whose replica writes file 1. */
+final class MySqlSource extends SourceDatabase {
+  MySqlSource() throws IOException {}
+
+  @Override
+  String getName() {
+    return "mysql";
+  }
+
+  @Override
+  void startServers() throws IOException {
+    runCommand(buildCommand(PRIMARY, "--initialize-insecure"));
+    Files.delete(getDataDirectory(PRIMARY).resolve("auto.cnf"));
+    Directories.copyDirectory(getDataDirectory(PRIMARY), getDataDirectory(REPLICA));
+    for (int serverIndex : List.of(PRIMARY, REPLICA)) {
+      startServer(
+          buildCommand(
+              serverIndex,
+              "--port=" + getPort(serverIndex),
+              "--bind-address=127.0.0.1",
+              "--socket=mysql.sock",
+              "--mysqlx=OFF",
+              "--server-id=" + (serverIndex + 1),
+              "--gtid-mode=ON",
+              "--enforce-gtid-consistency=ON",
+              "--sync-binlog=0",
+              "--innodb-lock-wait-timeout=1"));
+    }
+    executeSql("RESET BINARY LOGS AND GTIDS TO 6");
+    executeSql(
+        REPLICA,
+        "CHANGE REPLICATION SOURCE TO SOURCE_HOST='127.0.0.1', SOURCE_USER='root',"
+            + " SOURCE_AUTO_POSITION=1, SOURCE_PORT="
+            + getPort(PRIMARY));
+    executeSql(REPLICA, "START REPLICA");
+    executeSql("CREATE DATABASE shop");
+  }
+
+  private List<String> buildCommand(int serverIndex, String... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "mysqld",
+                "--no-defaults",
+                "--datadir=" + getDataDirectory(serverIndex),
+                "--innodb-flush-method=nosync",
+                "--innodb-flush-log-at-trx-commit=0",
+                "--innodb-redo-log-capacity=16M"));
+    if (IS_ROOT) {
+      command.add("--user=root");
+    }
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  @Override
+  String formatUrl(int port) {
+    return "jdbc:mysql://127.0.0.1:%d/?user=root&openTelemetry=DISABLED".formatted(port);
+  }
+
+  @Override
+  Map<String, String> createConnectionSettings(KafkaBroker broker) {
+    String prefix = "schema.history.internal.";
+    Map<String, String> settings =
+        broker.createPrefixedProperties(
+            prefix + "kafka.", prefix + "producer.", prefix + "consumer.");
+    settings.put("database.user", "root");
+    return settings;
+  }
+
+  @Override
+  Map<String, String> enableCompactEncoding() {
+    for (int serverIndex : List.of(PRIMARY, REPLICA)) {
+      executeSql(serverIndex, "SET GLOBAL binlog_transaction_compression = ON");
+    }
+    return Map.of();
+  }
+
+  @Override
+  void failOver() {
+    executeSql(PRIMARY, "SET GLOBAL super_read_only = ON");
+    String gtidSet = executeSql(PRIMARY, "SELECT @@gtid_executed");
+    assertThat(executeSql(REPLICA, "SELECT WAIT_FOR_EXECUTED_GTID_SET('" + gtidSet + "', 180)"))
+        .isEqualTo("0");
+    executeSql(REPLICA, "STOP REPLICA");
+    killPrimary();
+  }
+}
