@@ -38,8 +38,8 @@ public final class Cluster {
         new LogFollower(
             environment, transport, commitLog, commitLog.loadLatestState(), self, logExecutor);
     lake.catalog().startEagerCompilation();
-    proposer = new Proposer(environment, transport, follower, logExecutor);
     peers = new Peers(environment, transport, follower, self);
+    proposer = new Proposer(environment, transport, follower, peers, logExecutor);
     sequencer = new Sequencer(environment, transport, commitLog, follower, self, lake, logExecutor);
     failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers);
   }

@@ -17,14 +17,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Joins the cluster, replaces a failed leader and, as the leader, removes failed members.
  *
- * <p>A node that reaches a majority of the members claims the leadership as soon as the leader is
- * unreachable. Any other node waits until the log has stopped growing, and a leader that misses a
- * member keeps appending; so a cut-off node does not depose a working leader, while a sole survivor
- * still takes over. Durations are counted in ticks, so that this node's own pause does not look
- * like a peer's failure. Runs on the log executor.
+ * <p>A node claims the leadership as soon as a majority of the members has lost the leader.
+ * Otherwise it waits until the log has stopped growing, and a leader that misses a node keeps
+ * appending; so a partitioned node does not depose a working leader, while a sole survivor still
+ * takes over. A member is removed only if no live member reaches it. Durations are counted in ticks,
+ * so that this node's own pause does not look like a peer's failure. Runs on the log executor.
  *
  * <p>A leader that shuts down or is drained names its successor. So does one that only serves,
- * because the leader's work would make it the slowest serving node.
+ * because the leader's work would make it the slowest serving node, and one that reaches fewer
+ * members than another node does.
  */
 final class FailoverMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverMonitor.class);
@@ -39,6 +40,12 @@ final class FailoverMonitor {
   /** Limits how often a successor that others cannot reach interrupts the commits. */
   private static final int MIN_TERM_TICKS = 100;
 
+  /** Longer than the members can disagree about a node that has failed. */
+  private static final int BRIDGE_TICKS = 15;
+
+  /** For an hour a removed node is assumed to run behind a partition, and to watch the log. */
+  private static final int REMOVED_NODE_TICKS = 36_000;
+
   private static final long MINORITY_CLAIM_IDLE_MILLIS = 2_000;
 
   private final Member self;
@@ -50,7 +57,10 @@ final class FailoverMonitor {
   /** Kept across terms, or a leadership that keeps moving would never remove a failed member. */
   private final Map<Member, Integer> unreachableTickCounts = new HashMap<>();
 
+  private final Map<String, Long> removalTickCountsByNodeId = new HashMap<>();
+  private List<Member> knownMembers = List.of();
   private @Nullable Member knownLeader;
+  private int bridgeTickCount;
   private int leaderFailureTickCount;
   private long tickCount;
   private long termStartTickCount;
@@ -74,10 +84,16 @@ final class FailoverMonitor {
     if (sequencer.isLeader()
         && (mustTransfer || isDrained(self) || tickCount - termStartTickCount >= MIN_TERM_TICKS)) {
       listCandidates().stream()
+          .filter(candidate -> mustTransfer || isBetterLeader(candidate))
           .findFirst()
-          .filter(best -> mustTransfer || getPenalty(best) < getPenalty(self))
           .ifPresent(best -> sequencer.proposeAsLeader(new Command.ClaimLeadership(best)));
     }
+  }
+
+  private boolean isBetterLeader(Member candidate) {
+    return getPenalty(candidate) == getPenalty(self)
+        ? bridgeTickCount >= BRIDGE_TICKS && peers.isBetterConnected(candidate)
+        : getPenalty(candidate) < getPenalty(self) && (peers.isAsWellConnected(candidate) || isDrained(self));
   }
 
   private void tick() {
@@ -92,17 +108,30 @@ final class FailoverMonitor {
       termStartTickCount = tickCount;
     }
     Membership membership = follower.getState().getMembership();
-    unreachableTickCounts
-        .keySet()
-        .removeIf(member -> peers.isLive(member) || !membership.members().contains(member));
+    trackMembers(membership.members());
     if (sequencer.isLeader()) {
       lead(membership);
     } else if (peers.canLead(self) && shouldClaimLeadership(leader, membership)) {
       sequencer.claimLeadership();
     }
-    if (peers.canLead(self) && leader != null) {
+    if (peers.canLead(self) && leader != null && mayJoin(leader)) {
       joinIfAbsent(membership);
     }
+  }
+
+  private void trackMembers(List<Member> members) {
+    unreachableTickCounts.keySet().removeIf(member -> isReachable(member) || !members.contains(member));
+    bridgeTickCount = members.stream().anyMatch(peers::isBridged) ? bridgeTickCount + 1 : 0;
+    if (!members.equals(knownMembers)) {
+      knownMembers.forEach(member -> removalTickCountsByNodeId.put(member.nodeId(), tickCount));
+      members.forEach(member -> removalTickCountsByNodeId.remove(member.nodeId()));
+      knownMembers = members;
+    }
+    removalTickCountsByNodeId.values().removeIf(count -> tickCount - count > REMOVED_NODE_TICKS);
+  }
+
+  private boolean isReachable(Member member) {
+    return peers.isLive(member) || peers.isBridged(member);
   }
 
   private boolean shouldClaimLeadership(@Nullable Member leader, Membership membership) {
@@ -119,8 +148,8 @@ final class FailoverMonitor {
         || leaderFailureTickCount < CLAIM_TICKS + rank * CLAIM_TICKS_PER_RANK) {
       return false;
     }
-    long liveCount = membership.members().stream().filter(peers::isLive).count();
-    return (candidates.contains(self) && 2 * liveCount > membership.members().size())
+    long voteCount = membership.members().stream().filter(member -> peers.reportsFailedLeader(member, leader)).count();
+    return (candidates.contains(self) && 2 * voteCount > membership.members().size())
         || follower.getLogIdleMillis() >= MINORITY_CLAIM_IDLE_MILLIS;
   }
 
@@ -147,7 +176,7 @@ final class FailoverMonitor {
     transferLeadershipIfDue();
     for (Member member : membership.members()) {
       // A leader that cannot reach the lake either is probably the one that is cut off.
-      if (peers.isLive(member) || !peers.canLead(self)) {
+      if (isReachable(member) || !peers.canLead(self)) {
         continue;
       }
       int unreachableTickCount = unreachableTickCounts.merge(member, 1, Integer::sum);
@@ -157,7 +186,13 @@ final class FailoverMonitor {
         sequencer.proposeAsLeader(new Command.RemoveMember(member));
       }
     }
-    sequencer.appendIfDue(!unreachableTickCounts.isEmpty() && tickCount % PROOF_OF_LIFE_TICKS == 0);
+    boolean missesNode = !removalTickCountsByNodeId.isEmpty() || !membership.members().stream().allMatch(peers::isLive);
+    sequencer.appendIfDue(missesNode && tickCount % PROOF_OF_LIFE_TICKS == 0);
+  }
+
+  /** A removed node that can only send would otherwise be added and removed again and again. */
+  private boolean mayJoin(Member leader) {
+    return !removalTickCountsByNodeId.containsKey(self.nodeId()) || isReachable(leader);
   }
 
   private void joinIfAbsent(Membership membership) {

@@ -54,11 +54,21 @@ public final class Peers {
   /** The progress of one process at {@code sendMillis} of its own clock. */
   record Report(long incarnation, long sendMillis, ServeProgress serve, MergeProgress merge) {}
 
+  /**
+   * What the sender of a heartbeat can reach, by incarnation.
+   *
+   * @param failedLeader the leader, if the sender finds that it cannot lead
+   * @param unreachable the members that are not live for the sender
+   * @param bridged those of the recipient's unreachable members that are live for the sender
+   */
+  record Connectivity(@Nullable Long failedLeader, List<Long> unreachable, List<Long> bridged) {}
+
   record Heartbeat(
       Report report,
       long echoedIncarnation,
       long echoedMillis,
       boolean canLead,
+      Connectivity connectivity,
       List<Report> forwardedReports)
       implements Message {}
 
@@ -73,6 +83,7 @@ public final class Peers {
   private final Map<Long, Peer> peersByIncarnation = new ConcurrentHashMap<>();
   private final Map<Long, Report> reportsByIncarnation = new ConcurrentHashMap<>();
   private long tickCount;
+  private @Nullable Long announcedFailedLeader;
   private volatile ServeProgress serveProgress = ServeProgress.NONE;
   private volatile MergeProgress mergeProgress = MergeProgress.NONE;
   private volatile boolean stopping;
@@ -129,7 +140,7 @@ public final class Peers {
   }
 
   public boolean isLive(Member member) {
-    return isSelf(member) || findLiveHeartbeat(member) != null;
+    return isSelf(member) || findLiveHeartbeat(member.incarnation()) != null;
   }
 
   /** Returns the progress of {@code member}, which is NONE unless it is live. */
@@ -160,16 +171,69 @@ public final class Peers {
     if (isSelf(member)) {
       return !stopping && follower.getLogStalenessMillis() < LAKE_TIMEOUT_MILLIS;
     }
-    Heartbeat heartbeat = findLiveHeartbeat(member);
+    Heartbeat heartbeat = findLiveHeartbeat(member.incarnation());
     return heartbeat != null && heartbeat.canLead();
+  }
+
+  /** Returns whether {@code member} is live and finds that {@code leader} cannot lead. */
+  boolean reportsFailedLeader(Member member, Member leader) {
+    return isSelf(member)
+        ? !canLead(leader)
+        : hasReported(member, links -> Objects.equals(links.failedLeader(), leader.incarnation()));
+  }
+
+  /** Returns whether {@code member} is not live for this node, but is for a live member. */
+  boolean isBridged(Member member) {
+    return !isLive(member)
+        && listMembers().stream()
+            .anyMatch(
+                bridge -> hasReported(bridge, links -> links.bridged().contains(member.incarnation())));
+  }
+
+  /** Returns whether {@code member} reaches every member that this node does. */
+  boolean isAsWellConnected(Member member) {
+    return hasReported(member, links -> listUnreachable().containsAll(links.unreachable()));
+  }
+
+  boolean isBetterConnected(Member member) {
+    return isAsWellConnected(member) && hasReported(member, links -> !links.bridged().isEmpty());
+  }
+
+  /** Returns another live member that has not lost the leader. */
+  @Nullable Member findRelayToLeader() {
+    return listMembers().stream()
+        .filter(member -> hasReported(member, links -> links.failedLeader() == null))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hasReported(Member member, Predicate<Connectivity> condition) {
+    Heartbeat heartbeat = findLiveHeartbeat(member.incarnation());
+    return heartbeat != null && condition.test(heartbeat.connectivity());
+  }
+
+  private List<Member> listMembers() {
+    return follower.getState().getMembership().members();
+  }
+
+  private List<Long> listUnreachable() {
+    return listMembers().stream().filter(member -> !isLive(member)).map(Member::incarnation).toList();
+  }
+
+  private List<Long> listBridged(@Nullable Peer recipient) {
+    return recipient == null
+        ? List.of()
+        : recipient.heartbeat().connectivity().unreachable().stream()
+            .filter(incarnation -> findLiveHeartbeat(incarnation) != null)
+            .toList();
   }
 
   private boolean isSelf(Member member) {
     return member.incarnation() == self.incarnation();
   }
 
-  private @Nullable Heartbeat findLiveHeartbeat(Member member) {
-    Peer peer = peersByIncarnation.get(member.incarnation());
+  private @Nullable Heartbeat findLiveHeartbeat(long incarnation) {
+    Peer peer = peersByIncarnation.get(incarnation);
     return peer != null
             && peer.heartbeat().echoedIncarnation() == self.incarnation()
             && environment.monotonicMillis() - peer.heartbeat().echoedMillis()
@@ -189,7 +253,7 @@ public final class Peers {
   }
 
   private int getFollowerTicksPerHeartbeat() {
-    int memberCount = follower.getState().getMembership().members().size();
+    int memberCount = listMembers().size();
     return Math.clamp(memberCount / 2, 1, MAX_TICKS_PER_HEARTBEAT);
   }
 
@@ -229,7 +293,7 @@ public final class Peers {
   }
 
   private void broadcast(boolean isAnnouncement) {
-    Set<Member> recipients = new LinkedHashSet<>(follower.getState().getMembership().members());
+    Set<Member> recipients = new LinkedHashSet<>(listMembers());
     Member leader = follower.getState().getLeader();
     if (leader != null) {
       recipients.add(leader);
@@ -247,19 +311,23 @@ public final class Peers {
             ? List.copyOf(reportsByIncarnation.values())
             : List.of();
     boolean canLead = canLead(self);
+    List<Long> unreachable = listUnreachable();
+    Long failedLeader = leader == null || canLead(leader) ? null : leader.incarnation();
+    boolean isUrgent = isAnnouncement || !Objects.equals(failedLeader, announcedFailedLeader);
+    announcedFailedLeader = failedLeader;
     for (Member recipient : recipients) {
       Peer peer = peersByIncarnation.get(recipient.incarnation());
       boolean isDue =
           Math.floorMod(tickCount + recipient.incarnation(), getTicksPerHeartbeat(recipient)) == 0;
       if (isDue
-          || isAnnouncement
+          || isUrgent
           || peer == null
           || peer.heartbeat().echoedMillis() == Freshness.NEVER) {
         long echoedMillis = peer == null ? Freshness.NEVER : peer.heartbeat().report().sendMillis();
         transport.send(
             recipient,
             new Heartbeat(
-                report, recipient.incarnation(), echoedMillis, canLead, forwardedReports));
+                report, recipient.incarnation(), echoedMillis, canLead, new Connectivity(failedLeader, unreachable, listBridged(peer)), forwardedReports));
       }
     }
   }

@@ -25,21 +25,28 @@ public final class Proposer {
   /** The recipient leads as of {@code snapshotId}, an entry that it may not have received yet. */
   record Propose(Proposal proposal, long snapshotId) implements Message {}
 
+  /** Asks the recipient to pass on a request to a leader that the sender cannot reach. */
+  record RelayProposal(Member leader, Propose request) implements Message {}
+
   private record Pending(Proposal proposal, long startMillis, Consumer<Outcome> callback) {}
 
   private final Environment environment;
   private final Transport transport;
   private final LogFollower follower;
+  private final Peers peers;
   private final Executor logExecutor;
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
   private @Nullable Member knownLeader;
 
   Proposer(
-      Environment environment, Transport transport, LogFollower follower, Executor logExecutor) {
+      Environment environment, Transport transport, LogFollower follower, Peers peers, Executor logExecutor) {
     this.environment = environment;
     this.transport = transport;
     this.follower = follower;
+    this.peers = peers;
     this.logExecutor = logExecutor;
+    transport.register(
+        RelayProposal.class, logExecutor, (_, relay) -> transport.send(relay.leader(), relay.request()));
   }
 
   void start() {
@@ -99,7 +106,12 @@ public final class Proposer {
   private void send(Pending pending) {
     Member leader = follower.getState().getLeader();
     if (leader != null) {
-      transport.send(leader, new Propose(pending.proposal(), follower.getState().getLatest().id()));
+      Propose request = new Propose(pending.proposal(), follower.getState().getLatest().id());
+      transport.send(leader, request);
+      Member relay = peers.isLive(leader) ? null : peers.findRelayToLeader();
+      if (relay != null) {
+        transport.send(relay, new RelayProposal(leader, request));
+      }
     }
   }
 

@@ -51,6 +51,7 @@ class PeersTest {
                 recipientIncarnation,
                 ECHOED_MILLIS,
                 true,
+                new Peers.Connectivity(null, List.of(), List.of()),
                 List.of()));
   }
 
