@@ -20,6 +20,7 @@ public final class Cluster {
   private final LogFollower follower;
   private final Proposer proposer;
   private final Peers peers;
+  private final NodeHealth health;
   private final Sequencer sequencer;
   private final FailoverMonitor failoverMonitor;
   private volatile long unwritableAtSnapshotId = -1;
@@ -39,6 +40,7 @@ public final class Cluster {
             environment, transport, commitLog, commitLog.loadLatestState(), self, logExecutor);
     lake.catalog().startEagerCompilation();
     peers = new Peers(environment, transport, follower, self);
+    health = new NodeHealth(self, follower, peers);
     proposer = new Proposer(environment, transport, follower, peers, logExecutor);
     sequencer = new Sequencer(environment, transport, commitLog, follower, self, lake, logExecutor);
     failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers);
@@ -89,6 +91,10 @@ public final class Cluster {
 
   public Peers peers() {
     return peers;
+  }
+
+  public NodeHealth health() {
+    return health;
   }
 
   /** Returns the current state. A reload replaces the object, so callers do not keep it. */

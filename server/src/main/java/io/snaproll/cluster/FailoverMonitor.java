@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
  * <p>A node claims the leadership as soon as a majority of the members has lost the leader.
  * Otherwise it waits until the log has stopped growing, and a leader that misses a node keeps
  * appending; so a partitioned node does not depose a working leader, while a sole survivor still
- * takes over. A member is removed only if no live member reaches it. Durations are counted in ticks,
- * so that this node's own pause does not look like a peer's failure. Runs on the log executor.
+ * takes over. A member is removed only if no live member reaches it. Durations are counted in
+ * ticks, so that this node's own pause does not look like a peer's failure. Runs on the log
+ * executor.
  *
  * <p>A leader that shuts down or is drained names its successor. So does one that only serves,
  * because the leader's work would make it the slowest serving node, and one that reaches fewer
@@ -93,7 +94,8 @@ final class FailoverMonitor {
   private boolean isBetterLeader(Member candidate) {
     return getPenalty(candidate) == getPenalty(self)
         ? bridgeTickCount >= BRIDGE_TICKS && peers.isBetterConnected(candidate)
-        : getPenalty(candidate) < getPenalty(self) && (peers.isAsWellConnected(candidate) || isDrained(self));
+        : getPenalty(candidate) < getPenalty(self)
+            && (peers.isAsWellConnected(candidate) || isDrained(self));
   }
 
   private void tick() {
@@ -120,7 +122,9 @@ final class FailoverMonitor {
   }
 
   private void trackMembers(List<Member> members) {
-    unreachableTickCounts.keySet().removeIf(member -> isReachable(member) || !members.contains(member));
+    unreachableTickCounts
+        .keySet()
+        .removeIf(member -> isReachable(member) || !members.contains(member));
     bridgeTickCount = members.stream().anyMatch(peers::isBridged) ? bridgeTickCount + 1 : 0;
     if (!members.equals(knownMembers)) {
       knownMembers.forEach(member -> removalTickCountsByNodeId.put(member.nodeId(), tickCount));
@@ -148,7 +152,10 @@ final class FailoverMonitor {
         || leaderFailureTickCount < CLAIM_TICKS + rank * CLAIM_TICKS_PER_RANK) {
       return false;
     }
-    long voteCount = membership.members().stream().filter(member -> peers.reportsFailedLeader(member, leader)).count();
+    long voteCount =
+        membership.members().stream()
+            .filter(member -> peers.reportsFailedLeader(member, leader))
+            .count();
     return (candidates.contains(self) && 2 * voteCount > membership.members().size())
         || follower.getLogIdleMillis() >= MINORITY_CLAIM_IDLE_MILLIS;
   }
@@ -186,7 +193,9 @@ final class FailoverMonitor {
         sequencer.proposeAsLeader(new Command.RemoveMember(member));
       }
     }
-    boolean missesNode = !removalTickCountsByNodeId.isEmpty() || !membership.members().stream().allMatch(peers::isLive);
+    boolean missesNode =
+        !removalTickCountsByNodeId.isEmpty()
+            || !membership.members().stream().allMatch(peers::isLive);
     sequencer.appendIfDue(missesNode && tickCount % PROOF_OF_LIFE_TICKS == 0);
   }
 

@@ -70,6 +70,7 @@ public final class LogFollower {
   private final List<Consumer<Boolean>> pollCallbacks = new ArrayList<>();
   private volatile LakeState state;
   private volatile long lastObservationMillis = Freshness.NEVER;
+  private volatile long lastPushedSnapshotId;
   private long lastRelayedMillis = Freshness.NEVER;
   private Member lastPusher;
   private volatile long logClockOffsetMillis;
@@ -90,6 +91,7 @@ public final class LogFollower {
     this.transport = transport;
     this.self = self;
     lastPusher = self;
+    lastPushedSnapshotId = state.getLatest().id();
     this.commitLog = commitLog;
     this.state = state;
     this.logExecutor = logExecutor;
@@ -102,6 +104,7 @@ public final class LogFollower {
         logExecutor,
         (sender, message) -> {
           lastPusher = sender;
+          lastPushedSnapshotId = Math.max(lastPushedSnapshotId, message.entry().snapshotId());
           accept(message.entry());
         });
     transport.register(ResendEntries.class, logExecutor, this::resendEntries);
@@ -160,6 +163,11 @@ public final class LogFollower {
     return monotonicMillis + logClockOffsetMillis;
   }
 
+  /** Returns how many of the newest entries this node found only by polling the store. */
+  long countUnpushedEntries() {
+    return state.getLatest().id() - lastPushedSnapshotId;
+  }
+
   /** Returns for how long this node has seen the log not grow. */
   long getLogIdleMillis() {
     return freshness.getLastTimeAsNewest(Long.MAX_VALUE) - lastEntryMillis;
@@ -168,6 +176,7 @@ public final class LogFollower {
   /** Accepts an entry that this node appended, in a write that began at {@code startMillis}. */
   void acceptOwn(LogEntry entry, long startMillis) {
     recordLogEnd(entry.snapshotId() - 1, startMillis);
+    lastPushedSnapshotId = entry.snapshotId();
     accept(entry);
   }
 

@@ -6,9 +6,11 @@ import io.snaproll.runtime.Trigger;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Peers {
   public static final long HEARTBEAT_INTERVAL_MILLIS = 100;
   static final long LIVENESS_TIMEOUT_MILLIS = 1_000;
+
+  /** The newest echo of a healthy peer is up to two intervals old. */
+  static final long RESPONSE_TIMEOUT_MILLIS = 350;
 
   /** A pair that gains the leader must stay within the liveness timeout while it speeds up. */
   private static final int MAX_TICKS_PER_HEARTBEAT = 5;
@@ -72,7 +77,7 @@ public final class Peers {
       List<Report> forwardedReports)
       implements Message {}
 
-  private record Peer(Member member, Heartbeat heartbeat, long receiveMillis, long timeoutMillis) {}
+  private record Peer(Member member, Heartbeat heartbeat, long receiveMillis, long extraMillis) {}
 
   private final Environment environment;
   private final Transport transport;
@@ -143,6 +148,11 @@ public final class Peers {
     return isSelf(member) || findLiveHeartbeat(member.incarnation()) != null;
   }
 
+  /** Like {@link #isLive}, with a shorter timeout, for decisions that are cheap to reverse. */
+  boolean isResponsive(Member member) {
+    return isSelf(member) || findHeartbeat(member.incarnation(), RESPONSE_TIMEOUT_MILLIS) != null;
+  }
+
   /** Returns the progress of {@code member}, which is NONE unless it is live. */
   public ServeProgress getServeProgress(Member member) {
     return isLive(member) ? getReportedServeProgress(member) : ServeProgress.NONE;
@@ -187,7 +197,8 @@ public final class Peers {
     return !isLive(member)
         && listMembers().stream()
             .anyMatch(
-                bridge -> hasReported(bridge, links -> links.bridged().contains(member.incarnation())));
+                bridge ->
+                    hasReported(bridge, links -> links.bridged().contains(member.incarnation())));
   }
 
   /** Returns whether {@code member} reaches every member that this node does. */
@@ -217,7 +228,10 @@ public final class Peers {
   }
 
   private List<Long> listUnreachable() {
-    return listMembers().stream().filter(member -> !isLive(member)).map(Member::incarnation).toList();
+    return listMembers().stream()
+        .filter(member -> !isLive(member))
+        .map(Member::incarnation)
+        .toList();
   }
 
   private List<Long> listBridged(@Nullable Peer recipient) {
@@ -233,11 +247,15 @@ public final class Peers {
   }
 
   private @Nullable Heartbeat findLiveHeartbeat(long incarnation) {
+    return findHeartbeat(incarnation, LIVENESS_TIMEOUT_MILLIS);
+  }
+
+  private @Nullable Heartbeat findHeartbeat(long incarnation, long timeoutMillis) {
     Peer peer = peersByIncarnation.get(incarnation);
     return peer != null
             && peer.heartbeat().echoedIncarnation() == self.incarnation()
             && environment.monotonicMillis() - peer.heartbeat().echoedMillis()
-                < peer.timeoutMillis()
+                < timeoutMillis + peer.extraMillis()
         ? peer.heartbeat()
         : null;
   }
@@ -259,13 +277,11 @@ public final class Peers {
 
   private void receive(Member sender, Heartbeat heartbeat) {
     // Each direction of the round trip may wait for a whole interval.
-    long timeoutMillis =
-        LIVENESS_TIMEOUT_MILLIS
-            + 2 * HEARTBEAT_INTERVAL_MILLIS * (getTicksPerHeartbeat(sender) - 1);
+    long extraMillis = 2 * HEARTBEAT_INTERVAL_MILLIS * (getTicksPerHeartbeat(sender) - 1);
     // A peer keeps writing to an earlier process at this address, which only introduces the peer.
     peersByIncarnation.merge(
         sender.incarnation(),
-        new Peer(sender, heartbeat, environment.monotonicMillis(), timeoutMillis),
+        new Peer(sender, heartbeat, environment.monotonicMillis(), extraMillis),
         (previous, received) ->
             heartbeat.echoedIncarnation() == self.incarnation()
                     && previous.heartbeat().report().sendMillis() <= heartbeat.report().sendMillis()
@@ -319,15 +335,17 @@ public final class Peers {
       Peer peer = peersByIncarnation.get(recipient.incarnation());
       boolean isDue =
           Math.floorMod(tickCount + recipient.incarnation(), getTicksPerHeartbeat(recipient)) == 0;
-      if (isDue
-          || isUrgent
-          || peer == null
-          || peer.heartbeat().echoedMillis() == Freshness.NEVER) {
+      if (isDue || isUrgent || peer == null || peer.heartbeat().echoedMillis() == Freshness.NEVER) {
         long echoedMillis = peer == null ? Freshness.NEVER : peer.heartbeat().report().sendMillis();
         transport.send(
             recipient,
             new Heartbeat(
-                report, recipient.incarnation(), echoedMillis, canLead, new Connectivity(failedLeader, unreachable, listBridged(peer)), forwardedReports));
+                report,
+                recipient.incarnation(),
+                echoedMillis,
+                canLead,
+                new Connectivity(failedLeader, unreachable, listBridged(peer)),
+                forwardedReports));
       }
     }
   }

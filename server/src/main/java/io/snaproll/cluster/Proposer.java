@@ -39,14 +39,20 @@ public final class Proposer {
   private @Nullable Member knownLeader;
 
   Proposer(
-      Environment environment, Transport transport, LogFollower follower, Peers peers, Executor logExecutor) {
+      Environment environment,
+      Transport transport,
+      LogFollower follower,
+      Peers peers,
+      Executor logExecutor) {
     this.environment = environment;
     this.transport = transport;
     this.follower = follower;
     this.peers = peers;
     this.logExecutor = logExecutor;
     transport.register(
-        RelayProposal.class, logExecutor, (_, relay) -> transport.send(relay.leader(), relay.request()));
+        RelayProposal.class,
+        logExecutor,
+        (_, relay) -> transport.send(relay.leader(), relay.request()));
   }
 
   void start() {

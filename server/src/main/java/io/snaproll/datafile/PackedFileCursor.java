@@ -5,6 +5,7 @@ import dev.hardwood.metadata.Statistics;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.PackIndex.Slice;
+import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,6 +50,7 @@ final class PackedFileCursor {
   long computeDigest() throws IOException {
     RowDigest digest = new RowDigest();
     for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
+      Interrupts.checkNotInterrupted();
       RowGroup rowGroup = rowGroups.get(groupIndex);
       EventFileReader.Rows rows = decodeRowGroup(groupIndex);
       long[] snapshotIds = rows.origins();

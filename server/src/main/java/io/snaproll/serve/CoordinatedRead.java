@@ -3,6 +3,7 @@ package io.snaproll.serve;
 import static java.util.Objects.requireNonNull;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member;
@@ -135,6 +136,11 @@ final class CoordinatedRead {
       } else if (elapsedMillis >= getTimeoutMillis(options)) {
         fail(refuseTimeout(options));
       }
+    } else if (elapsedMillis >= POINT_HEDGE_DELAY_MILLIS && isSnapshotUnreachable()) {
+      fail(
+          RequestException.unavailable(
+              "node %s is partitioned or behind, and lacks min_snapshot=%d; retry on another node"
+                  .formatted(cluster.self().nodeId(), options.minSnapshot())));
     } else {
       attempts.forEach(this::avoidSlowMembers);
       tryStartAttempt();
@@ -143,7 +149,9 @@ final class CoordinatedRead {
       long delayMillis =
           attempts.isEmpty()
               ? Math.clamp(elapsedMillis / 2, 1, MAX_RETRY_DELAY_MILLIS)
-              : mayRunLong() ? SCAN_HEDGE_DELAY_MILLIS : POINT_HEDGE_DELAY_MILLIS;
+              : mayRunLong() && !awaitsLocalSnapshot(attempts.getLast())
+                  ? SCAN_HEDGE_DELAY_MILLIS
+                  : POINT_HEDGE_DELAY_MILLIS;
       cluster.environment().schedule(delayMillis, executor, this::step);
     }
   }
@@ -159,6 +167,21 @@ final class CoordinatedRead {
         avoidedMembers.add(member);
       }
     }
+  }
+
+  /** Returns whether waiting for min_snapshot would only delay the retry on another node. */
+  private boolean isSnapshotUnreachable() {
+    ServeProgress own = cluster.peers().getServeProgress(cluster.self());
+    return (own.snapshotId() < options.minSnapshot() || !shardIds.stream().allMatch(own::hasShard))
+        && !isExecuting()
+        && (cluster.health().isPartitioned()
+            || (attempts.isEmpty() && cluster.health().isLagging()));
+  }
+
+  private boolean awaitsLocalSnapshot(Attempt attempt) {
+    return attempt.route().containsKey(cluster.self())
+        && cluster.peers().getServeProgress(cluster.self()).snapshotId()
+            < attempt.selection().snapshotId();
   }
 
   private boolean mayRunLong() {

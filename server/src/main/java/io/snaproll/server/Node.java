@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The roles of one node, assembled on any environment and transport. Thread-safe. */
 public final class Node {
-  private static final long MAX_READY_STALENESS_MILLIS = 10_000;
-  private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
-
   private final Cluster cluster;
   private final @Nullable IngestService ingest;
   private final @Nullable MergeService merge;
@@ -34,7 +31,7 @@ public final class Node {
   private final SchemaRetry schemaRetry;
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
-  private volatile boolean ready;
+  private final Readiness readiness;
   private volatile boolean warmingUp;
   private volatile boolean stopping;
 
@@ -52,6 +49,13 @@ public final class Node {
     querySample = new QuerySample(cluster);
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     startupGate = new StartupGate(cluster);
+    readiness =
+        new Readiness(
+            cluster.environment()::monotonicMillis,
+            cluster.log(),
+            cluster.health(),
+            serve,
+            this::areRolesRestored);
     CheckpointGarbage checkpointGarbage = new CheckpointGarbage(cluster.lake());
     maintenance =
         new Maintenance(
@@ -127,19 +131,9 @@ public final class Node {
     return querySample;
   }
 
-  /**
-   * Returns whether the node has caught up, and has stayed a member, undrained and fresh since.
-   * Catching up takes all of a node's processors, so the limit for becoming ready is tighter than
-   * that for staying ready. A peer's failure alone does not end readiness, or a load balancer would
-   * drop every node during a failover.
-   */
+  /** Returns whether the node is ready, apart from its warm-up. */
   boolean isCurrent() {
-    ready =
-        !stopping
-            && cluster.isActingMember()
-            && !cluster.isDrained()
-            && (ready ? isFresh(MAX_READY_STALENESS_MILLIS) : isCaughtUp());
-    return ready;
+    return readiness.updateState(!stopping && cluster.isActingMember() && !cluster.isDrained());
   }
 
   /** Refuses new events and lets the other nodes take over. */
@@ -148,17 +142,10 @@ public final class Node {
     cluster.beginShutdown();
   }
 
-  private boolean isCaughtUp() {
-    return isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS)
-        && (ingest == null || !startupGate.isClosed())
+  private boolean areRolesRestored() {
+    return (ingest == null || !startupGate.isClosed())
         && (merge == null || merge.isCaughtUp())
         && (serve == null || serve.isCaughtUp());
-  }
-
-  private boolean isFresh(long millis) {
-    return cluster.log().getLogStalenessMillis() <= MAX_READY_STALENESS_MILLIS
-        && cluster.log().wasNewestWithin(Long.MAX_VALUE, millis)
-        && (serve == null || serve.isFresh(millis));
   }
 
   private boolean hasRole(Role role) {

@@ -86,7 +86,9 @@ final class StatusEndpoints {
   ApiResponse getReadiness() {
     if (!node.isReady()) {
       throw RequestException.unavailable(
-          "node " + cluster.self().nodeId() + " is catching up, stale, drained or shutting down");
+          "node "
+              + cluster.self().nodeId()
+              + " is catching up, stale, partitioned, drained or shutting down");
     }
     return ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("status", "ready"));
   }

@@ -76,6 +76,12 @@ public final class ProxiedNetwork implements AutoCloseable {
     }
   }
 
+  /** Blocks both directions between two nodes, which still reach all others. */
+  public void cutLink(int firstIndex, int secondIndex) {
+    blockedDirections.add(new Direction(firstIndex, secondIndex));
+    blockedDirections.add(new Direction(secondIndex, firstIndex));
+  }
+
   public void healPartition() {
     blockedDirections.clear();
   }

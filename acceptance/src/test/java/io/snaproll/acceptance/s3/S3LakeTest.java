@@ -6,6 +6,7 @@ import static io.snaproll.acceptance.Fixtures.assertProblem;
 import static io.snaproll.acceptance.Fixtures.formatDelete;
 import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.queryDuckDb;
+import static io.snaproll.acceptance.Fixtures.waitUntilReadyDespiteStaleness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.ApiClient;
@@ -125,7 +126,7 @@ class S3LakeTest {
     assertProblem(
         client.sendJson("POST", ORDERS_PATH, formatDelete("refused", 1), Waiting.DEFAULT_TIMEOUT),
         503);
-    Waiting.waitUntil("the node is not ready", () -> !client.isReady());
+    waitUntilReadyDespiteStaleness(client);
     return minio::startProcess;
   }
 

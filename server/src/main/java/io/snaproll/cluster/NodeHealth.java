@@ -1,0 +1,66 @@
+package io.snaproll.cluster;
+
+import io.snaproll.lake.Member;
+import java.util.List;
+
+/**
+ * Tells a fault of this node, after which clients should use another, from a fault of all nodes,
+ * after which no other is better. Everything here is a hint for load balancers and early refusals;
+ * no guarantee depends on it. Any thread may call.
+ */
+public final class NodeHealth {
+  /** Above the staleness that a follower reaches before it replaces a silent leader's evidence. */
+  private static final long MAX_STALENESS_MILLIS = 800;
+
+  /** A leader that crashes can leave this many entries that it appended and did not push. */
+  private static final int MAX_UNPUSHED_ENTRY_COUNT = 2;
+
+  private final Member self;
+  private final LogFollower follower;
+  private final Peers peers;
+
+  NodeHealth(Member self, LogFollower follower, Peers peers) {
+    this.self = self;
+    this.follower = follower;
+    this.peers = peers;
+  }
+
+  /** Returns whether this node has contact with neither a working leader nor a majority. */
+  public boolean isPartitioned() {
+    Member leader = follower.getState().getLeader();
+    boolean hasLeader =
+        self.equals(leader)
+            ? follower.getLogStalenessMillis() < Peers.RESPONSE_TIMEOUT_MILLIS
+            : leader != null && peers.isResponsive(leader) && peers.canLead(leader);
+    List<Member> members = follower.getState().getMembership().members();
+    return !hasLeader
+        && 2 * members.stream().map(peers::resolveProcess).filter(peers::isResponsive).count()
+            <= members.size();
+  }
+
+  /**
+   * Returns whether this node's answers are stale while those of others are not, or may not be. A
+   * connected node lags only behind half of the serving nodes, so overload cannot drop them all.
+   */
+  public boolean isLagging() {
+    long servedId = peers.getServeProgress(self).snapshotId();
+    long stalenessMillis = follower.getStalenessMillis(servedId < 0 ? Long.MAX_VALUE : servedId);
+    if (stalenessMillis <= MAX_STALENESS_MILLIS) {
+      return follower.countUnpushedEntries() > MAX_UNPUSHED_ENTRY_COUNT && isPartitioned();
+    }
+    List<Member> servers = follower.getState().getMembership().listMembers(Member.Role.SERVE);
+    long fresherCount =
+        servers.stream()
+            .map(peers::getServeProgress)
+            .filter(peer -> follower.wasNewestWithin(peer.snapshotId(), stalenessMillis / 2))
+            .count();
+    return (fresherCount > 0 && 2 * fresherCount >= servers.size()) || isPartitioned();
+  }
+
+  /** Returns whether this node is in contact with a majority, and no member reaches the lake. */
+  public boolean isLakeUnreachableForAll() {
+    return !peers.canLead(self)
+        && !isPartitioned()
+        && follower.getState().getMembership().members().stream().noneMatch(peers::canLead);
+  }
+}
