@@ -123,6 +123,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The rollups take over half of the heap. A node exits when its heap is full.
+      - alert: SnaprollRollupDiskFull
+        expr: snaproll_rollup_missing_disk_bytes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The disk lacks the space for the rollups to grow, so events may be refused. Enlarge it, or drop a view.
 
   - name: snaproll-kafka
     rules:

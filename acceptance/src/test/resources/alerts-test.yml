@@ -274,6 +274,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'snaproll_rollup_missing_disk_bytes{job="snaproll", instance="a"}'
+        values: 0x10 1000x10
+    alert_rule_test:
+      - {eval_time: 10m, alertname: SnaprollRollupDiskFull}
+      - eval_time: 13m
+        alertname: SnaprollRollupDiskFull
+        exp_alerts:
+          - exp_labels: {job: snaproll, instance: a, severity: critical}
+            exp_annotations:
+              summary: The disk lacks the space for the rollups to grow, so events may be refused. Enlarge it, or drop a view.
+
+  - interval: 1m
+    input_series:
       - series: 'snaproll_kafka_stopped_partitions{job="snaproll", instance="a"}'
         values: 0x10 1x10
     alert_rule_test:

@@ -88,6 +88,10 @@ public final class DimensionValue implements Comparable<DimensionValue> {
     return Objects.requireNonNull(text);
   }
 
+  public int countTextBytes() {
+    return text == null ? 0 : text.length;
+  }
+
   /** Returns the shard of this value of a shard dimension. Stored data depends on the result. */
   public int computeShardId(int shardCount) {
     return (int) Math.unsignedMultiplyHigh(computeShardHash(), shardCount);

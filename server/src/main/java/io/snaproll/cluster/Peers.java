@@ -37,9 +37,15 @@ public final class Peers {
 
   /**
    * The rollup shards that a node answers for, as the words of a BitSet, all at {@code snapshotId}.
+   *
+   * @param missingDiskBytes the free space that its disk lacks for the shards to grow
    */
-  public record ServeProgress(long[] shardIds, long snapshotId) {
+  public record ServeProgress(long[] shardIds, long snapshotId, long missingDiskBytes) {
     public static final ServeProgress NONE = new ServeProgress(new long[0], -1);
+
+    public ServeProgress(long[] shardIds, long snapshotId) {
+      this(shardIds, snapshotId, 0);
+    }
 
     public boolean hasShard(int shardId) {
       return shardId / Long.SIZE < shardIds.length

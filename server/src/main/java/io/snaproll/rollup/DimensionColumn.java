@@ -20,7 +20,7 @@ final class DimensionColumn {
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int HEADER_LENGTH = 3;
   private static final int MIN_LIST_CAPACITY = 4;
-  private static final int VALUE_SIZE_BYTES = 40;
+  private static final int VALUE_SIZE_BYTES = 48;
 
   private final DimensionValue[] values;
 
@@ -30,6 +30,7 @@ final class DimensionColumn {
   private final int[] lists;
   private int listsLength;
   private int listCount;
+  private long textBytes;
 
   DimensionColumn() {
     this(new DimensionValue[0], HashBuckets.create(), new int[0]);
@@ -92,6 +93,7 @@ final class DimensionColumn {
             Arrays.copyOf(lists, neededLength + neededLength / 4));
     copy.listsLength = listsLength;
     copy.listCount = listCount;
+    copy.textBytes = textBytes;
     return copy;
   }
 
@@ -108,7 +110,10 @@ final class DimensionColumn {
     }
     int list = listsLength;
     listsLength += newListLength;
-    listCount += oldList == NO_LIST ? 1 : 0;
+    if (oldList == NO_LIST) {
+      listCount++;
+      textBytes += value.countTextBytes();
+    }
     lists[list] = count + 1;
     lists[list + 1] = (int) value.number();
     lists[list + 2] = (int) (value.number() >>> Integer.SIZE);
@@ -125,7 +130,8 @@ final class DimensionColumn {
   long estimateSizeBytes() {
     return ((long) values.length + buckets.length) * Long.BYTES
         + (long) lists.length * Integer.BYTES
-        + (long) listCount * VALUE_SIZE_BYTES;
+        + (long) listCount * VALUE_SIZE_BYTES
+        + textBytes;
   }
 
   /** Text and NULL have the number 0, so any other number identifies its value. */

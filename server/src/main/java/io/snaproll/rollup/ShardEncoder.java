@@ -3,6 +3,7 @@ package io.snaproll.rollup;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.rollup.segment.MergedSource;
 import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.rollup.segment.SegmentTable;
 import io.snaproll.rollup.segment.SegmentWriter;
 import io.snaproll.rollup.segment.TableSource;
@@ -75,6 +76,13 @@ public final class ShardEncoder {
             false);
       }
     }
+  }
+
+  public static boolean hasDroppedView(Schema schema, SegmentReference segment) {
+    return !TableLayout.listLayouts(schema).stream()
+        .map(TableLayout::tableId)
+        .toList()
+        .containsAll(segment.tableIds());
   }
 
   static List<TableSource> openSources(List<SegmentTable> layers, long snapshotId) {

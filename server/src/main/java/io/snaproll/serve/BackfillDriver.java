@@ -81,10 +81,16 @@ public final class BackfillDriver {
       lastActionMillis = nowMillis;
       cluster
           .proposer()
-          .propose(
-              new Command.AdvanceBackfill(viewId, backfill.stepSnapshotIds().size()),
-              _ -> executor.execute(() -> proposing = false));
+          .propose(chooseCommand(backfill), _ -> executor.execute(() -> proposing = false));
     }
+  }
+
+  /** A view that does not fit fails, so that events can be accepted again. */
+  private Command chooseCommand(Backfill backfill) {
+    String shortage = DiskReserve.findShortage(cluster.state().getMembership(), cluster.peers());
+    return shortage == null
+        ? new Command.AdvanceBackfill(viewId, backfill.stepSnapshotIds().size())
+        : new Command.ReportBackfill(viewId, 0, shortage);
   }
 
   private boolean isDue(Backfill backfill, long elapsedMillis) {

@@ -107,6 +107,7 @@ final class CheckpointWriter {
         draft.mergeSegments(firstMerged, parent.segments().size(), parentId);
       }
     }
+    draft.removeDroppedViews(parentId);
     return draft.publish(firstId);
   }
 
@@ -276,6 +277,17 @@ final class CheckpointWriter {
             createSegment(
                 lastSnapshotId,
                 writer -> ShardEncoder.mergeSegments(lake.schema(), inputs, writer)));
+      }
+    }
+
+    /** Rewrites the segments up to a snapshot that have a dropped view. */
+    void removeDroppedViews(long lastSnapshotId) throws IOException {
+      for (int i = chain.size() - 1; i >= 0; i--) {
+        SegmentReference segment = chain.get(i);
+        if (segment.lastSnapshotId() <= lastSnapshotId
+            && ShardEncoder.hasDroppedView(lake.schema(), segment)) {
+          mergeSegments(i, i + 1, segment.lastSnapshotId());
+        }
       }
     }
 

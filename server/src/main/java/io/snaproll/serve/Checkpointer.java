@@ -9,6 +9,7 @@ import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,7 +102,14 @@ final class Checkpointer {
         && (visitedRowCount != checkpointedRowCounts[shard.shardId()]
             || snapshotId - previousId >= MAX_IDLE_SNAPSHOT_COUNT
             || previousId == 0
-            || ShardEncoder.hasChanges(shard, previousId));
+            || ShardEncoder.hasChanges(shard, previousId)
+            || hasDroppedView(checkpoints.findKnown(shard.shardId(), previousId)));
+  }
+
+  private boolean hasDroppedView(@Nullable Checkpoint checkpoint) {
+    return checkpoint != null
+        && checkpoint.segments().stream()
+            .anyMatch(segment -> ShardEncoder.hasDroppedView(cluster.lake().schema(), segment));
   }
 
   /** Spreads the shards over the nodes that serve them; two writers at once are harmless. */

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentPrefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPrefetcher.class);
-  private static final long BASE_CHECK_INTERVAL_MILLIS = 1_000;
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
 
   /** Covers the time between the write of a segment and its upload. */
   private static final long MIN_IDLE_MILLIS = 10_000;
@@ -31,10 +31,15 @@ final class SegmentPrefetcher {
   private final SegmentCache segments;
   private final ShardReplicator replicator;
   private final ArchivedShards archivedShards;
+  private final DiskReserve diskReserve;
   private final Map<Integer, List<SegmentReference>> fetchedChains = new HashMap<>();
 
   SegmentPrefetcher(
-      CheckpointCatalog catalog, ShardReplicator replicator, ArchivedShards archivedShards) {
+      CheckpointCatalog catalog,
+      ShardReplicator replicator,
+      ArchivedShards archivedShards,
+      DiskReserve diskReserve) {
+    this.diskReserve = diskReserve;
     checkpoints = catalog.getCheckpoints();
     segments = catalog.getSegments();
     this.replicator = replicator;
@@ -43,8 +48,17 @@ final class SegmentPrefetcher {
 
   void start(Environment environment, long intervalMillis) {
     Executor executor = environment.createBackgroundExecutor("segment-prefetch", 1);
-    environment.repeat(BASE_CHECK_INTERVAL_MILLIS, executor, this::fetchBases);
+    environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::fetchBases);
+    environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::measureDisk);
     environment.repeat(intervalMillis, executor, () -> updateFiles(intervalMillis));
+  }
+
+  private void measureDisk() {
+    diskReserve.measureDisk(
+        fetchedChains.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(SegmentReference::sizeBytes)
+            .sum());
   }
 
   private void fetchBases() {
@@ -76,6 +90,9 @@ final class SegmentPrefetcher {
         .forEach(segment -> segments.recordUse(segment.reference()));
     try {
       segments.deleteIdleFiles(Math.max(idleMillis, MIN_IDLE_MILLIS));
+      if (diskReserve.getMissingBytes() > 0) {
+        System.gc(); // A deleted file keeps its space until the collector unmaps it.
+      }
       checkpoints.listAllShards();
       for (Shard shard : served.listShards()) {
         fetchNewestChain(shard.shardId());

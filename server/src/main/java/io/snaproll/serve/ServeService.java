@@ -9,6 +9,7 @@ import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.View;
 import java.util.BitSet;
@@ -28,6 +29,7 @@ public final class ServeService {
   private final ShardReplicator replicator;
   private final Checkpointer checkpointer;
   private final SegmentPrefetcher prefetcher;
+  private final DiskReserve diskReserve;
   private final CoordinatedRead.Context readContext;
   private final ScanCache scanCache;
   private final InlineReader inlineReader;
@@ -40,16 +42,20 @@ public final class ServeService {
     CheckpointCatalog catalog = new CheckpointCatalog(cluster, storage.directory());
     RollupMemory memory =
         new RollupMemory(cluster.environment(), cluster.memory(), storage.maxHeapBytes());
+    diskReserve =
+        new DiskReserve(
+            storage.freeDiskBytes(), () -> cluster.memory().getReservedBytes(MemoryPool.ROLLUPS));
     replicator =
         new ShardReplicator(
-            new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog, memory));
+            new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog, memory),
+            diskReserve);
     checkpointer = new Checkpointer(cluster, catalog, replicator);
     inlineReader = new InlineReader(cluster, replicator);
     scanCache = new ScanCache(cluster);
     ScanPool scanPool = new ScanPool(cluster.environment());
     ArchivedShards archivedShards =
         new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
-    prefetcher = new SegmentPrefetcher(catalog, replicator, archivedShards);
+    prefetcher = new SegmentPrefetcher(catalog, replicator, archivedShards, diskReserve);
     LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool);
     readContext =
         new CoordinatedRead.Context(
@@ -194,6 +200,10 @@ public final class ServeService {
     return replicator.getServed().listShards().stream()
         .mapToLong(shard -> shard.countGroups(view))
         .sum();
+  }
+
+  public DiskReserve getDiskReserve() {
+    return diskReserve;
   }
 
   public long estimateSizeBytes() {

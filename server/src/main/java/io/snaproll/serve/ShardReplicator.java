@@ -29,6 +29,7 @@ final class ShardReplicator implements ShardReplay.Listener {
   private final ShardReplay.Context context;
   private final Cluster cluster;
   private final Executor executor;
+  private final DiskReserve diskReserve;
   private final ShardRestorer backgroundRestorer;
 
   /** Used while the node serves nothing, so that there is no query to yield to. */
@@ -43,7 +44,8 @@ final class ShardReplicator implements ShardReplay.Listener {
   private boolean peersReadShardsHere;
   private long nextAnnounceMillis = Long.MIN_VALUE;
 
-  ShardReplicator(ShardReplay.Context context) {
+  ShardReplicator(ShardReplay.Context context, DiskReserve diskReserve) {
+    this.diskReserve = diskReserve;
     this.context = context;
     cluster = context.cluster();
     Environment environment = cluster.environment();
@@ -142,6 +144,7 @@ final class ShardReplicator implements ShardReplay.Listener {
       ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
       restorer.restore(missingIds, restored -> executor.execute(() -> adopt(restored)));
     }
+    reportProgress();
     waiters.expire(cluster.environment().monotonicMillis());
     wake();
   }
@@ -186,12 +189,19 @@ final class ShardReplicator implements ShardReplay.Listener {
     }
   }
 
-  private void publish(ServedShards updated) {
-    served = updated;
+  private void reportProgress() {
     cluster
         .peers()
         .setServeProgress(
-            new ServeProgress(updated.shardIds().toLongArray(), updated.snapshotId()));
+            new ServeProgress(
+                served.shardIds().toLongArray(),
+                served.snapshotId(),
+                diskReserve.getMissingBytes()));
+  }
+
+  private void publish(ServedShards updated) {
+    served = updated;
+    reportProgress();
     waiters.advance(updated.snapshotId());
     long nowMillis = cluster.environment().monotonicMillis();
     if (peersReadShardsHere && nowMillis >= nextAnnounceMillis) {

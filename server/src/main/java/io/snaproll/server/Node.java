@@ -12,6 +12,7 @@ import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.serve.BackfillDriver;
 import io.snaproll.serve.CheckpointGarbage;
+import io.snaproll.serve.DiskReserve;
 import io.snaproll.serve.RollupStorage;
 import io.snaproll.serve.SchemaRetry;
 import io.snaproll.serve.ServeService;
@@ -106,6 +107,10 @@ public final class Node {
     }
     IngestService service = requireRole(ingest, Role.INGEST);
     startupGate.checkOpen();
+    String shortage = DiskReserve.findShortage(cluster.state().getMembership(), cluster.peers());
+    if (shortage != null) {
+      throw RequestException.unavailable(shortage);
+    }
     return service;
   }
 

@@ -243,6 +243,14 @@ final class NodeMetrics {
     addGauge(
         "rollup_bytes", "Heap of this node's shards", () -> (double) serve.estimateSizeBytes());
     addGauge(
+        "rollup_segment_bytes",
+        "Size of the newest checkpoints of this node's shards",
+        () -> (double) serve.getDiskReserve().getSegmentBytes());
+    addGauge(
+        "rollup_missing_disk_bytes",
+        "Free space that the disk lacks for the rollups to grow",
+        () -> (double) serve.getDiskReserve().getMissingBytes());
+    addGauge(
         "rollup_groups",
         "Groups in this node's shards",
         callback -> {

@@ -23,6 +23,7 @@ final class Disk implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final Path directory;
+  private long freeBytes = Long.MAX_VALUE;
 
   Disk(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -38,6 +39,15 @@ final class Disk implements AutoCloseable {
 
   Path getDirectory() {
     return directory;
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /** Sets the free space that the node measures; writes still succeed. */
+  void setFreeBytes(long freeBytes) {
+    this.freeBytes = freeBytes;
   }
 
   /** Loses any files, which includes the effect of a power loss on names that were not synced. */

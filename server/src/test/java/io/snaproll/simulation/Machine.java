@@ -214,6 +214,10 @@ final class Machine {
     writeStall = new WriteStall(keyPrefix, durationMicros);
   }
 
+  Disk getDisk() {
+    return disk;
+  }
+
   /** Chooses the disk and the port of the next process: the same, earlier or new ones. */
   void drawRestartState() {
     switch (scheduler.random().nextInt(6)) {
@@ -278,10 +282,11 @@ final class Machine {
   /** Under random faults, half of the processes have so little heap that they evict shards. */
   private RollupStorage chooseRollupStorage(Member self) {
     boolean evicts = simulation.scenario.faultEndMicros() > 0 && self.incarnation() % 2 == 0;
-    long shardHeapBytes = 40_000L + Math.floorMod(self.incarnation(), 200_000);
-    return RollupStorage.create(
-        disk.getDirectory(),
-        evicts ? shardHeapBytes * simulation.scenario.config().shardCount() : 1L << 30);
+    long shardHeapBytes = (40_000L + Math.floorMod(self.incarnation(), 200_000)) / 3;
+    return new RollupStorage(
+        disk.getDirectory().resolve("rollups"),
+        evicts ? shardHeapBytes * simulation.scenario.config().shardCount() : 1L << 30,
+        disk::getFreeBytes);
   }
 
   private void startNode(SimulatedProcess started) {

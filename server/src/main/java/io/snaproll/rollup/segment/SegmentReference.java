@@ -1,5 +1,7 @@
 package io.snaproll.rollup.segment;
 
+import java.util.List;
+
 /**
  * What a checkpoint stores about a {@link Segment}.
  *
@@ -8,4 +10,9 @@ package io.snaproll.rollup.segment;
  * @param historyBytes the part of {@code sizeBytes} that a merge drops
  */
 public record SegmentReference(
-    String key, long lastSnapshotId, long sizeBytes, int footerBytes, long historyBytes) {}
+    String key,
+    long lastSnapshotId,
+    long sizeBytes,
+    int footerBytes,
+    long historyBytes,
+    List<Integer> tableIds) {}

@@ -52,7 +52,8 @@ public final class SegmentWriter implements Closeable {
         lastSnapshotId,
         bodyBytes + footer.length,
         footer.length,
-        historyBytes / Lines.CONTENT_BYTES * Lines.STORED_BYTES);
+        historyBytes / Lines.CONTENT_BYTES * Lines.STORED_BYTES,
+        tables.stream().map(SegmentFooter.TableEntry::tableId).toList());
   }
 
   @Override
