@@ -14,6 +14,9 @@ The model kept about 100 bytes for each group: 45 GB at 456M groups.
 - **That grid under the standard history.** Chosen. A grid order is a function of the seed, the seller and the day, so the model stores only
   differences from it, and each day's totals. A top 10 computes sellers x days orders.
 
+With 2M skewed orders and 2M live events, the model holds 85 MB at 60,000 x 400 and 138 MB at 600,000 x 760. A top 10 over 15 days takes
+47 and 441 ms (busy machine), so large runs check fewer. The standard workload's events are byte for byte those of release 1.
+
 The final comparison scanned every group once for each slice of sellers, on one thread. It now sorts the stored keys once and compares
 four slices for each node at a time.
 
@@ -25,6 +28,11 @@ The model only moves forward. Instead of a copy for each pin, it checks 25 tiles
 
 A seller's token cannot read ten sellers or the marketplace, and about 73% of pages have such a tile. Splitting a page would change the
 protocol, and one admin token would make token checks free. Such a page carries an analyst's token that is unique to its seller.
+
+## Generator cost
+
+Against the fixed-body server, with TLS and tokens, on 5 cores of a busy machine: 170,000 tiles/s over HTTP/2 took 13.0 us of the generator's CPU
+each, and 280,000 in pages 7.3 us. By extrapolation, 600,000 and 1,000,000 need about 8 cores, so Netty's HTTP/2 codec is fast enough.
 
 ## HAProxy
 

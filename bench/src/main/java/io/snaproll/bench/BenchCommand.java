@@ -375,7 +375,7 @@ final class BenchCommand implements Callable<Integer> {
             workload.marketplace,
             tileMix,
             SessionGroup.Routing.RANDOM,
-            SessionGroup.Sampling.DENSE,
+            marketplaceOptions.chooseSampling(),
             workload.checker::submitSample,
             workload.monitor);
     try (QueryLoad queryLoad = new QueryLoad(settings, 1, connections, random)) {

@@ -56,6 +56,13 @@ final class MarketplaceOptions {
     return workloadKind == WorkloadKind.PRODUCTION;
   }
 
+  /** The model needs about 0.1 s for a top 10 over 125,000 sellers with a dense history. */
+  SessionGroup.Sampling chooseSampling() {
+    return isProduction() && sellerCount > 125_000
+        ? SessionGroup.Sampling.SPARSE
+        : SessionGroup.Sampling.DENSE;
+  }
+
   int getPinCount() {
     return requireNonNullElse(pinCount, isProduction() ? PRODUCTION_PIN_COUNT : 0);
   }

@@ -169,7 +169,7 @@ final class ReportCommand implements Callable<Integer> {
     if (sources.isEmpty()) {
       throw new RunFailedException("no answer can be checked without a recording of bench events");
     }
-    Model model = new Model(sources.getFirst().createOrders(marketplace));
+    Model model = new Model(new Orders(0, marketplace, HistorySize.EMPTY));
     List<EventReplay> replays = new ArrayList<>();
     recordings.forEach(
         (file, fileEntries) -> {

@@ -57,6 +57,22 @@ class DistributedRunTest {
   }
 
   @Test
+  void countsADenseHistoryOnce() throws IOException {
+    try (MockServer server = new MockServer(Defect.NONE)) {
+      String url = " --url " + server.getUrl();
+      assertThat(
+              runBench(
+                      "events --workload production --seed 7 --sellers 300 --days 5"
+                          + " --history-events 100 --event-rate 0 --output @events"
+                          + url)
+                  .output())
+          .contains("history: 1,600 events");
+      assertThat(runBench("report @events" + url).output())
+          .containsPattern("final state: all 1,5[0-9]{2} groups");
+    }
+  }
+
+  @Test
   void refusesOptionsOnWhichProcessesWouldDisagree() {
     String tiles = "tiles --url http://127.0.0.1:1 --output @tiles --query-rate 1 --start-at ";
     assertThat(runBench(tiles + "2999-01-01T00:00:00Z").output()).contains("--seed is required");
