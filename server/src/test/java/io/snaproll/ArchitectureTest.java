@@ -24,6 +24,7 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.constantpool.NameAndTypeEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -39,17 +40,19 @@ final class ArchitectureTest {
           Set.of("runtime"),
           Set.of("schema", "store"),
           Set.of("access"),
-          Set.of("change", "lake"),
-          Set.of("cluster", "datafile", "rollup", "verify"),
-          Set.of("iceberg", "ingest", "maintenance", "merge", "query"),
-          Set.of("kafka", "load", "serve"),
+          Set.of("change", "lake", "tool.client"),
+          Set.of("cluster", "lake.datafile", "rollup", "tool.verify"),
+          Set.of("lake.iceberg", "ingest", "lake.maintenance", "merge", "query"),
+          Set.of("ingest.kafka", "tool.load", "rollup.replica"),
+          Set.of("query.coordinate"),
           Set.of("sql"),
-          Set.of("postgres"),
-          Set.of("server"),
-          Set.of("cli"));
+          Set.of("api.postgres", "node"),
+          Set.of("api.http"),
+          Set.of("node.process"),
+          Set.of("tool.cli"));
 
   private static final Set<String> EXACT_PACKAGES =
-      Set.of("schema", "change", "merge", "rollup", "sql", "postgres");
+      Set.of("schema", "change", "merge", "rollup", "sql", "api.postgres");
   private static final Pattern FLOATING_OPCODE =
       Pattern.compile("[DF](A?LOAD|A?STORE|CONST|ADD|SUB|MUL|DIV|REM|NEG|CMP|RETURN|2).*|.2[DF]");
   private static final Pattern FLOATING_DESCRIPTOR =
@@ -68,7 +71,7 @@ final class ArchitectureTest {
           .filteredOn(dependency -> dependency.getTargetClass().getPackageName().startsWith(ROOT))
           .filteredOn(
               dependency ->
-                  !getTopPackage(dependency.getTargetClass()).equals(getTopPackage(origin)))
+                  !findLayerPackage(dependency.getTargetClass()).equals(findLayerPackage(origin)))
           .allMatch(dependency -> findLayerIndex(dependency.getTargetClass()) < layerIndex);
     }
   }
@@ -82,16 +85,15 @@ final class ArchitectureTest {
   void verifySharesNoCodeWithTheServingPath() {
     noClasses()
         .that()
-        .resideInAPackage("io.snaproll.verify..")
+        .resideInAPackage("io.snaproll.tool.verify..")
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
             "io.snaproll.change..",
-            "io.snaproll.datafile..",
+            "io.snaproll.lake.datafile..",
             "io.snaproll.merge..",
             "io.snaproll.rollup..",
-            "io.snaproll.query..",
-            "io.snaproll.serve..")
+            "io.snaproll.query..")
         .check(CLASSES);
   }
 
@@ -100,7 +102,7 @@ final class ArchitectureTest {
   void protocolsReachQueriesAndCommitsOnlyWithACaller() {
     noClasses()
         .that()
-        .resideOutsideOfPackages("io.snaproll.query..", "io.snaproll.serve..")
+        .resideOutsideOfPackages("io.snaproll.query..", "io.snaproll.rollup.replica..")
         .should()
         .dependOnClassesThat()
         .belongToAnyOf(QueryParser.class, PointQuery.class, ShardSet.class)
@@ -115,9 +117,10 @@ final class ArchitectureTest {
 
   @Test
   void valuesNeverPassThroughFloatingPoint() throws IOException {
-    assertThat(listFloatingPointUses(CLASSES.get("io.snaproll.cli.LocalCluster"))).isNotEmpty();
+    assertThat(listFloatingPointUses(CLASSES.get("io.snaproll.tool.cli.LocalCluster")))
+        .isNotEmpty();
     for (JavaClass type : CLASSES) {
-      if (EXACT_PACKAGES.contains(getTopPackage(type))) {
+      if (EXACT_PACKAGES.contains(findLayerPackage(type))) {
         assertThat(listFloatingPointUses(type)).as(type.getName()).isEmpty();
       }
     }
@@ -146,13 +149,18 @@ final class ArchitectureTest {
     return uses;
   }
 
-  private static String getTopPackage(JavaClass type) {
-    return type.getPackageName().substring(ROOT.length()).replaceFirst("\\..*", "");
+  /** Returns the innermost package of {@code type} that has a layer. */
+  private static String findLayerPackage(JavaClass type) {
+    return LAYERS.stream()
+        .flatMap(Set::stream)
+        .filter(name -> (type.getPackageName() + ".").startsWith(ROOT + name + "."))
+        .max(Comparator.comparingInt(String::length))
+        .orElseThrow(() -> new AssertionError(type.getName() + " is in no layer"));
   }
 
   private static int findLayerIndex(JavaClass type) {
     return IntStream.range(0, LAYERS.size())
-        .filter(index -> LAYERS.get(index).contains(getTopPackage(type)))
+        .filter(index -> LAYERS.get(index).contains(findLayerPackage(type)))
         .findFirst()
         .orElseThrow(() -> new AssertionError(type.getName() + " is in no layer"));
   }

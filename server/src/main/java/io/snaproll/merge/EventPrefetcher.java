@@ -1,12 +1,12 @@
 package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
-import io.snaproll.datafile.EventReader;
-import io.snaproll.datafile.SmallFiles;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.SchemaHistory;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.datafile.EventReader;
+import io.snaproll.lake.datafile.SmallFiles;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.schema.RowBatch;

@@ -2,8 +2,8 @@ package io.snaproll.sql;
 
 import static java.util.Objects.requireNonNull;
 
+import io.snaproll.query.coordinate.Answer;
 import io.snaproll.runtime.RequestContext;
-import io.snaproll.serve.Answer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a statement, whose memory is accounted for until {@link #release}. */

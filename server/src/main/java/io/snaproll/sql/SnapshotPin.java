@@ -5,7 +5,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
-import io.snaproll.serve.Answer;
+import io.snaproll.query.coordinate.Answer;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executor;

@@ -3,7 +3,7 @@ package io.snaproll.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.snaproll.datafile.EventFixtures;
+import io.snaproll.lake.datafile.EventFixtures;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;

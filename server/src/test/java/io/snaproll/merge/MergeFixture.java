@@ -2,15 +2,15 @@ package io.snaproll.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.snaproll.datafile.EventReader;
-import io.snaproll.datafile.PackWriter;
-import io.snaproll.datafile.SmallFiles;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.datafile.EventReader;
+import io.snaproll.lake.datafile.PackWriter;
+import io.snaproll.lake.datafile.SmallFiles;
 import io.snaproll.merge.MergeModel.Row;
 import io.snaproll.merge.index.MemoryKeyIndexFactory.Disk;
 import io.snaproll.schema.RowBatch;

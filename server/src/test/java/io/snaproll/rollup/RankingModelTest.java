@@ -3,7 +3,7 @@ package io.snaproll.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.query.RollupFixture;
-import io.snaproll.serve.CheckpointFixture;
+import io.snaproll.rollup.replica.CheckpointFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;

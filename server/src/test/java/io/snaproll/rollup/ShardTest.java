@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.RollupFixture;
+import io.snaproll.rollup.replica.CheckpointFixture;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.serve.CheckpointFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.snaproll.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.snaproll.verify.Recompute;
+import io.snaproll.tool.verify.Recompute;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -10,7 +10,7 @@ import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
-import io.snaproll.serve.Answer;
+import io.snaproll.query.coordinate.Answer;
 import io.snaproll.simulation.ScriptedCluster.Reply;
 import java.util.List;
 

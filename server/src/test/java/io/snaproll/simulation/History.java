@@ -4,7 +4,6 @@ import static io.snaproll.simulation.Scheduler.MILLISECOND;
 
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
-import io.snaproll.datafile.EventReader;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.CommitTimes;
@@ -18,6 +17,7 @@ import io.snaproll.lake.Proposal;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.SnapshotKeys;
+import io.snaproll.lake.datafile.EventReader;
 import io.snaproll.simulation.EventModel.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;

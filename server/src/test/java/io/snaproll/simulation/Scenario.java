@@ -4,7 +4,7 @@ import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.lake.LakeConfig;
-import io.snaproll.server.MaintenanceSchedule;
+import io.snaproll.node.MaintenanceSchedule;
 import java.time.Instant;
 import java.util.List;
 

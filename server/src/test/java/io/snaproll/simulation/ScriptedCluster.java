@@ -9,7 +9,7 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.Outcome;
-import io.snaproll.serve.Answer;
+import io.snaproll.query.coordinate.Answer;
 import io.snaproll.simulation.EventModel.Question;
 import io.snaproll.simulation.ReadClients.Request;
 import java.util.List;

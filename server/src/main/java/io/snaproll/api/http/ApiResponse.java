@@ -1,0 +1,81 @@
+package io.snaproll.api.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.Json;
+import io.snaproll.common.RequestException;
+import io.snaproll.runtime.WorkLimits;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A response whose body is either in {@code body} or streamed from {@code stream}.
+ *
+ * @param headerLines ASCII lines that each end with CRLF, and never hold a caller's text
+ */
+record ApiResponse(
+    HttpResponseStatus status, String headerLines, ByteBuf body, @Nullable BodyStream stream) {
+  static final String JSON_TYPE = "application/json";
+
+  /** A chunk, its copy in the socket's queue, and the buffer of its formatter. */
+  private static final long STREAM_BYTES = 256 * 1024;
+
+  /** One thread at a time calls it. */
+  interface BodyStream {
+    /** Writes the next part of the body, and returns whether another follows. */
+    boolean writeChunk(ByteBuf target);
+  }
+
+  /** An RFC 9457 problem. */
+  record Problem(String type, String title, int status, String code, String detail) {}
+
+  static ApiResponse of(HttpResponseStatus status, String contentType, ByteBuf body) {
+    return new ApiResponse(status, formatContentType(contentType), body, null);
+  }
+
+  static ApiResponse ofStream(String contentType, BodyStream stream, WorkLimits limits) {
+    limits.reserve(STREAM_BYTES);
+    return new ApiResponse(
+        HttpResponseStatus.OK, formatContentType(contentType), Unpooled.EMPTY_BUFFER, stream);
+  }
+
+  static ApiResponse ofJson(HttpResponseStatus status, Object value) {
+    return of(status, JSON_TYPE, encodeJson(value));
+  }
+
+  static ApiResponse ofNoContent() {
+    return new ApiResponse(HttpResponseStatus.NO_CONTENT, "", Unpooled.EMPTY_BUFFER, null);
+  }
+
+  static ApiResponse ofRefusal(RequestException refusal) {
+    ErrorCode code = refusal.code();
+    HttpResponseStatus status = HttpResponseStatus.valueOf(code.httpStatus());
+    Problem problem =
+        new Problem(
+            "about:blank", status.reasonPhrase(), status.code(), code.wireName(), refusal.detail());
+    ApiResponse response = of(status, "application/problem+json", encodeJson(problem));
+    return switch (code) {
+      case OVERLOADED, UNAVAILABLE -> response.withHeader("retry-after", "1");
+      case UNAUTHENTICATED -> response.withHeader("www-authenticate", "Bearer");
+      default -> response;
+    };
+  }
+
+  ApiResponse withHeader(String name, String value) {
+    return new ApiResponse(status, headerLines + name + ": " + value + "\r\n", body, stream);
+  }
+
+  CompletableFuture<ApiResponse> toFuture() {
+    return CompletableFuture.completedFuture(this);
+  }
+
+  private static String formatContentType(String contentType) {
+    return "content-type: " + contentType + "\r\n";
+  }
+
+  private static ByteBuf encodeJson(Object value) {
+    return Unpooled.wrappedBuffer(Json.MAPPER.writeValueAsBytes(value));
+  }
+}

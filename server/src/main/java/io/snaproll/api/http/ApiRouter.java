@@ -1,0 +1,252 @@
+package io.snaproll.api.http;
+
+import static io.netty.handler.codec.http.HttpMethod.DELETE;
+import static io.netty.handler.codec.http.HttpMethod.GET;
+import static io.netty.handler.codec.http.HttpMethod.HEAD;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.snaproll.access.Permission.ADMINISTER;
+import static io.snaproll.access.Permission.LIST_TAGS;
+import static io.snaproll.access.Permission.PIN;
+import static io.snaproll.access.Permission.QUERY;
+import static io.snaproll.access.Permission.READ_METRICS;
+import static io.snaproll.access.Permission.READ_STATUS;
+import static io.snaproll.access.Permission.WRITE_EVENTS;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.snaproll.access.Caller;
+import io.snaproll.access.Permission;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Member.Role;
+import io.snaproll.node.Node;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.schema.ValueText;
+import io.snaproll.sql.SqlService;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Maps each method and path of the HTTP API to its endpoint, and decides from the head alone
+ * whether a request may reach it. A route cannot be declared without a permission. Thread-safe.
+ */
+public final class ApiRouter {
+  static final long MAX_JSON_BODY_BYTES = 1 << 20;
+  public static final String ROLLUPS_PREFIX = "/v1/rollups/";
+  private static final String SEGMENT_PATTERN = "([^/]+)";
+  private static final String QUERIES_PATH = "/v1/queries";
+  private static final String SQL_PATH = "/v1/sql";
+
+  /** The second argument is the path's {@code *} segment, or empty. */
+  interface Handler extends BiFunction<ApiRequest, String, CompletableFuture<ApiResponse>> {}
+
+  /** What the head of a request decides. */
+  sealed interface Admission {}
+
+  /** The response does not depend on the body, which is not kept. */
+  record Answered(ApiResponse response) implements Admission {}
+
+  /** {@code caller} may use {@code handler}. */
+  record Accepted(Caller caller, Permission permission, Handler handler, String segment)
+      implements Admission {
+    /** Returns a future that always completes normally: a failure becomes an error response. */
+    CompletableFuture<ApiResponse> handle(ApiRequest request) {
+      try {
+        return handler.apply(request, segment).exceptionally(ApiRouter::toErrorResponse);
+      } catch (RuntimeException e) {
+        return toErrorResponse(e).toFuture();
+      }
+    }
+  }
+
+  private record Route(HttpMethod method, Pattern path, Permission permission, Handler handler) {
+    Route(HttpMethod method, String path, Permission permission, Handler handler) {
+      this(method, Pattern.compile(path.replace("*", SEGMENT_PATTERN)), permission, handler);
+    }
+  }
+
+  private final HttpAuthenticator authenticator;
+  private final EventEndpoints events;
+  private final SqlService sqlService;
+  private final MemoryAccount memory;
+  private final Route rollupRoute;
+  private final List<Route> routes;
+  private final RequestMetrics requestMetrics;
+
+  /** The only responses that need no token. */
+  private final Map<String, Function<HttpRequest, ApiResponse>> publicPagesByPath = new HashMap<>();
+
+  public ApiRouter(Node node, NodeMetrics metrics, HttpAuthenticator authenticator) {
+    this.authenticator = authenticator;
+    memory = node.getCluster().memory();
+    requestMetrics = metrics.getRequestMetrics();
+    events = new EventEndpoints(node);
+    sqlService = new SqlService(node.getCluster(), node::getServe);
+    SqlEndpoint sql =
+        new SqlEndpoint(sqlService, node.getSchemaRetry(), node.getCluster().environment());
+    QueryEndpoints queries = new QueryEndpoints(node);
+    SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
+    DrainEndpoints drains = new DrainEndpoints(node.getCluster());
+    SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
+    StatusEndpoints status = new StatusEndpoints(node);
+    publicPagesByPath.put("/health/ready", _ -> status.getReadiness());
+    publicPagesByPath.put("/health/live", _ -> status.getLiveness());
+    if (node.getCluster().self().hasRole(Role.SERVE)) {
+      publicPagesByPath.putAll(
+          DashboardPages.loadPages(node.getCluster().lake().config().lakeId()));
+    }
+    rollupRoute =
+        new Route(
+            GET,
+            ROLLUPS_PREFIX + "*",
+            QUERY,
+            (request, _) ->
+                queries.getRollup(
+                    request, request.head().uri().substring(ROLLUPS_PREFIX.length())));
+    routes =
+        List.of(
+            rollupRoute,
+            new Route(POST, QUERIES_PATH, QUERY, (request, _) -> queries.postQueries(request)),
+            new Route(POST, SQL_PATH, QUERY, (request, _) -> sql.postSql(request)),
+            new Route(
+                GET,
+                "/v1/tables/*",
+                WRITE_EVENTS,
+                (_, name) ->
+                    TableEndpoint.describeTable(node.getCluster().lake().schema(), name)
+                        .toFuture()),
+            new Route(POST, "/v1/tables/*/events", WRITE_EVENTS, events::postTableEvents),
+            new Route(POST, "/v1/events", WRITE_EVENTS, (request, _) -> events.postEvents(request)),
+            new Route(GET, "/v1/loads/*", WRITE_EVENTS, events::getLoad),
+            new Route(
+                POST,
+                "/v1/kafka/skips",
+                ADMINISTER,
+                (request, _) -> KafkaEndpoints.requestSkip(node, request)),
+            new Route(POST, "/v1/pins", PIN, (request, _) -> snapshots.createPin(request)),
+            new Route(PUT, "/v1/pins/*", PIN, snapshots::renewPin),
+            new Route(DELETE, "/v1/pins/*", PIN, snapshots::deletePin),
+            new Route(GET, "/v1/tags", LIST_TAGS, (_, _) -> snapshots.listTags()),
+            new Route(PUT, "/v1/tags/*", ADMINISTER, snapshots::createTag),
+            new Route(DELETE, "/v1/tags/*", ADMINISTER, (_, name) -> snapshots.deleteTag(name)),
+            new Route(GET, "/v1/snapshots", QUERY, (request, _) -> snapshots.findAsOf(request)),
+            new Route(
+                POST,
+                "/v1/verifications",
+                ADMINISTER,
+                (request, _) -> snapshots.recordVerification(request)),
+            new Route(GET, "/v1/schema", ADMINISTER, (_, _) -> schemas.getSchema().toFuture()),
+            new Route(
+                POST, "/v1/schema", ADMINISTER, (request, _) -> schemas.changeSchema(request)),
+            new Route(PUT, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.startDrain(id)),
+            new Route(
+                GET, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.getProgress(id).toFuture()),
+            new Route(GET, "/v1/status", READ_STATUS, (_, _) -> status.getStatus().toFuture()),
+            new Route(GET, "/metrics", READ_METRICS, (_, _) -> metrics.scrape()));
+  }
+
+  /** Returns the method and path of every route that needs a token. */
+  List<String> listRoutes() {
+    return routes.stream()
+        .map(route -> route.method() + " " + route.path().pattern().replace(SEGMENT_PATTERN, "*"))
+        .toList();
+  }
+
+  MemoryAccount getMemory() {
+    return memory;
+  }
+
+  public SqlService getSqlService() {
+    return sqlService;
+  }
+
+  public RequestMetrics getRequestMetrics() {
+    return requestMetrics;
+  }
+
+  /** Throws TOO_LARGE if {@code request} may not have a body of {@code byteCount}. */
+  static void checkBodySize(HttpRequest request, long byteCount) {
+    if (byteCount > MAX_JSON_BODY_BYTES) {
+      long maxBytes = hasEvents(request) ? EventEndpoints.MAX_BODY_BYTES : MAX_JSON_BODY_BYTES;
+      if (byteCount > maxBytes) {
+        throw new RequestException(
+            ErrorCode.TOO_LARGE, "the body is above the limit of " + maxBytes + " bytes");
+      }
+    }
+  }
+
+  static boolean hasEvents(HttpRequest request) {
+    return new QueryStringDecoder(request.uri()).rawPath().endsWith("/events");
+  }
+
+  static boolean isQuery(HttpRequest request) {
+    return request.uri().startsWith(ROLLUPS_PREFIX)
+        || request.uri().startsWith(QUERIES_PATH)
+        || request.uri().startsWith(SQL_PATH);
+  }
+
+  /** Throws the refusal of a request that lacks a valid token, the permission or a known path. */
+  Admission admit(HttpRequest head) {
+    HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
+    if (method.equals(GET) && head.uri().startsWith(ROLLUPS_PREFIX)) {
+      return accept(authenticator.authenticate(head.headers()), rollupRoute, "");
+    }
+    String path = new QueryStringDecoder(head.uri()).rawPath();
+    Function<HttpRequest, ApiResponse> publicPage = publicPagesByPath.get(path);
+    if (publicPage != null) {
+      return new Answered(
+          method.equals(GET) ? publicPage.apply(head) : refuseMethod(head, path, GET.name()));
+    }
+    Caller caller = authenticator.authenticate(head.headers());
+    List<Route> matching = routes.stream().filter(r -> r.path().matcher(path).matches()).toList();
+    for (Route route : matching) {
+      Matcher matcher = route.path().matcher(path);
+      if (route.method().equals(method) && matcher.matches()) {
+        return accept(caller, route, matcher.groupCount() == 0 ? "" : decode(matcher.group(1)));
+      }
+    }
+    if (matching.isEmpty()) {
+      throw new RequestException(ErrorCode.NOT_FOUND, "unknown path " + ValueText.quote(path));
+    }
+    String allowed =
+        matching.stream().map(r -> r.method().name()).collect(Collectors.joining(", "));
+    return new Answered(refuseMethod(head, path, allowed));
+  }
+
+  private Admission accept(Caller caller, Route route, String segment) {
+    caller.checkPermission(route.permission());
+    RequestException refusal = route.permission() == WRITE_EVENTS ? events.findRefusal() : null;
+    return refusal == null
+        ? new Accepted(caller, route.permission(), route.handler(), segment)
+        : new Answered(ApiResponse.ofRefusal(refusal));
+  }
+
+  private static ApiResponse refuseMethod(HttpRequest head, String path, String allowed) {
+    return ApiResponse.ofRefusal(
+            new RequestException(
+                ErrorCode.METHOD_NOT_ALLOWED,
+                "%s takes %s, not %s".formatted(path, allowed, head.method())))
+        .withHeader("allow", allowed);
+  }
+
+  private static String decode(String segment) {
+    try {
+      return new QueryStringDecoder(segment).path();
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid("invalid percent-encoding in " + ValueText.quote(segment));
+    }
+  }
+
+  private static ApiResponse toErrorResponse(Throwable failure) {
+    return ApiResponse.ofRefusal(RequestException.from(failure));
+  }
+}

@@ -1,0 +1,79 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.DrainProgress;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
+import io.snaproll.lake.Outcome;
+import io.snaproll.schema.ValueText;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code PUT} and {@code GET /v1/nodes/ID/drain}. Any node serves them for any other. */
+final class DrainEndpoints {
+  record DrainBody(
+      String nodeId,
+      boolean complete,
+      int pendingBucketCount,
+      int pendingShardCount,
+      boolean leads) {}
+
+  private final Cluster cluster;
+
+  DrainEndpoints(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<ApiResponse> startDrain(String nodeId) {
+    Member member = requireMember(cluster.state().getMembership(), nodeId);
+    CompletableFuture<Outcome> decided = new CompletableFuture<>();
+    cluster.proposer().propose(new Command.DrainMember(member), decided::complete);
+    return decided.thenApply(
+        outcome ->
+            switch (outcome) {
+              case Outcome.Refused(ErrorCode code, String detail) ->
+                  throw new RequestException(code, detail);
+              case Outcome.Unknown(String detail) ->
+                  throw RequestException.unavailable("the outcome is unknown: " + detail);
+              default -> describeProgress(member);
+            });
+  }
+
+  ApiResponse getProgress(String nodeId) {
+    Membership membership = cluster.state().getMembership();
+    for (Member member : membership.drainedMembers()) {
+      if (member.nodeId().equals(nodeId)) {
+        return describeProgress(member);
+      }
+    }
+    throw new RequestException(
+        ErrorCode.CONFLICT,
+        "node %s is not drained; a restart ends a drain"
+            .formatted(requireMember(membership, nodeId).nodeId()));
+  }
+
+  private ApiResponse describeProgress(Member member) {
+    DrainProgress progress = DrainProgress.measure(cluster, member);
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK,
+        new DrainBody(
+            member.nodeId(),
+            progress.isComplete(),
+            progress.pendingBucketCount(),
+            progress.pendingShardCount(),
+            progress.leads()));
+  }
+
+  private static Member requireMember(Membership membership, String nodeId) {
+    Member member = membership.findMember(nodeId);
+    if (member == null) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "node %s is not a member; GET /v1/status lists them".formatted(ValueText.quote(nodeId)));
+    }
+    return member;
+  }
+}

@@ -1,0 +1,177 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.AsciiString;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.ingest.IngestService;
+import io.snaproll.ingest.parse.EventFormat;
+import io.snaproll.ingest.parse.EventParser;
+import io.snaproll.node.IngestPath;
+import io.snaproll.node.Node;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.ValueText;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** {@code POST /v1/tables/TABLE/events}, {@code POST /v1/events} and {@code GET /v1/loads/ID}. */
+final class EventEndpoints {
+  static final long MAX_BODY_BYTES = 256L << 20;
+
+  private static final long MAX_TINY_BODY_BYTES = 4L << 10;
+  private static final long MIN_LARGE_BODY_BYTES = 4L << 20;
+  private static final int TYPICAL_GZIP_RATIO = 6;
+  private static final int GZIP_BUFFER_BYTES = 64 * 1024;
+  private static final long MAX_QUEUE_MILLIS = 5_000;
+
+  record Acknowledgement(long snapshotId, long rowCount) {}
+
+  record Load(@Nullable String position) {}
+
+  private record ParsedBody(List<RowBatch> batches, long digest) {}
+
+  private final Node node;
+  private final Environment environment;
+
+  private final Executor parseExecutor;
+  private final Executor largeParseExecutor;
+
+  EventEndpoints(Node node) {
+    this.node = node;
+    environment = node.getCluster().environment();
+
+    parseExecutor =
+        environment.createExecutor("parse", Math.clamp(environment.processorCount(), 2, 8));
+    largeParseExecutor =
+        environment.createExecutor(
+            "parse-large", Math.clamp(environment.processorCount() / 2, 1, 4));
+  }
+
+  /** Returns the refusal that any event request would get now, or null. */
+  @Nullable RequestException findRefusal() {
+    try {
+      node.getIngest().checkBacklog();
+      return null;
+    } catch (RequestException e) {
+      return e;
+    }
+  }
+
+  CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
+    Schema schema = node.getCluster().lake().schema();
+    return ingest(request, schema, TableEndpoint.getTable(schema, tableName));
+  }
+
+  CompletableFuture<ApiResponse> postEvents(ApiRequest request) {
+    return ingest(request, node.getCluster().lake().schema(), null);
+  }
+
+  private CompletableFuture<ApiResponse> ingest(
+      ApiRequest request, Schema schema, @Nullable Table table) {
+    IngestService ingest = node.getIngest();
+    RequestContext context = request.context().get();
+    long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
+    return CompletableFuture.supplyAsync(
+            () -> parse(request, context, schema, table, ingest, deadlineMillis),
+            selectExecutor(request))
+        .thenCompose(
+            body -> {
+              long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
+              return commit(request, body)
+                  .thenApply(snapshotId -> new Acknowledgement(snapshotId, rowCount));
+            })
+        .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));
+  }
+
+  private CompletableFuture<Long> commit(ApiRequest request, ParsedBody body) {
+    HttpHeaders headers = request.head().headers();
+    String idempotencyKey = headers.get("Idempotency-Key");
+    String loadId = headers.get("Load-Id");
+    if (loadId == null) {
+      return IngestPath.submit(
+          node, request.caller(), body.batches(), idempotencyKey, body.digest());
+    }
+    if (idempotencyKey != null) {
+      throw RequestException.invalid("a request has either Load-Id or Idempotency-Key");
+    }
+    return IngestPath.submitLoadChunk(
+        node,
+        request.caller(),
+        body.batches(),
+        loadId,
+        headers.get("Load-Previous-Position"),
+        headers.get("Load-Position", ""));
+  }
+
+  CompletableFuture<ApiResponse> getLoad(ApiRequest request, String loadId) {
+    Load load = new Load(IngestPath.findLoadPosition(node, request.caller(), loadId));
+    return ApiResponse.ofJson(HttpResponseStatus.OK, load).toFuture();
+  }
+
+  /**
+   * A tiny body is parsed on the event loop, in less time than waking a thread takes. Large bodies
+   * have their own threads, so small ones never queue behind them.
+   */
+  private Executor selectExecutor(ApiRequest request) {
+    long bodyBytes = request.bodyChunks().stream().mapToLong(chunk -> chunk.length).sum();
+    boolean encoded = request.head().headers().contains(HttpHeaderNames.CONTENT_ENCODING);
+    if (bodyBytes <= MAX_TINY_BODY_BYTES && !encoded) {
+      return Runnable::run;
+    }
+    long textBytes = encoded ? bodyBytes * TYPICAL_GZIP_RATIO : bodyBytes;
+    return textBytes < MIN_LARGE_BODY_BYTES ? parseExecutor : largeParseExecutor;
+  }
+
+  private ParsedBody parse(
+      ApiRequest request,
+      RequestContext context,
+      Schema schema,
+      @Nullable Table table,
+      IngestService ingest,
+      long deadlineMillis) {
+    if (environment.monotonicMillis() > deadlineMillis) {
+      throw new RequestException(ErrorCode.OVERLOADED, "too many requests wait to be parsed");
+    }
+    ingest.checkBacklog();
+    EventFormat format =
+        AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(request.head()), "text/csv")
+            ? EventFormat.CSV
+            : EventFormat.JSON_LINES;
+    try (EventBody body = new EventBody(decompress(request, context))) {
+      List<RowBatch> batches = new EventParser(schema, context).parse(body, format, table);
+
+      return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));
+    } catch (CharacterCodingException _) {
+      throw RequestException.invalid("the body is not valid UTF-16");
+    } catch (IOException e) {
+      throw RequestException.invalid("the body is not valid gzip: " + e.getMessage());
+    }
+  }
+
+  private static InputStream decompress(ApiRequest request, WorkLimits limits) throws IOException {
+    String encoding = request.head().headers().get(HttpHeaderNames.CONTENT_ENCODING);
+    if (encoding == null || HttpHeaderValues.IDENTITY.contentEqualsIgnoreCase(encoding)) {
+      return request.openBody(limits);
+    }
+    if (!HttpHeaderValues.GZIP.contentEqualsIgnoreCase(encoding)) {
+      throw RequestException.invalid(
+          "Content-Encoding " + ValueText.quote(encoding) + " is not supported; use gzip");
+    }
+    return new GZIPInputStream(request.openBody(limits), GZIP_BUFFER_BYTES);
+  }
+}

@@ -1,0 +1,46 @@
+package io.snaproll.api.http;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.snaproll.cluster.Sockets;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.EventLoopQuota;
+import io.snaproll.runtime.ThreadPriority;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * What the connections of one event loop share.
+ *
+ * @param activeRequestCount the requests that a shutdown waits for
+ */
+public record EventLoopState(
+    Executor executor,
+    LoadShedder shedder,
+    EventLoopQuota quota,
+    AtomicInteger activeRequestCount) {
+  static EventLoopState start(EventExecutor eventLoop, Environment environment) {
+    eventLoop.execute(ThreadPriority::shortenCurrentTimeSlice);
+    LoadShedder shedder = new LoadShedder(environment::monotonicMillis);
+    // A scheduled task, unlike a submitted one, waits for the next poll of the sockets.
+    EventLoopQuota quota =
+        new EventLoopQuota(
+            environment::monotonicMillis,
+            task -> {
+              var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+            });
+    Runnable probe =
+        () -> {
+          shedder.beginIteration();
+          quota.renewQuotas();
+        };
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            probe, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    return new EventLoopState(Sockets.toExecutor(eventLoop), shedder, quota, new AtomicInteger());
+  }
+
+  public boolean shouldRefuseQuery() {
+    return shedder.shouldRefuseQuery() || quota.shouldRefuseQuery();
+  }
+}

@@ -1,0 +1,128 @@
+package io.snaproll.api.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.EventExecutor;
+import io.snaproll.access.TlsContext;
+import io.snaproll.cluster.Sockets;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.FairExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP listener, with one event loop per processor. It serves HTTPS if it has a TLS context.
+ */
+public final class HttpServer implements AutoCloseable {
+  static final int MAX_URL_BYTES = 64 * 1024;
+
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
+
+  private final ApiRouter router;
+  private final @Nullable TlsContext tls;
+  private final Environment environment;
+  private final ResponseSender sender;
+  private final Duration stallTimeout;
+  private final EventLoopGroup eventLoops;
+  private final Map<EventExecutor, EventLoopState> statesByEventLoop = new HashMap<>();
+  private final List<Channel> listeners = new ArrayList<>();
+  private final int port;
+
+  public HttpServer(
+      ApiRouter router,
+      InetSocketAddress address,
+      @Nullable TlsContext tls,
+      Environment environment)
+      throws IOException {
+    this(router, address, tls, environment, STALL_TIMEOUT);
+  }
+
+  /** A request or response that makes no progress for {@code stallTimeout} ends its connection. */
+  public HttpServer(
+      ApiRouter router,
+      InetSocketAddress address,
+      @Nullable TlsContext tls,
+      Environment environment,
+      Duration stallTimeout)
+      throws IOException {
+    this.router = router;
+    this.tls = tls;
+    this.environment = environment;
+    sender =
+        new ResponseSender(
+            FairExecutor.createInBackground(
+                environment, "stream", 2 * environment.processorCount()));
+    this.stallTimeout = stallTimeout;
+    eventLoops = Sockets.createEventLoops("http", environment.processorCount());
+    for (EventExecutor eventLoop : eventLoops) {
+      statesByEventLoop.put(eventLoop, EventLoopState.start(eventLoop, environment));
+    }
+    port = addListener(address, this::initialize);
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  /** Serves another protocol on the same event loops, and returns its port. */
+  public int addListener(InetSocketAddress address, BiConsumer<Channel, EventLoopState> initializer)
+      throws IOException {
+    listeners.add(
+        Sockets.listen(
+            eventLoops,
+            address.getAddress(),
+            address.getPort(),
+            channel ->
+                initializer.accept(
+                    channel, requireNonNull(statesByEventLoop.get(channel.eventLoop())))));
+    return ((InetSocketAddress) listeners.getLast().localAddress()).getPort();
+  }
+
+  /** Stops accepting connections and waits for the requests in flight. */
+  public void drain(Duration timeout) throws InterruptedException {
+    listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    } while (!isIdle() && System.nanoTime() - deadlineNanos < 0);
+  }
+
+  /** Returns whether no request is being received, answered or sent. */
+  boolean isIdle() {
+    return statesByEventLoop.values().stream()
+        .allMatch(state -> state.activeRequestCount().get() == 0);
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private void initialize(Channel channel, EventLoopState eventLoop) {
+    int connectionId = channel.id().hashCode();
+    MeteredRequestDecoder decoder = new MeteredRequestDecoder(router.getMemory());
+    RequestResources resources =
+        new RequestResources(environment, router.getMemory(), connectionId);
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
+            decoder,
+            new HttpConnection(router, eventLoop, decoder, resources, sender));
+    if (tls != null) {
+      tls.secure(channel);
+    }
+  }
+}

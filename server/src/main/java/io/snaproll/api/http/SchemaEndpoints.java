@@ -1,0 +1,186 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Backfill;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Outcome;
+import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.lake.SchemaHistory;
+import io.snaproll.schema.DdlLimits;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.SchemaException;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
+import io.snaproll.tool.verify.Recompute;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** {@code GET} and {@code POST /v1/schema}. Any node serves them. */
+final class SchemaEndpoints {
+  record SchemaBody(
+      int version,
+      List<TableBody> tables,
+      List<ViewBody> views,
+      List<String> sellerViews,
+      List<ChangeBody> changes,
+      List<String> warnings) {}
+
+  record TableBody(String name, List<ColumnBody> columns) {}
+
+  record ColumnBody(String name, String type, boolean nullable) {}
+
+  /** {@code state} is ready, backfilling or failed. */
+  record ViewBody(
+      String name,
+      int schemaVersion,
+      String state,
+      int backfillPercent,
+      @Nullable Long firstSnapshotId,
+      @Nullable String failure) {}
+
+  record ChangeBody(int version, long snapshotId, String ddl) {}
+
+  private final Cluster cluster;
+
+  /** Compiles a change and runs its views in DuckDB. */
+  private final Executor executor;
+
+  SchemaEndpoints(Cluster cluster) {
+    this.cluster = cluster;
+    executor = cluster.environment().createExecutor("schema", 1);
+  }
+
+  ApiResponse getSchema() {
+    return describeSchema(List.of());
+  }
+
+  CompletableFuture<ApiResponse> changeSchema(ApiRequest request) {
+    JsonNode body = request.readObject(Set.of("base_version", "ddl"));
+    Long baseVersion = ApiRequest.readInteger(body, "base_version", 0, Integer.MAX_VALUE);
+    if (baseVersion == null || !body.path("ddl").isString()) {
+      throw RequestException.invalid(
+          "the body needs ddl, a string, and base_version, the version that GET /v1/schema"
+              + " returns");
+    }
+    CompletableFuture<Boolean> synced = new CompletableFuture<>();
+    cluster.log().sync(synced::complete);
+    return synced.thenComposeAsync(
+        succeeded -> {
+          if (!succeeded) {
+            throw RequestException.unavailable("cannot read the commit log; retry");
+          }
+          return propose(baseVersion.intValue(), body.path("ddl").asString());
+        },
+        executor);
+  }
+
+  private CompletableFuture<ApiResponse> propose(int baseVersion, String ddl) {
+    List<Schema> schemas = cluster.lake().catalog().getVersions().schemas();
+    if (baseVersion >= schemas.size()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          "base_version=%d is ahead of the schema's version, which is %d"
+              .formatted(baseVersion, schemas.size() - 1));
+    }
+    SchemaDefinition definition;
+    List<String> warnings;
+    try {
+      DdlLimits.checkHistory(
+          cluster.lake().catalog().getVersions().history().sumDdlLength(baseVersion), ddl);
+      definition = SchemaDefinition.capture(schemas.get(baseVersion), ddl);
+      warnings = Recompute.checkViews(definition.compileChange(schemas.get(baseVersion)));
+    } catch (SchemaException | IOException e) {
+      throw RequestException.invalid(String.valueOf(e.getMessage()));
+    }
+    int stepCount = Backfill.computeStepCount(cluster.state().getLatest().totalRowCount());
+    CompletableFuture<Outcome> decided = new CompletableFuture<>();
+    cluster
+        .proposer()
+        .propose(
+            Command.ChangeSchema.create(schemas.get(baseVersion), definition, stepCount),
+            decided::complete);
+    return decided.thenApplyAsync(
+        outcome ->
+            switch (outcome) {
+              case Outcome.Refused(ErrorCode code, String detail) ->
+                  throw new RequestException(code, detail);
+              case Outcome.Unknown(String detail) ->
+                  throw RequestException.unavailable(
+                      "the outcome is unknown: " + detail + "; send the same request again");
+              default -> describeSchema(warnings);
+            },
+        executor);
+  }
+
+  private ApiResponse describeSchema(List<String> warnings) {
+    SchemaCatalog.Versions versions = cluster.lake().catalog().getVersions();
+    Schema schema = versions.getLatest();
+    List<ChangeBody> changes = new ArrayList<>();
+    changes.add(new ChangeBody(0, 0, cluster.lake().config().schema().ddl()));
+    for (SchemaHistory.Change change : versions.history().changes()) {
+      changes.add(new ChangeBody(changes.size(), change.snapshotId(), change.definition().ddl()));
+    }
+    List<TableBody> tables = schema.tables().stream().map(SchemaEndpoints::describeTable).toList();
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK,
+        new SchemaBody(
+            schema.version(),
+            tables,
+            describeViews(versions),
+            schema.sellerViews().stream().map(View::name).toList(),
+            changes,
+            warnings));
+  }
+
+  private static TableBody describeTable(Table table) {
+    return new TableBody(
+        table.name(),
+        table.columns().stream()
+            .map(
+                column ->
+                    new ColumnBody(column.name(), column.type().toString(), column.nullable()))
+            .toList());
+  }
+
+  /** A view that failed is dropped, but is listed until another one takes its name. */
+  private static List<ViewBody> describeViews(SchemaCatalog.Versions versions) {
+    Map<String, ViewBody> viewsByName = new TreeMap<>();
+    for (Backfill backfill : versions.history().backfills().values()) {
+      viewsByName.put(backfill.viewName(), describeBackfill(backfill));
+    }
+    viewsByName.values().removeIf(view -> view.failure() == null);
+    for (View view : versions.getLatest().views()) {
+      Backfill backfill = versions.history().backfills().get(view.id());
+      viewsByName.put(
+          view.name(),
+          backfill == null
+              ? new ViewBody(view.name(), 0, "ready", 100, 0L, null)
+              : describeBackfill(backfill));
+    }
+    return List.copyOf(viewsByName.values());
+  }
+
+  private static ViewBody describeBackfill(Backfill backfill) {
+    String state =
+        backfill.isReady() ? "ready" : backfill.failure() == null ? "backfilling" : "failed";
+    return new ViewBody(
+        backfill.viewName(),
+        backfill.schemaVersion(),
+        state,
+        backfill.computePercent(),
+        backfill.isReady() ? backfill.readySnapshotId() : null,
+        backfill.failure());
+  }
+}

@@ -1,0 +1,189 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Hold;
+import io.snaproll.lake.Outcome;
+import io.snaproll.lake.PinLimits;
+import io.snaproll.lake.SnapshotTimeline;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.ValueText;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Pins, tags, reports of {@code verify} and the lookup of a snapshot by time, on any node. */
+final class SnapshotEndpoints {
+  private static final long DEFAULT_TTL_SECONDS = 600;
+
+  private static final Pattern TAG_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
+
+  record PinBody(String pinId, long snapshotId, String expiresAt) {
+    PinBody(Hold pin) {
+      this(pin.name(), pin.snapshotId(), AnswerEncoder.formatTime(pin.expiryTimeMillis()));
+    }
+  }
+
+  record TagBody(String name, long snapshotId, String committedAt) {
+    TagBody(Hold tag) {
+      this(tag.name(), tag.snapshotId(), AnswerEncoder.formatTime(tag.commitTimeMillis()));
+    }
+  }
+
+  record SnapshotBody(long snapshotId, String committedAt) {}
+
+  private final Cluster cluster;
+  private final Executor timelineExecutor;
+
+  SnapshotEndpoints(Cluster cluster) {
+    this.cluster = cluster;
+    timelineExecutor = cluster.environment().createExecutor("timeline", 2);
+  }
+
+  CompletableFuture<ApiResponse> createPin(ApiRequest request) {
+    JsonNode body = request.readObject(Set.of("snapshot_id", "ttl_seconds"));
+    return propose(
+        new Command.CreatePin(
+            UUID.randomUUID().toString(),
+            readSnapshotId(body),
+            readTtlMillis(request, body),
+            request.caller().getPrincipal()),
+        PinBody::new);
+  }
+
+  CompletableFuture<ApiResponse> renewPin(ApiRequest request, String pinId) {
+    long ttlMillis = readTtlMillis(request, request.readObject(Set.of("ttl_seconds")));
+    return propose(
+        new Command.RenewPin(pinId, ttlMillis, request.caller().getPrincipal()), PinBody::new);
+  }
+
+  CompletableFuture<ApiResponse> deletePin(ApiRequest request, String pinId) {
+    return propose(new Command.DeletePin(pinId, request.caller().getPrincipal()), PinBody::new);
+  }
+
+  CompletableFuture<ApiResponse> createTag(ApiRequest request, String name) {
+    if (!TAG_NAME.matcher(name).matches()) {
+      throw RequestException.invalid(
+          "the tag name " + ValueText.quote(name) + " does not match " + TAG_NAME);
+    }
+    Long snapshotId = readSnapshotId(request.readObject(Set.of("snapshot_id")));
+    return propose(new Command.CreateTag(name, snapshotId), TagBody::new);
+  }
+
+  CompletableFuture<ApiResponse> deleteTag(String name) {
+    return propose(new Command.DeleteTag(name), TagBody::new);
+  }
+
+  CompletableFuture<ApiResponse> listTags() {
+    return syncLog()
+        .thenApply(_ -> cluster.state().getRetention().tags().stream().map(TagBody::new).toList())
+        .thenApply(tags -> ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("tags", tags)));
+  }
+
+  CompletableFuture<ApiResponse> recordVerification(ApiRequest request) {
+    JsonNode body = request.readObject(Set.of("snapshot_id", "difference_count"));
+    Long snapshotId = readSnapshotId(body);
+    Long differenceCount = ApiRequest.readInteger(body, "difference_count", 0, Long.MAX_VALUE);
+    if (snapshotId == null || differenceCount == null) {
+      throw RequestException.invalid("snapshot_id and difference_count are required");
+    }
+    return propose(new Command.RecordVerification(snapshotId, differenceCount), PinBody::new);
+  }
+
+  CompletableFuture<ApiResponse> findAsOf(ApiRequest request) {
+    long timeMillis = readAsOfMillis(request);
+    return syncLog().thenApplyAsync(_ -> findAsOf(timeMillis), timelineExecutor);
+  }
+
+  private ApiResponse findAsOf(long timeMillis) {
+    SnapshotTimeline.Commit commit;
+    try {
+      commit = SnapshotTimeline.findAsOf(cluster.lake(), cluster.state(), timeMillis);
+    } catch (IOException e) {
+      throw RequestException.unavailable("cannot read the commit times: " + e.getMessage());
+    }
+    if (commit == null) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "as_of=" + AnswerEncoder.formatTime(timeMillis) + " is before the lake was created");
+    }
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK,
+        new SnapshotBody(commit.snapshotId(), AnswerEncoder.formatTime(commit.commitTimeMillis())));
+  }
+
+  private static long readAsOfMillis(ApiRequest request) {
+    try {
+      Map<String, List<String>> parameters =
+          new QueryStringDecoder(request.head().uri()).parameters();
+      List<String> values = parameters.getOrDefault("as_of", List.of());
+      if (parameters.size() != 1 || values.size() != 1) {
+        throw RequestException.invalid("expected one parameter, as_of; got " + parameters);
+      }
+      // An unescaped plus sign in an offset arrives as a space.
+      String text = values.getFirst().replaceFirst(" (?=\\d\\d:?\\d\\d$)", "+");
+      return Math.floorDiv(ValueText.parse(ColumnType.TIMESTAMPTZ, text), 1_000);
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid(
+          "invalid as_of in %s: %s"
+              .formatted(ValueText.quote(request.head().uri()), e.getMessage()));
+    }
+  }
+
+  private CompletableFuture<Boolean> syncLog() {
+    CompletableFuture<Boolean> synced = new CompletableFuture<>();
+    cluster
+        .log()
+        .sync(
+            succeeded -> {
+              if (succeeded) {
+                synced.complete(true);
+              } else {
+                synced.completeExceptionally(
+                    RequestException.unavailable("the lake is unreachable"));
+              }
+            });
+    return synced;
+  }
+
+  private CompletableFuture<ApiResponse> propose(Command command, Function<Hold, Object> toBody) {
+    CompletableFuture<Outcome> decided = new CompletableFuture<>();
+    cluster.proposer().propose(command, decided::complete);
+    return decided.thenApply(
+        outcome ->
+            switch (outcome) {
+              case Outcome.Held(Hold hold, boolean created) ->
+                  ApiResponse.ofJson(
+                      created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK,
+                      toBody.apply(hold));
+              case Outcome.Applied _, Outcome.EventsCommitted _ -> ApiResponse.ofNoContent();
+              case Outcome.Refused(ErrorCode code, String detail) ->
+                  throw new RequestException(code, detail);
+              case Outcome.Unknown(String detail) ->
+                  throw RequestException.unavailable("the outcome is unknown: " + detail);
+            });
+  }
+
+  private static @Nullable Long readSnapshotId(JsonNode body) {
+    return ApiRequest.readInteger(body, "snapshot_id", 0, Long.MAX_VALUE);
+  }
+
+  private static long readTtlMillis(ApiRequest request, JsonNode body) {
+    Duration maxTtl = PinLimits.getMaxTtl(request.caller().role());
+    Long ttlSeconds = ApiRequest.readInteger(body, "ttl_seconds", 1, maxTtl.toSeconds());
+    return Duration.ofSeconds(ttlSeconds == null ? DEFAULT_TTL_SECONDS : ttlSeconds).toMillis();
+  }
+}

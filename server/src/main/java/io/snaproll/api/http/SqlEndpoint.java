@@ -1,0 +1,219 @@
+package io.snaproll.api.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.common.RequestException;
+import io.snaproll.query.ReadOptions;
+import io.snaproll.query.coordinate.SchemaRetry;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.schema.ValueText;
+import io.snaproll.sql.ParameterType;
+import io.snaproll.sql.Prepared;
+import io.snaproll.sql.Result;
+import io.snaproll.sql.ResultColumn;
+import io.snaproll.sql.RowSet;
+import io.snaproll.sql.SqlException;
+import io.snaproll.sql.SqlService;
+import io.snaproll.sql.SqlState;
+import io.snaproll.sql.SqlType;
+import io.snaproll.sql.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.databind.JsonNode;
+
+/** {@code POST /v1/sql}: one SELECT, answered in the JSON format of a rollup. */
+final class SqlEndpoint {
+  private static final int CHUNK_CHARACTER_COUNT = 48 * 1024;
+  private static final Set<String> FIELDS =
+      Set.of("query", "parameters", "min_snapshot", "snapshot", "tag", "max_staleness_ms");
+
+  private final SqlService sql;
+  private final SchemaRetry schemaRetry;
+  private final Environment environment;
+
+  SqlEndpoint(SqlService sql, SchemaRetry schemaRetry, Environment environment) {
+    this.schemaRetry = schemaRetry;
+    this.sql = sql;
+    this.environment = environment;
+  }
+
+  CompletableFuture<ApiResponse> postSql(ApiRequest request) {
+    JsonNode body = request.readObject(FIELDS);
+    ReadOptions options = QueryEndpoints.readOptions(body, 0);
+    if (!body.path("query").isString()) {
+      throw RequestException.invalid("query must be a string of SQL");
+    }
+    RequestContext context = request.context().get();
+    return completedFuture(body.path("query"))
+        .thenCompose(query -> prepareStatements(request, readText(query)))
+        .thenCompose(
+            statements -> select(request, context, statements, body.path("parameters"), options))
+        .exceptionally(SqlEndpoint::encodeRefusal);
+  }
+
+  private CompletableFuture<ApiResponse> select(
+      ApiRequest request,
+      RequestContext context,
+      List<Prepared> statements,
+      JsonNode parameters,
+      ReadOptions options) {
+    if (statements.size() != 1 || !statements.getFirst().isSelect()) {
+      throw SqlException.unsupported("a query other than one SELECT");
+    }
+    Prepared statement = statements.getFirst();
+    return sql.select(
+            request.caller(),
+            statement,
+            readParameters(parameters, statement.parameterTypes()),
+            options,
+            environment.currentTimeMillis(),
+            request.eventLoop(),
+            context)
+        .thenApply(result -> encodeResult(request, context, statement.columns(), result));
+  }
+
+  private CompletableFuture<List<Prepared>> prepareStatements(ApiRequest request, String text) {
+    Supplier<CompletableFuture<List<Prepared>>> attempt =
+        () -> sql.prepare(request.caller(), text, List.of(), request.eventLoop());
+    return attempt
+        .get()
+        .exceptionallyCompose(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              return error.state() == SqlState.UNDEFINED_TABLE
+                  ? schemaRetry.retryAfterSync(request.eventLoop(), attempt)
+                  : CompletableFuture.failedFuture(error);
+            });
+  }
+
+  private static ApiResponse encodeRefusal(Throwable failure) {
+    SqlException error = SqlException.from(failure);
+    return ApiResponse.ofRefusal(new RequestException(error.state().errorCode(), error.detail()))
+        .withHeader("Sql-State", error.state().code());
+  }
+
+  private static List<@Nullable Object> readParameters(JsonNode values, List<ParameterType> types) {
+    if (!(values.isArray() || values.isMissingNode()) || values.size() != types.size()) {
+      throw RequestException.invalid("parameters must be an array of " + types.size() + " values");
+    }
+    List<@Nullable Object> parameters = new ArrayList<>();
+    for (int i = 0; i < types.size(); i++) {
+      JsonNode value = values.get(i);
+      SqlType type = types.get(i).type();
+      if (!value.isNull() && value.isArray() != types.get(i).isArray()) {
+        throw RequestException.invalid(
+            "parameters[%d] must %sbe an array".formatted(i, value.isArray() ? "not " : ""));
+      }
+      parameters.add(
+          value.isArray()
+              ? value.valueStream().map(element -> readScalar(element, type)).toList()
+              : readScalar(value, type));
+    }
+    return parameters;
+  }
+
+  private static @Nullable Object readScalar(JsonNode value, SqlType type) {
+    if (!value.isValueNode() || value.isFloatingPointNumber()) {
+      throw RequestException.invalid(
+          "parameter %s is not a string, an integer, a boolean or null; send a fraction as a string"
+              .formatted(ValueText.quote(value.toString())));
+    }
+    return value.isNull() ? null : Values.parse(type, readText(value));
+  }
+
+  private static String readText(JsonNode value) {
+    String text = value.asString();
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw SqlState.CHARACTER_NOT_IN_REPERTOIRE.createError(
+          ValueText.quote(text) + " has an unpaired surrogate");
+    }
+    return text;
+  }
+
+  /** The result's memory is released with the request. */
+  private static ApiResponse encodeResult(
+      ApiRequest request, RequestContext context, List<ResultColumn> columns, Result result) {
+
+    JsonRows rows = new JsonRows(columns, result);
+    ByteBuf body = ResponseSender.allocateBody(request.allocator());
+    boolean hasMore;
+    try {
+      hasMore = rows.writeChunk(body);
+    } catch (RuntimeException e) {
+      body.release();
+      throw e;
+    }
+    if (!hasMore) {
+      return AnswerEncoder.nameSnapshot(
+          result.answer(), ApiResponse.of(HttpResponseStatus.OK, ApiResponse.JSON_TYPE, body));
+    }
+    body.release();
+
+    return AnswerEncoder.nameSnapshot(
+        result.answer(),
+        ApiResponse.ofStream(ApiResponse.JSON_TYPE, new JsonRows(columns, result), context));
+  }
+
+  /** Formats the whole body in chunks. One thread at a time uses it. */
+  private static final class JsonRows implements ApiResponse.BodyStream {
+    private final List<ResultColumn> columns;
+    private final RowSet rows;
+    private final StringBuilder json;
+    private int nextRow;
+
+    JsonRows(List<ResultColumn> columns, Result result) {
+      this.columns = columns;
+      rows = result.rows();
+      json =
+          new StringBuilder(AnswerEncoder.formatEnvelope(result.answer())).append("\"columns\":[");
+      for (int i = 0; i < columns.size(); i++) {
+        json.append(i == 0 ? "" : ",");
+        appendString(columns.get(i).name());
+      }
+      json.append("],\"rows\":[");
+    }
+
+    @Override
+    public boolean writeChunk(ByteBuf target) {
+      for (; nextRow < rows.rowCount() && json.length() < CHUNK_CHARACTER_COUNT; nextRow++) {
+        int rowStart = json.length();
+        json.append(nextRow == 0 ? "[" : ",[");
+        for (int column = 0; column < columns.size(); column++) {
+          appendValue(columns.get(column).type(), rows.getValue(nextRow, column));
+          json.append(column + 1 < columns.size() ? ',' : ']');
+          Result.checkRowLength(json.length() - rowStart);
+        }
+      }
+      boolean hasMore = nextRow < rows.rowCount();
+      target.writeBytes(json.append(hasMore ? "" : "]}").toString().getBytes(UTF_8));
+      json.setLength(0);
+      return hasMore;
+    }
+
+    private void appendValue(SqlType type, @Nullable Object value) {
+      if (value == null) {
+        json.append("null");
+      } else if (type.isTemporal()) {
+        json.append('"').append(ValueText.format(type.toColumnType(), (Long) value)).append('"');
+      } else if (type == SqlType.TEXT) {
+        appendString(Values.format(type, value));
+      } else {
+        json.append(Values.format(type, value));
+      }
+    }
+
+    private void appendString(String text) {
+      JsonStringEncoder.getInstance().quoteAsString(text, json.append('"'));
+      json.append('"');
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Verification;
+import io.snaproll.node.Node;
+import io.snaproll.query.coordinate.ServeService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** {@code GET /v1/status} and the health checks. */
+final class StatusEndpoints {
+  record NodeStatus(String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
+
+  record ShardStatus(int shardId, String nodeId, long snapshotId) {}
+
+  record VerificationStatus(
+      String outcome, long snapshotId, long differenceCount, String reportedAt) {
+    VerificationStatus(Verification verification) {
+      this(
+          verification.differenceCount() == 0 ? "equal" : "mismatch",
+          verification.snapshotId(),
+          verification.differenceCount(),
+          AnswerEncoder.formatTime(verification.reportTimeMillis()));
+    }
+  }
+
+  record Status(
+      String lakeId,
+      String nodeId,
+      @Nullable String leaderId,
+      long committedSnapshotId,
+      @Nullable Long visibleSnapshotId,
+      long oldestRetainedSnapshotId,
+      @Nullable VerificationStatus lastVerification,
+      List<NodeStatus> nodes,
+      List<ShardStatus> shards) {}
+
+  private final Node node;
+  private final Cluster cluster;
+
+  StatusEndpoints(Node node) {
+    this.node = node;
+    cluster = node.getCluster();
+  }
+
+  /** Returns the node id of the sequencer, or null during a failover. */
+  static @Nullable String findLeaderId(Cluster cluster) {
+    Member leader = cluster.state().getLeader();
+    return leader != null && cluster.peers().canLead(leader) ? leader.nodeId() : null;
+  }
+
+  ApiResponse getStatus() {
+    List<Member> members = cluster.state().getMembership().members();
+    List<ShardStatus> shards = new ArrayList<>();
+    for (Member member : members) {
+      ServeProgress progress = cluster.peers().getReportedServeProgress(member);
+      for (int shardId = 0; shardId < cluster.lake().config().shardCount(); shardId++) {
+        if (progress.hasShard(shardId)) {
+          shards.add(new ShardStatus(shardId, member.nodeId(), progress.snapshotId()));
+        }
+      }
+    }
+    long visibleId = ServeService.getVisibleSnapshotId(cluster);
+    long committedId = cluster.state().getLatest().id();
+    Verification verification = cluster.state().getLastVerification();
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK,
+        new Status(
+            cluster.lake().config().lakeId(),
+            cluster.self().nodeId(),
+            findLeaderId(cluster),
+            committedId,
+            visibleId < 0 ? null : visibleId,
+            cluster.state().getOldestRetainedSnapshotId(),
+            verification == null ? null : new VerificationStatus(verification),
+            members.stream().map(this::describe).toList(),
+            shards));
+  }
+
+  ApiResponse getReadiness() {
+    if (!node.isReady()) {
+      throw RequestException.unavailable(
+          "node "
+              + cluster.self().nodeId()
+              + " is catching up, stale, partitioned, drained or shutting down");
+    }
+    return ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("status", "ready"));
+  }
+
+  ApiResponse getLiveness() {
+    return ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("status", "live"));
+  }
+
+  private NodeStatus describe(Member member) {
+    return new NodeStatus(
+        member.nodeId(),
+        member.formatUrl(),
+        member.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
+        cluster.peers().isLive(member),
+        cluster.state().getMembership().isDrained(member));
+  }
+}

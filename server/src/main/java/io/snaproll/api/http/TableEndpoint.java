@@ -1,0 +1,30 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.TableDescription;
+import io.snaproll.schema.ValueText;
+
+/** {@code GET /v1/tables/TABLE}. Stateless. */
+final class TableEndpoint {
+  private TableEndpoint() {}
+
+  static ApiResponse describeTable(Schema schema, String tableName) {
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK, TableDescription.of(getTable(schema, tableName)));
+  }
+
+  static Table getTable(Schema schema, String tableName) {
+    return schema
+        .findTable(tableName)
+        .orElseThrow(
+            () ->
+                new RequestException(
+                    ErrorCode.NOT_FOUND,
+                    "unknown table %s; the tables are %s"
+                        .formatted(ValueText.quote(tableName), schema.tables())));
+  }
+}

@@ -1,0 +1,363 @@
+package io.snaproll.api.postgres;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.snaproll.access.Caller;
+import io.snaproll.api.postgres.NamedObjects.Statement;
+import io.snaproll.sql.ParameterType;
+import io.snaproll.sql.Prepared;
+import io.snaproll.sql.Result;
+import io.snaproll.sql.Session;
+import io.snaproll.sql.SqlException;
+import io.snaproll.sql.SqlService;
+import io.snaproll.sql.SqlState;
+import io.snaproll.sql.SqlType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The simple and the extended query protocol of one session. A message that must wait, or whose
+ * rows exceed a chunk, leaves a continuation, which runs before the next message. Owned by the
+ * connection's event loop.
+ */
+final class CommandProcessor {
+  private final PostgresContext settings;
+  private final MessageWriter writer = MessageWriter.getForCurrentThread();
+  private final NamedObjects objects = new NamedObjects();
+  private final Caller caller;
+  private final Session session;
+  private @Nullable Runnable continuation;
+  private @Nullable CompletableFuture<?> awaited;
+  private boolean isSimpleQuery;
+  private boolean skipsUntilSync;
+  private long reportedSnapshotId = -1;
+
+  CommandProcessor(
+      PostgresContext settings, Caller caller, String owner, Map<String, String> options) {
+    this.settings = settings;
+    this.caller = caller;
+    session = new Session(settings.sql(), caller, owner, options, settings.eventLoop(), objects);
+  }
+
+  /** Returns the size of the prepared statements and portals. */
+  int getObjectByteCount() {
+    return objects.getByteCount();
+  }
+
+  Session session() {
+    return session;
+  }
+
+  /** Returns whether {@link #resume} must be called before the next message. */
+  boolean isBusy() {
+    return continuation != null;
+  }
+
+  /** Returns what must complete before {@link #resume} is called, or null. */
+  @Nullable CompletableFuture<?> findAwaited() {
+    return awaited == null || awaited.isDone() ? null : awaited;
+  }
+
+  void resume() {
+    Runnable next = requireNonNull(continuation);
+    continuation = null;
+    awaited = null;
+    try {
+      next.run();
+    } catch (RuntimeException e) {
+      reportError(SqlException.from(e));
+    }
+  }
+
+  /** Throws only what ends the connection. */
+  void handleMessage(char type, MessageReader message) {
+    if ("QPBDECHS".indexOf(type) < 0) {
+      throw MessageReader.createError("message type " + (int) type + " is not supported");
+    }
+    if (skipsUntilSync && type != 'S') {
+      return;
+    }
+    isSimpleQuery = type == 'Q';
+    try {
+      switch (type) {
+        case 'Q' -> await(prepare(message.readString(), List.of()), this::startSimpleQuery);
+        case 'P' -> parse(message);
+        case 'B' -> bind(message);
+        case 'D' -> describe(message.readByte(), message.readString());
+        case 'E' -> execute(objects.getPortal(message.readString()), message.readInt());
+        case 'C' -> close(message.readByte(), message.readString());
+        case 'S' -> finishCycle();
+        default -> {} // Flush: every turn ends with one.
+      }
+    } catch (RuntimeException e) {
+      reportError(SqlException.from(e));
+    }
+  }
+
+  private void reportError(SqlException error) {
+    settings.refusalRecorder().accept(error.state().errorCode());
+    writer.writeError(error, false);
+    session.failTransaction();
+    skipsUntilSync = true;
+    if (isSimpleQuery) {
+      finishCycle();
+    }
+  }
+
+  private void finishCycle() {
+    skipsUntilSync = false;
+    session.endImplicitTransaction();
+    writer.writeReadyForQuery(session.status());
+  }
+
+  private <T> void await(CompletableFuture<T> future, Consumer<T> action) {
+    if (future.isDone()) {
+      action.accept(future.join());
+    } else {
+      awaited = future;
+      continuation = () -> action.accept(future.join());
+    }
+  }
+
+  private CompletableFuture<List<Prepared>> prepare(String text, List<ParameterType> types) {
+    return settings.sql().prepare(caller, text, types, settings.eventLoop());
+  }
+
+  private void startSimpleQuery(List<Prepared> statements) {
+    if (statements.isEmpty()) {
+      writer.begin('I').end();
+    }
+    runSimpleQuery(statements, 0);
+  }
+
+  private void runSimpleQuery(List<Prepared> statements, int index) {
+    if (index == statements.size()) {
+      objects.closePortal("");
+      finishCycle();
+      return;
+    }
+    Prepared statement = statements.get(index);
+    if (!statement.parameterTypes().isEmpty()) {
+      throw SqlState.SYNTAX_ERROR.createError("a parameter needs the extended query protocol");
+    }
+    Portal portal = new Portal(statement, List.of(), new boolean[statement.columns().size()]);
+    objects.addPortal("", portal, 0);
+    run(
+        portal,
+        result -> {
+          if (!statement.columns().isEmpty()) {
+            portal.describe(writer);
+          }
+          sendRows(
+              portal,
+              result,
+              0,
+              0,
+              () -> continuation = () -> runSimpleQuery(statements, index + 1));
+        });
+  }
+
+  private void parse(MessageReader message) {
+    int byteCount = message.getRemainingByteCount();
+    String name = message.readString();
+    String text = message.readString();
+    int[] oids = new int[message.readUnsignedShort()];
+    List<ParameterType> types = new ArrayList<>();
+    for (int i = 0; i < oids.length; i++) {
+      oids[i] = message.readInt();
+      types.add(ParameterDecoder.decodeType(oids[i]));
+    }
+    message.expectEnd();
+    if (name.isEmpty()) {
+      objects.closeStatement(name);
+    }
+    await(
+        prepare(text, types),
+        statements -> {
+          if (statements.size() > 1) {
+            throw SqlState.SYNTAX_ERROR.createError(
+                "a prepared statement cannot have several commands");
+          }
+          Prepared prepared = statements.isEmpty() ? null : statements.getFirst();
+          objects.addStatement(
+              name,
+              new Statement(
+                  text, oids, types, prepared, byteCount + SqlService.countEntries(statements)));
+          writer.begin('1').end();
+        });
+  }
+
+  private void bind(MessageReader message) {
+    int messageByteCount = message.getRemainingByteCount();
+    String portalName = message.readString();
+    String statementName = message.readString();
+    Statement statement = objects.getStatement(statementName);
+    List<@Nullable Object> parameters = readParameters(message, statement.getParameterTypes());
+    boolean[] isBinary = expandFormats(message.readFormats(), statement.getColumns().size());
+    message.expectEnd();
+    await(
+        refresh(statementName, statement),
+        current -> {
+          Portal portal =
+              current.prepared() == null
+                  ? null
+                  : new Portal(current.prepared(), parameters, isBinary);
+          objects.addPortal(portalName, portal, messageByteCount + current.byteCount());
+          writer.begin('2').end();
+        });
+  }
+
+  /** Plans a statement again after the schema has changed. */
+  private CompletableFuture<Statement> refresh(String name, Statement statement) {
+    if (statement.prepared() == null || settings.sql().isCurrent(statement.prepared())) {
+      return completedFuture(statement);
+    }
+    return prepare(statement.text(), statement.declaredTypes())
+        .thenApply(
+            statements -> {
+              Statement current =
+                  new Statement(
+                      statement.text(),
+                      statement.declaredOids(),
+                      statement.declaredTypes(),
+                      statements.getFirst(),
+                      statement.byteCount());
+              if (!current.getColumns().equals(statement.getColumns())
+                  || !current.getParameterTypes().equals(statement.getParameterTypes())) {
+                throw SqlState.FEATURE_NOT_SUPPORTED.createError(
+                    "the statement's view has other columns now; prepare it again");
+              }
+              objects.closeStatement(name);
+              objects.addStatement(name, current);
+              return current;
+            });
+  }
+
+  private static List<@Nullable Object> readParameters(
+      MessageReader message, List<ParameterType> types) {
+    boolean[] isBinary = expandFormats(message.readFormats(), types.size());
+    int count = message.readUnsignedShort();
+    if (count != types.size()) {
+      throw MessageReader.createError(
+          "Bind has %d parameters, and the statement %d".formatted(count, types.size()));
+    }
+    List<@Nullable Object> parameters = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      parameters.add(ParameterDecoder.readField(types.get(i), isBinary[i], message));
+    }
+    return parameters;
+  }
+
+  /** No format means text, and one applies to every value. */
+  private static boolean[] expandFormats(boolean[] isBinary, int valueCount) {
+    if (isBinary.length == valueCount) {
+      return isBinary;
+    }
+    if (isBinary.length > 1) {
+      throw MessageReader.createError(
+          "Bind has %d formats for %d values".formatted(isBinary.length, valueCount));
+    }
+    boolean[] expanded = new boolean[valueCount];
+    Arrays.fill(expanded, isBinary.length == 1 && isBinary[0]);
+    return expanded;
+  }
+
+  private void describe(int kind, String name) {
+    if (isPortal(kind)) {
+      Portal portal = objects.getPortal(name);
+      if (portal == null) {
+        writer.begin('n').end();
+      } else {
+        portal.describe(writer);
+      }
+      return;
+    }
+    Statement statement = objects.getStatement(name);
+    List<ParameterType> types = statement.getParameterTypes();
+    writer.begin('t').writeShort(types.size());
+    for (int i = 0; i < types.size(); i++) {
+      SqlType type = types.get(i).type();
+      boolean isDeclared =
+          i < statement.declaredTypes().size()
+              && statement.declaredTypes().get(i).type() != SqlType.UNKNOWN;
+      writer.writeInt(
+          isDeclared
+              ? statement.declaredOids()[i]
+              : types.get(i).isArray() ? type.arrayOid() : type.oid());
+    }
+    writer.end();
+    Portal.describe(statement.getColumns(), new boolean[statement.getColumns().size()], writer);
+  }
+
+  private void close(int kind, String name) {
+    if (isPortal(kind)) {
+      objects.closePortal(name);
+    } else {
+      objects.closeStatement(name);
+    }
+    writer.begin('3').end();
+  }
+
+  private static boolean isPortal(int kind) {
+    if (kind != 'P' && kind != 'S') {
+      throw MessageReader.createError("object kind " + kind + " is neither P nor S");
+    }
+    return kind == 'P';
+  }
+
+  private void execute(@Nullable Portal portal, int maxRowCount) {
+    if (portal == null) {
+      writer.begin('I').end();
+    } else {
+      run(portal, result -> sendRows(portal, result, portal.nextRow(), maxRowCount, () -> {}));
+    }
+  }
+
+  private void run(Portal portal, Consumer<Result> action) {
+    boolean isQuery = portal.isPendingSelect();
+    if (isQuery && settings.isOverloaded().getAsBoolean()) {
+      throw SqlState.INSUFFICIENT_RESOURCES.createError(
+          "this node receives more queries than it can answer");
+    }
+    long startNanos = System.nanoTime();
+    await(
+        portal.execute(session),
+        result -> {
+          if (isQuery) {
+            settings.answerRecorder().accept(System.nanoTime() - startNanos);
+          }
+          if (reportedSnapshotId != session.lastSnapshotId()) {
+            reportedSnapshotId = session.lastSnapshotId();
+            writer.writeParameterStatus(Session.SNAPSHOT_ID, Long.toString(reportedSnapshotId));
+          }
+          action.accept(result);
+        });
+  }
+
+  /** Sends the rows from {@code startRow} on, or {@code maxRowCount} of them if it is positive. */
+  private void sendRows(
+      Portal portal, Result result, int startRow, int maxRowCount, Runnable next) {
+    int rowCount = result.rows().rowCount();
+    int endRow =
+        maxRowCount > 0 && maxRowCount < rowCount - startRow ? startRow + maxRowCount : rowCount;
+    portal.writeRows(result.rows(), endRow, writer);
+    if (portal.nextRow() < endRow) {
+      continuation = () -> sendRows(portal, result, startRow, maxRowCount, next);
+    } else if (endRow < rowCount) {
+      writer.begin('s').end();
+    } else {
+      boolean counts = result.command().equals("SELECT");
+      writer
+          .begin('C')
+          .writeString(counts ? "SELECT " + (endRow - startRow) : result.command())
+          .end();
+      next.run();
+    }
+  }
+}

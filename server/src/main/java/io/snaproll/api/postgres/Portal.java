@@ -1,0 +1,145 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.query.ResultRows.NO_LONG;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.sql.Prepared;
+import io.snaproll.sql.Result;
+import io.snaproll.sql.ResultColumn;
+import io.snaproll.sql.RowSet;
+import io.snaproll.sql.Session;
+import io.snaproll.sql.SqlType;
+import io.snaproll.sql.Values;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameters, and then the position in its result. Owned by an event loop. */
+final class Portal {
+  private final Prepared statement;
+  private final List<@Nullable Object> parameters;
+  private final SqlType[] types;
+  private final boolean[] isBinary;
+  private @Nullable Result result;
+  private int nextRow;
+  private boolean isClosed;
+
+  /** {@code isBinary} has the format of each column. */
+  Portal(Prepared statement, List<@Nullable Object> parameters, boolean[] isBinary) {
+    this.statement = statement;
+    this.parameters = parameters;
+    this.isBinary = isBinary;
+    types = new SqlType[isBinary.length];
+    for (int i = 0; i < types.length; i++) {
+      types[i] = statement.columns().get(i).type();
+    }
+  }
+
+  /** Writes RowDescription, or NoData if there are no columns. */
+  static void describe(List<ResultColumn> columns, boolean[] isBinary, MessageWriter writer) {
+    if (columns.isEmpty()) {
+      writer.begin('n').end();
+      return;
+    }
+    writer.begin('T').writeShort(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      SqlType type = columns.get(i).type();
+      // It belongs to no table, and its type has no modifier.
+      writer.writeString(columns.get(i).name()).writeInt(0).writeShort(0).writeInt(type.oid());
+      writer.writeShort(type.binaryLength()).writeInt(-1).writeShort(isBinary[i] ? 1 : 0);
+    }
+    writer.end();
+  }
+
+  void describe(MessageWriter writer) {
+    describe(statement.columns(), isBinary, writer);
+  }
+
+  /** Executes the statement unless an earlier call has. */
+  CompletableFuture<Result> execute(Session session) {
+    return result != null
+        ? completedFuture(result)
+        : session.execute(statement, parameters).thenApply(this::keepResult);
+  }
+
+  boolean isPendingSelect() {
+    return result == null && statement.isSelect();
+  }
+
+  int nextRow() {
+    return nextRow;
+  }
+
+  /** Writes DataRow messages until {@code endRow} or until the writer is full. */
+  void writeRows(RowSet rows, int endRow, MessageWriter writer) {
+    for (; nextRow < endRow && !writer.isFull(); nextRow++) {
+      writer.begin('D').writeShort(types.length);
+      for (int column = 0; column < types.length; column++) {
+        long number = rows.getLong(nextRow, column);
+        if (number != NO_LONG) {
+          writeLong(number, types[column], isBinary[column], writer);
+        } else {
+          writeValue(rows.getValue(nextRow, column), types[column], isBinary[column], writer);
+        }
+      }
+      writer.end();
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    if (result != null) {
+      result.release();
+    }
+  }
+
+  private Result keepResult(Result executed) {
+    result = executed;
+    if (isClosed) {
+      executed.release();
+    }
+    return executed;
+  }
+
+  private static void writeValue(
+      @Nullable Object value, SqlType type, boolean isBinary, MessageWriter writer) {
+    switch (value) {
+      case null -> writer.writeInt(-1);
+      case DimensionValue text -> {
+        Result.checkRowLength(writer.getMessageLength() + (long) text.text().length);
+        writer.writeField(text.text());
+      }
+      case Long number -> writeLong(number, type, isBinary, writer);
+      case Boolean flag ->
+          writer.writeInt(1).writeByte(isBinary ? (flag ? 1 : 0) : (flag ? 't' : 'f'));
+      case BigDecimal number when isBinary -> BinaryNumeric.write(number, writer);
+      default -> writer.writeField(Values.format(type, value).getBytes(US_ASCII));
+    }
+  }
+
+  private static void writeLong(long value, SqlType type, boolean isBinary, MessageWriter writer) {
+    if (!isBinary) {
+      if (!type.isTemporal()) {
+        writer.writeIntegerField(value);
+      } else if (type == SqlType.DATE) {
+        writer.writeDateField(value);
+      } else {
+        writer.writeField(Values.format(type, value).getBytes(US_ASCII));
+      }
+      return;
+    }
+    switch (type) {
+      case NUMERIC -> BinaryNumeric.write(value, writer);
+      case SMALLINT -> writer.writeInt(Short.BYTES).writeShort((int) value);
+      case INTEGER -> writer.writeInt(Integer.BYTES).writeInt((int) value);
+      case DATE ->
+          writer.writeInt(Integer.BYTES).writeInt((int) (value - ParameterDecoder.EPOCH_DAY));
+      case TIMESTAMP, TIMESTAMPTZ ->
+          writer.writeInt(Long.BYTES).writeLong(value - ParameterDecoder.EPOCH_MICROS);
+      default -> writer.writeInt(Long.BYTES).writeLong(value);
+    }
+  }
+}

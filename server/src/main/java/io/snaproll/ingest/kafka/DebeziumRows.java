@@ -1,0 +1,180 @@
+package io.snaproll.ingest.kafka;
+
+import io.snaproll.common.Json;
+import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
+import io.snaproll.ingest.kafka.DebeziumState.DefaultValues;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.ValueText;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Converts Debezium's row images to events without a version. It stops the partition at an image in
+ * which the connector or the converter may have left out or substituted a value.
+ */
+final class DebeziumRows {
+  /** Empty text, zero as text or Base64, the nil UUID, and the epoch. */
+  private static final Pattern ZERO_TEXT =
+      Pattern.compile("[0.-]*|AA==|1970-01-01(T00:00(:00(\\.0+)?)?)?Z?");
+
+  private DebeziumRows() {}
+
+  static ObjectNode convertAfterImage(Table table, Message message, DebeziumState state) {
+    JsonNode after = message.payload().path("after");
+    if (!after.isObject()) {
+      throw new IllegalArgumentException("the envelope has no row in its field after");
+    }
+    ObjectNode row = Json.MAPPER.createObjectNode();
+    for (Map.Entry<String, JsonNode> entry : after.properties()) {
+      int columnIndex = table.findColumnIndex(entry.getKey());
+      row.set(
+          entry.getKey(),
+          columnIndex < 0
+              ? entry.getValue()
+              : DebeziumValues.convert(
+                  table.columns().get(columnIndex), entry.getValue(), message));
+    }
+    checkColumns(table, after, state);
+    checkDefaults(after, message, state);
+    return row;
+  }
+
+  /** The event parser refuses an absent NOT NULL column, but takes a nullable one for NULL. */
+  private static void checkColumns(Table table, JsonNode after, DebeziumState state) {
+    for (int columnIndex = 0; columnIndex < table.columns().size(); columnIndex++) {
+      Column column = table.columns().get(columnIndex);
+      if (!column.nullable()) {
+        continue;
+      }
+      boolean required =
+          state.requiredColumns.getOrDefault(
+              column.name(), columnIndex < table.initialColumnCount());
+      if (after.has(column.name())) {
+        if (!required) {
+          state.requiredColumns.put(column.name(), true);
+        }
+      } else if (required) {
+        throw new PartitionStoppedException(
+            ("column %s is absent from the record, so its value is unknown; it is generated,"
+                    + " dropped or excluded at the source. A skip stores NULL while it is absent")
+                .formatted(column.name()),
+            accepted -> accepted.requiredColumns.put(column.name(), false));
+      }
+    }
+  }
+
+  /** Unless told otherwise, JsonConverter writes a column's default in place of NULL. */
+  private static void checkDefaults(JsonNode after, Message message, DebeziumState state) {
+    if (state.defaultValues != DefaultValues.AMBIGUOUS) {
+      return;
+    }
+    String ambiguousName = null;
+    for (Map.Entry<String, JsonNode> entry : message.fields().entrySet()) {
+      JsonNode field = entry.getValue();
+      if (isOptional(field) && field.hasNonNull("default")) {
+        JsonNode value = after.path(entry.getKey());
+        if (value.isNull()) {
+          state.defaultValues = DefaultValues.PROVEN;
+          return;
+        }
+        if (value.equals(field.path("default"))) {
+          ambiguousName = entry.getKey();
+        }
+      }
+    }
+    if (ambiguousName != null) {
+      throw new PartitionStoppedException(
+          ("column %s has its default %s, which the converter may have written in place of NULL;"
+                  + " set value.converter.replace.null.with.default=false. A skip accepts such"
+                  + " values from now on")
+              .formatted(ambiguousName, ValueText.quote(after.path(ambiguousName).toString())),
+          accepted -> accepted.defaultValues = DefaultValues.ACCEPTED);
+    }
+  }
+
+  /** Returns the delete of the row in {@code before}. */
+  static ObjectNode convertBeforeImage(Table table, Message message) {
+    JsonNode before = message.payload().path("before");
+    String placeholderName =
+        message.payload().path("source").has("lsn") ? findKeyPlaceholder(table, message) : null;
+    if (placeholderName != null) {
+      throw new PartitionStoppedException(
+          ("key column %s is %s in the old row, which may be a placeholder for a column outside the"
+                  + " source table's REPLICA IDENTITY; the identity must cover the primary key")
+              .formatted(
+                  placeholderName, ValueText.quote(before.path(placeholderName).toString())));
+    }
+    return convertKey(table, before, message);
+  }
+
+  /** Outside the key, a delete may have placeholders that would fail a CHECK. */
+  static ObjectNode convertKey(Table table, JsonNode image, Message message) {
+    ObjectNode row = Json.MAPPER.createObjectNode().put("_deleted", true);
+    for (int columnIndex : table.keyColumnIndexes()) {
+      Column column = table.columns().get(columnIndex);
+      if (image.has(column.name())) {
+        row.set(column.name(), DebeziumValues.convert(column, image.path(column.name()), message));
+      }
+    }
+    return row;
+  }
+
+  /** Debezium splits an update into a delete and a create only if the record key changes. */
+  static boolean changesPrimaryKey(Table table, JsonNode envelope) {
+    for (int columnIndex : table.keyColumnIndexes()) {
+      String name = table.columns().get(columnIndex).name();
+      JsonNode before = envelope.path("before");
+      if (before.hasNonNull(name) && !before.path(name).equals(envelope.path("after").path(name))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean isKeyColumn(Table table, String name) {
+    return table.keyColumnIndexes().contains(table.findColumnIndex(name));
+  }
+
+  /**
+   * PostgreSQL logs only the old values of the replica identity, and Debezium fills each other NOT
+   * NULL column with its default or its type's zero. Such a value in the key is real if no other
+   * column was logged, or if a nullable one was, which no identity index can contain.
+   */
+  private static @Nullable String findKeyPlaceholder(Table table, Message message) {
+    String placeholderName = null;
+    boolean otherColumnLogged = false;
+    for (Map.Entry<String, JsonNode> entry : message.payload().path("before").properties()) {
+      JsonNode field = message.getField(entry.getKey());
+      boolean placeholder =
+          isZero(entry.getValue()) || entry.getValue().equals(field.path("default"));
+      if (isKeyColumn(table, entry.getKey())) {
+        placeholderName = placeholder ? entry.getKey() : placeholderName;
+      } else if (!placeholder) {
+        if (isOptional(field)) {
+          return null;
+        }
+        otherColumnLogged = true;
+      }
+    }
+    return otherColumnLogged ? placeholderName : null;
+  }
+
+  private static boolean isZero(JsonNode value) {
+    return switch (value.getNodeType()) {
+      case NULL -> true;
+      case BOOLEAN -> !value.booleanValue();
+      case NUMBER -> value.decimalValue().signum() == 0;
+      case STRING -> ZERO_TEXT.matcher(value.stringValue()).matches();
+      case OBJECT -> isZero(value.path("value"));
+      default -> false;
+    };
+  }
+
+  private static boolean isOptional(JsonNode field) {
+    return field.path("optional").booleanValue(false);
+  }
+}

@@ -1,0 +1,86 @@
+package io.snaproll.ingest.kafka;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.snaproll.common.Json;
+import io.snaproll.common.RequestException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The position of a partition's cursor, which the lake stores as JSON. The thread that decoded it
+ * owns it. The field names are part of the lake format.
+ */
+@JsonAutoDetect(fieldVisibility = Visibility.ANY)
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public final class KafkaPosition {
+  private static final int FORMAT_VERSION = 2;
+
+  /** Tells a recreated topic from the one that {@link #offset} belongs to. */
+  String topicId = "";
+
+  /** Every record before it is in the lake, in the dead-letter topic or was skipped. */
+  long offset;
+
+  /** Of the record before {@link #offset}; it reveals a truncation (KIP-320). */
+  @Nullable Integer leaderEpoch;
+
+  /** The partition has lost records that were read, and may have others from this offset on. */
+  @Nullable Long divergentOffset;
+
+  /** An operator has accepted whatever stops the partition here. */
+  boolean skipRequested;
+
+  /** Null for plain JSON, and before the first record. */
+  @Nullable DebeziumState debezium;
+
+  public static String formatCursorName(String table, String topic, long partition) {
+    return "kafka/" + table + "/" + topic + "/" + partition;
+  }
+
+  static KafkaPosition createInitial(String topicId, long offset) {
+    KafkaPosition position = new KafkaPosition();
+    position.topicId = topicId;
+    position.offset = offset;
+    return position;
+  }
+
+  public static KafkaPosition decode(String text) {
+    JsonNode json = Json.MAPPER.readTree(text);
+    int formatVersion = json.path("format").intValue(1);
+    if (formatVersion > FORMAT_VERSION) {
+      throw RequestException.invalid(
+          "a Kafka cursor has format=%d, and this release reads up to %d; upgrade the node"
+              .formatted(formatVersion, FORMAT_VERSION));
+    }
+    KafkaPosition position = Json.MAPPER.treeToValue(json, KafkaPosition.class);
+    long highestVersion = json.path("versions").path("highest").longValue(0);
+    if (formatVersion == 1 && highestVersion > 0) {
+      position.debezium = new DebeziumState();
+      position.debezium.nextVersion = highestVersion + 1;
+    }
+    return position;
+  }
+
+  public String encode() {
+    ObjectNode json = Json.MAPPER.valueToTree(this);
+    return Json.MAPPER.writeValueAsString(json.put("format", FORMAT_VERSION));
+  }
+
+  public long getOffset() {
+    return offset;
+  }
+
+  public void requestSkip() {
+    skipRequested = true;
+  }
+
+  void advance(long nextOffset, @Nullable Integer nextLeaderEpoch) {
+    offset = nextOffset;
+    leaderEpoch = nextLeaderEpoch;
+    divergentOffset = null;
+    skipRequested = false;
+  }
+}

@@ -1,0 +1,72 @@
+package io.snaproll.ingest.kafka;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node consumes, and how it connects.
+ *
+ * @param properties the operator's client properties, which may hold passwords
+ */
+public record KafkaSettings(
+    Map<String, String> properties,
+    Map<String, Source> sourcesByTopic,
+    @Nullable String deadLetterTopic) {
+  /** The table of a topic's records, which are Debezium envelopes or plain JSON rows. */
+  public record Source(String table, boolean debezium) {}
+
+  private static final Map<String, String> REQUIRED_PROPERTIES =
+      Map.of(
+          "enable.auto.commit", "false",
+          "auto.offset.reset", "none",
+          "isolation.level", "read_committed",
+          "allow.auto.create.topics", "false",
+          "enable.metrics.push", "false",
+          "acks", "all");
+
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          "max.poll.records", "5000",
+          "receive.buffer.bytes", "-1",
+          "max.block.ms", "5000",
+          "linger.ms", "0");
+
+  public KafkaSettings {
+    if (properties.getOrDefault("bootstrap.servers", "").isBlank()) {
+      throw new IllegalArgumentException("--kafka-config lacks the property bootstrap.servers");
+    }
+    REQUIRED_PROPERTIES.forEach(
+        (name, value) -> {
+          if (!properties.getOrDefault(name, value).strip().equals(value)) {
+            throw new IllegalArgumentException(
+                "--kafka-config has %s=%s; snaproll needs %s"
+                    .formatted(name, properties.get(name), value));
+          }
+        });
+    if (deadLetterTopic != null && sourcesByTopic.containsKey(deadLetterTopic)) {
+      throw new IllegalArgumentException(
+          "--kafka-dead-letter-topic " + deadLetterTopic + " is also consumed");
+    }
+  }
+
+  /** Returns the properties of the consumer, the producer and the admin client alike. */
+  Map<String, Object> buildClientProperties(String lakeId, String nodeId) {
+    Map<String, Object> all = new HashMap<>(DEFAULT_PROPERTIES);
+    all.put("group.id", "snaproll-" + lakeId);
+    all.put("client.id", "snaproll-" + nodeId);
+    // With the newer protocol the broker sets the timeout.
+    if (!"consumer".equals(properties.get("group.protocol"))) {
+      all.put("session.timeout.ms", "10000");
+    }
+    all.putAll(properties);
+    all.putAll(REQUIRED_PROPERTIES);
+    return all;
+  }
+
+  /** Omits the properties, which must not reach a log. */
+  @Override
+  public String toString() {
+    return sourcesByTopic.toString();
+  }
+}

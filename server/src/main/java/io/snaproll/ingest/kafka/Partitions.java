@@ -1,0 +1,303 @@
+package io.snaproll.ingest.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.Json;
+import io.snaproll.lake.CursorUpdate;
+import io.snaproll.schema.RowBatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The partitions that the consumer group has assigned to this node. One is fetched only while it
+ * has a reader, which starts at the lake's cursor, and is not stopped. A stopped one is opened
+ * again every few seconds, so it continues once its cause is gone. The consumer's thread owns it.
+ */
+final class Partitions {
+  private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+  private static final long RETRY_INTERVAL_MILLIS = 3_000;
+
+  /** The body of {@code POST /v1/kafka/skips}. */
+  private record Skip(String table, String topic, int partition, long offset) {}
+
+  record Topic(String id, int partitionCount) {}
+
+  private record Stop(long offset, String reason, long retryMillis) {}
+
+  private final Cluster cluster;
+  private final KafkaSettings settings;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Admin admin;
+  private final @Nullable DeadLetters deadLetters;
+  private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
+  private final Map<TopicPartition, Stop> stops = new HashMap<>();
+
+  /** Each topic as it was when its first current reader was opened. */
+  private final Map<String, Topic> topicsByName = new HashMap<>();
+
+  Partitions(
+      Cluster cluster,
+      KafkaSettings settings,
+      KafkaConsumer<byte[], byte[]> consumer,
+      Admin admin,
+      @Nullable DeadLetters deadLetters) {
+    this.cluster = cluster;
+    this.settings = settings;
+    this.consumer = consumer;
+    this.admin = admin;
+    this.deadLetters = deadLetters;
+  }
+
+  /** Forgets all progress, so that each partition starts again at its cursor. */
+  void closeReaders() {
+    readers.clear();
+    topicsByName.clear();
+    consumer.pause(consumer.assignment());
+  }
+
+  /** Keeps new partitions from being fetched before they are opened. */
+  void pauseAssigned(Collection<TopicPartition> partitions) {
+    consumer.pause(partitions);
+    partitions.forEach(partition -> consumer.seek(partition, 0));
+  }
+
+  /** Opens new partitions and retries stopped ones. No commit may be in flight. */
+  void openReaders() {
+    long nowMillis = cluster.environment().monotonicMillis();
+    stops.keySet().retainAll(consumer.assignment());
+    for (TopicPartition partition : consumer.assignment()) {
+      Stop stop = stops.get(partition);
+      PartitionReader reader = readers.get(partition);
+      if (reader == null) {
+        openReader(partition);
+      } else if (stop != null && !reader.hasProgress() && nowMillis >= stop.retryMillis) {
+        stops.put(partition, new Stop(stop.offset, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS));
+        openReader(partition);
+      }
+    }
+  }
+
+  private void openReader(TopicPartition partition) {
+    KafkaSettings.Source source = requireNonNull(settings.sourcesByTopic().get(partition.topic()));
+    String cursorName =
+        KafkaPosition.formatCursorName(source.table(), partition.topic(), partition.partition());
+    Topic topic = topicsByName.computeIfAbsent(partition.topic(), this::fetchTopic);
+    String stored = cluster.state().findCursorPosition(cursorName);
+    KafkaPosition position =
+        stored == null
+            ? KafkaPosition.createInitial(topic.id, fetchFirstOffset(partition))
+            : KafkaPosition.decode(stored);
+    readers.put(
+        partition,
+        new PartitionReader(
+            cursorName, source, topic.partitionCount, deadLetters, stored, position));
+    advance(
+        partition,
+        reader -> {
+          if (!position.topicId.equals(topic.id)) {
+            reader.skipOrStop(
+                "the topic was recreated: its id is %s, not %s"
+                    .formatted(topic.id, position.topicId),
+                topic.id,
+                fetchFirstOffset(partition));
+          }
+          OffsetAndMetadata start = reader.findFetchStart(() -> fetchFirstOffset(partition));
+          // A fetch from before the position does not notice that the partition ends before it.
+          if (position.divergentOffset == null
+              && start.offset() < position.offset
+              && fetchEndOffset(partition) < position.offset) {
+            position.divergentOffset = fetchFirstOffset(partition);
+          }
+          if (position.divergentOffset == null) {
+            consumer.seek(partition, start);
+          } else {
+            handleTruncation(partition, reader, position.divergentOffset);
+          }
+          consumer.resume(Set.of(partition));
+        });
+  }
+
+  /** Fetches records for up to {@code timeout}, and hands their rows to {@code output}. */
+  void poll(Duration timeout, Consumer<RowBatch> output) {
+    ConsumerRecords<byte[], byte[]> records;
+    try {
+      records = consumer.poll(timeout);
+    } catch (OffsetOutOfRangeException e) {
+      e.partitions().forEach(partition -> handleMissingOffset(partition, e));
+      return;
+    }
+    for (TopicPartition partition : records.partitions()) {
+      advance(
+          partition,
+          reader ->
+              reader.readRecords(records.records(partition), cluster.lake().schema(), output));
+    }
+    Set<TopicPartition> paused = consumer.paused();
+    records
+        .nextOffsets()
+        .forEach(
+            (partition, next) -> {
+              if (!paused.contains(partition)) {
+                advance(
+                    partition,
+                    reader -> reader.passGap(next.offset(), next.leaderEpoch().orElse(null)));
+              }
+            });
+  }
+
+  private void handleMissingOffset(TopicPartition partition, OffsetOutOfRangeException failure) {
+    long offset = requireNonNull(failure.offsetOutOfRangePartitions().get(partition));
+    long firstOffset = fetchFirstOffset(partition);
+    checkTopics();
+    // Drops the leader epoch, whose validation would fail every poll, even while paused.
+    consumer.seek(partition, firstOffset);
+    advance(
+        partition,
+        reader -> {
+          if (failure instanceof LogTruncationException truncation) {
+            OffsetAndMetadata divergent = truncation.divergentOffsets().get(partition);
+            handleTruncation(
+                partition, reader, divergent == null ? firstOffset : divergent.offset());
+          } else if (offset >= firstOffset) {
+            handleTruncation(partition, reader, firstOffset);
+          } else if (reader.getPosition().offset < firstOffset) {
+            reader.passGap(offset, null);
+            reader.skipOrStop(
+                "the broker has deleted offsets %d to %d".formatted(offset, firstOffset - 1),
+                reader.getPosition().topicId,
+                firstOffset);
+          }
+        });
+  }
+
+  /** Marks the cursor, so that the partition stays stopped when it grows past the offset again. */
+  private void handleTruncation(
+      TopicPartition partition, PartitionReader reader, long divergentOffset) {
+    KafkaPosition position = reader.getPosition();
+    position.divergentOffset = divergentOffset;
+    reader.skipOrStop(
+        "the partition was truncated below offset %d, and may have other records from offset %d on"
+            .formatted(position.offset, divergentOffset),
+        position.topicId,
+        divergentOffset);
+    consumer.seek(partition, divergentOffset);
+  }
+
+  /** Runs {@code step}, and records whether it has stopped the partition or passed its stop. */
+  private void advance(TopicPartition partition, Consumer<PartitionReader> step) {
+    PartitionReader reader = readers.get(partition);
+    if (reader == null) {
+      return;
+    }
+    Stop previous = stops.get(partition);
+    KafkaPosition position = reader.getPosition();
+    boolean skipRequested = position.skipRequested;
+    try {
+      step.accept(reader);
+      if (previous != null
+          && (previous.offset != position.offset || skipRequested != position.skipRequested)) {
+        stops.remove(partition);
+      }
+    } catch (PartitionStoppedException e) {
+      consumer.pause(Set.of(partition));
+      String reason = String.valueOf(e.getMessage());
+      stops.put(
+          partition,
+          new Stop(
+              position.offset,
+              reason,
+              cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS));
+      if (previous == null
+          || previous.offset != position.offset
+          || !previous.reason.equals(reason)) {
+        String table = requireNonNull(settings.sourcesByTopic().get(partition.topic())).table();
+        Skip skip = new Skip(table, partition.topic(), partition.partition(), position.offset);
+        LOG.atError()
+            .addKeyValue("error", reason)
+            .addKeyValue("position", Json.MAPPER.writeValueAsString(skip))
+            .log(
+                "Stopped a Kafka partition; remove the cause, or POST its position to"
+                    + " /v1/kafka/skips");
+      }
+    }
+  }
+
+  /** Returns the updates that belong to the rows since the last call. */
+  List<CursorUpdate> takeUpdates() {
+    List<CursorUpdate> updates = new ArrayList<>();
+    for (PartitionReader reader : readers.values()) {
+      if (reader.hasProgress()) {
+        updates.add(reader.takeUpdate());
+      }
+    }
+    if (!updates.isEmpty()) {
+      checkTopics();
+    }
+    return updates;
+  }
+
+  /** The consumer would continue in a recreated topic at the offsets of the old one. */
+  private void checkTopics() {
+    topicsByName.forEach(
+        (name, topic) -> {
+          if (!fetchTopic(name).equals(topic)) {
+            throw new KafkaException("topic " + name + " was recreated or has new partitions");
+          }
+        });
+  }
+
+  void updateStatistics(KafkaStatistics statistics) {
+    statistics.assignedPartitionCount.set(consumer.assignment().size());
+    statistics.stoppedPartitionCount.set(stops.size());
+    statistics.lagOffsetCount.set(
+        readers.keySet().stream()
+            .filter(partition -> !stops.containsKey(partition))
+            .mapToLong(partition -> consumer.currentLag(partition).orElse(0))
+            .sum());
+  }
+
+  Topic fetchTopic(String topic) {
+    DescribeTopicsOptions options =
+        new DescribeTopicsOptions().timeoutMs((int) REQUEST_TIMEOUT.toMillis());
+    try {
+      Map<String, TopicDescription> topics =
+          Futures.getUnchecked(admin.describeTopics(Set.of(topic), options).allTopicNames());
+      TopicDescription description = requireNonNull(requireNonNull(topics).get(topic));
+      return new Topic(description.topicId().toString(), description.partitions().size());
+    } catch (UncheckedExecutionException e) {
+      throw new KafkaException("cannot describe topic " + topic + ": " + e.getCause(), e);
+    }
+  }
+
+  private long fetchEndOffset(TopicPartition partition) {
+    return requireNonNull(consumer.endOffsets(Set.of(partition), REQUEST_TIMEOUT).get(partition));
+  }
+
+  private long fetchFirstOffset(TopicPartition partition) {
+    return requireNonNull(
+        consumer.beginningOffsets(Set.of(partition), REQUEST_TIMEOUT).get(partition));
+  }
+}

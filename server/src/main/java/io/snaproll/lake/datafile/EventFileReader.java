@@ -1,0 +1,194 @@
+package io.snaproll.lake.datafile;
+
+import dev.hardwood.internal.metadata.PageHeader;
+import dev.hardwood.internal.reader.Dictionary;
+import dev.hardwood.internal.reader.DictionaryParser;
+import dev.hardwood.internal.reader.HardwoodContextImpl;
+import dev.hardwood.internal.reader.Page;
+import dev.hardwood.internal.reader.PageDecoder;
+import dev.hardwood.internal.thrift.FileMetaDataReader;
+import dev.hardwood.internal.thrift.PageHeaderReader;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.PageType;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.schema.ColumnSchema;
+import dev.hardwood.schema.FileSchema;
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.EventFile;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.PackIndex.Slice;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Table;
+import io.snaproll.store.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event file in memory that passed its checksum. Immutable.
+ *
+ * <p>Pages are decoded on the calling thread with Hardwood's internal decoder. Its public readers
+ * start two threads for each column, which costs far more than decoding a small file; see
+ * journal/event-files-and-packing.md.
+ */
+final class EventFileReader {
+  private static final HardwoodContextImpl CONTEXT = HardwoodContextImpl.create(1);
+
+  /** The length of the footer, and the magic number. */
+  private static final int TRAILER_BYTES = 8;
+
+  /** Rows in file order, with the origin of each; see {@link FileLayout}. */
+  record Rows(RowBatch batch, long[] origins) {}
+
+  private final Table table;
+  private final EventFile file;
+  private final byte[] content;
+  private final FileSchema schema;
+  private final List<RowGroup> rowGroups;
+
+  /** Blocks on the store. */
+  EventFileReader(Lake lake, EventFile file) throws IOException {
+    this(lake, file, checkContent(lake.store(), file, lake.store().get(file.key())));
+  }
+
+  /** Takes {@code object} from {@link #fetchSlice}. */
+  EventFileReader(Lake lake, EventFile file, byte[] object) throws IOException {
+    this.file = file;
+    table = lake.schema().tables().get(file.tableId());
+    content = object;
+    int footerEnd = content.length - TRAILER_BYTES;
+    int footerBytes = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).getInt(footerEnd);
+    FileMetaData footer =
+        FileMetaDataReader.read(
+            new ThriftCompactReader(ByteBuffer.wrap(content), footerEnd - footerBytes));
+    if (!FileLayout.VERSION.equals(footer.keyValueMetadata().get(FileLayout.VERSION_KEY))) {
+      throw new CorruptDataException(
+          "%s is not in format %s; a later release may have written it"
+              .formatted(file.key(), FileLayout.VERSION));
+    }
+    schema = FileSchema.fromSchemaElements(footer.schema());
+    rowGroups = footer.rowGroups();
+  }
+
+  /** Reads the bytes of {@code slice} and verifies their checksum. */
+  static byte[] fetchSlice(ObjectStore store, Slice slice) throws IOException {
+    EventFile file = slice.file();
+    int length = Math.toIntExact(file.sizeBytes());
+    return checkContent(store, file, store.getRange(file.key(), slice.offset(), length));
+  }
+
+  private static byte[] checkContent(ObjectStore store, EventFile file, byte @Nullable [] content)
+      throws IOException {
+    if (content == null) {
+      throw new IOException(store.locate(file.key()) + " does not exist");
+    }
+    if (EventFileWriter.computeChecksum(content) != file.checksum()) {
+      throw new CorruptDataException(store.locate(file.key()) + " failed its checksum");
+    }
+    return content;
+  }
+
+  /** Returns the table of the decoded rows, which may have more columns than the file. */
+  Table getTable() {
+    return table;
+  }
+
+  List<RowGroup> getRowGroups() {
+    return rowGroups;
+  }
+
+  Rows decode(List<RowGroup> selectedGroups) throws CorruptDataException {
+    int rowCount = Math.toIntExact(selectedGroups.stream().mapToLong(RowGroup::numRows).sum());
+    Rows rows = new Rows(new RowBatch(table, rowCount), new long[rowCount]);
+    for (RowGroup rowGroup : selectedGroups) {
+      int start = rows.batch().addRows((int) rowGroup.numRows());
+      for (int i = 0; i <= FileLayout.getOriginColumnIndex(file); i++) {
+        decodeChunk(rowGroup.columns().get(i), i, rows, start);
+      }
+    }
+    return rows;
+  }
+
+  private void decodeChunk(ColumnChunk chunk, int columnIndex, Rows rows, int start)
+      throws CorruptDataException {
+    ColumnSchema column = schema.getColumn(columnIndex);
+    PageDecoder decoder =
+        new PageDecoder(chunk.metaData(), column, PageCompression.DECOMPRESSOR_FACTORY);
+    Dictionary dictionary = null;
+    int rowIndex = start;
+    int offset = Math.toIntExact(chunk.chunkStartOffset());
+    long endOffset = offset + chunk.metaData().totalCompressedSize();
+    while (offset < endOffset) {
+      ThriftCompactReader thrift = new ThriftCompactReader(ByteBuffer.wrap(content), offset);
+      PageHeader header = PageHeaderReader.read(thrift);
+      int size = thrift.getBytesRead() + header.compressedPageSize();
+      ByteBuffer bytes = ByteBuffer.wrap(content).slice(offset, size);
+      offset += size;
+      if (header.type() == PageType.DICTIONARY_PAGE) {
+        dictionary = DictionaryParser.parse(bytes, column, chunk.metaData(), CONTEXT);
+      } else {
+        Page page = decoder.decodePage(bytes, dictionary);
+        copyPage(page, columnIndex, rows, rowIndex);
+        rowIndex += page.size();
+      }
+    }
+    if (rowIndex != rows.batch().rowCount()) {
+      throw new CorruptDataException(
+          "column %s of %s ends at row %d, expected %d"
+              .formatted(column.name(), file.key(), rowIndex, rows.batch().rowCount()));
+    }
+  }
+
+  /** The rows start as NULL, so only present values are written. */
+  private void copyPage(Page page, int columnIndex, Rows rows, int start) {
+    RowBatch batch = rows.batch();
+    int size = page.size();
+    int[] levels = page.allPresent() ? null : page.definitionLevels();
+    if (page instanceof Page.DictionaryByteArrayPage encoded) {
+      // The page's own getter would copy an entry for each row.
+      byte[][] entries = new byte[encoded.dictionary().size()][];
+      Arrays.setAll(entries, encoded.dictionary()::entry);
+      for (int i = 0; i < size; i++) {
+        if (levels == null || levels[i] > 0) {
+          batch.setBytes(columnIndex, start + i, entries[encoded.dictIndices()[i]]);
+        }
+      }
+    } else if (page instanceof Page.BinaryPage texts) {
+      for (int i = 0; i < size; i++) {
+        if (levels == null || levels[i] > 0) {
+          batch.setBytes(columnIndex, start + i, texts.get(i));
+        }
+      }
+    } else if (columnIndex == FileLayout.getOriginColumnIndex(file)) {
+      System.arraycopy(toLongs(page), 0, rows.origins(), start, size);
+    } else if (columnIndex == FileLayout.getDeletedColumnIndex(file)) {
+      System.arraycopy(((Page.BooleanPage) page).values(), 0, batch.deletedArray(), start, size);
+    } else {
+      long[] values = toLongs(page);
+      for (int i = 0; i < size; i++) {
+        if (levels == null || levels[i] > 0) {
+          batch.setLong(columnIndex, start + i, values[i]);
+        }
+      }
+    }
+  }
+
+  private static long[] toLongs(Page page) {
+    if (page instanceof Page.LongPage longs) {
+      return longs.values();
+    }
+    long[] values = new long[page.size()];
+    if (page instanceof Page.IntPage ints) {
+      Arrays.setAll(values, ints::get);
+    } else {
+      Page.BooleanPage flags = (Page.BooleanPage) page;
+      Arrays.setAll(values, i -> flags.get(i) ? 1 : 0);
+    }
+    return values;
+  }
+}

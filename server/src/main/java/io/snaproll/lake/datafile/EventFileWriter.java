@@ -1,0 +1,172 @@
+package io.snaproll.lake.datafile;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.google.common.hash.Hashing;
+import dev.hardwood.internal.thrift.FileMetaDataWriter;
+import dev.hardwood.internal.thrift.ThriftCompactWriter;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnOrder;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.schema.FileSchema;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.lake.EventFile;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Table;
+import io.snaproll.store.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Builds one Parquet file in memory, where only the open row group is not encoded. It holds no
+ * thread or handle, so it can be abandoned. One thread at a time may use it.
+ *
+ * <p>The file is assembled from Hardwood's internal encoders, because its public writer costs
+ * several times as much; see journal/write-path.md.
+ */
+final class EventFileWriter {
+  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+  private static final String CREATED_BY = "snaproll";
+  private static final int PARQUET_VERSION = 2;
+  private static final int MAX_ROW_GROUP_ROW_COUNT = 64 << 10;
+  private static final long MAX_ROW_GROUP_BYTES = 16 << 20;
+  private static final int TYPICAL_FOOTER_BYTES = 2 << 10;
+  private static final int TYPICAL_ROW_BYTES = 40;
+
+  /** The size of the open row group is checked after this many rows at most. */
+  private static final int MAX_SLICE_ROW_COUNT = 1 << 10;
+
+  private static final long MAX_SLICE_BYTES = 1 << 20;
+
+  private final Table table;
+  private final FileLayout layout;
+  private final FileSchema schema;
+  private final ByteWriter file;
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final RowBatch openRows;
+  private final LongArrayList openOrigins;
+  private long openBytes;
+  private long encodedRowCount;
+  private long decodedBytes;
+
+  /** {@code expectedRowCount} only sizes buffers. */
+  EventFileWriter(Table table, FileLayout layout, long expectedRowCount) {
+    this.table = table;
+    this.layout = layout;
+    schema = layout.createSchema(table);
+    int capacity = (int) Math.min(expectedRowCount, MAX_ROW_GROUP_ROW_COUNT);
+    file = new ByteWriter(TYPICAL_FOOTER_BYTES + capacity * TYPICAL_ROW_BYTES);
+    openRows = new RowBatch(table, capacity);
+    openOrigins = new LongArrayList(capacity);
+    write(MAGIC);
+  }
+
+  /** Appends {@code rows}, all with the same {@code origin}; see {@link FileLayout}. */
+  void append(RowBatch rows, long origin) {
+    int start = 0;
+    while (start < rows.rowCount()) {
+      int freeCount = MAX_ROW_GROUP_ROW_COUNT - openRows.rowCount();
+      int end = Math.min(rows.rowCount(), start + Math.min(freeCount, MAX_SLICE_ROW_COUNT));
+      long sliceBytes = rows.estimateSizeBytes(start, end);
+      while (sliceBytes > MAX_SLICE_BYTES && end - start > 1) {
+        end = (start + end) / 2;
+        sliceBytes = rows.estimateSizeBytes(start, end);
+      }
+      int firstIndex = openRows.appendRows(rows, start, end);
+      openOrigins.size(openRows.rowCount());
+      Arrays.fill(openOrigins.elements(), firstIndex, openRows.rowCount(), origin);
+      openBytes += sliceBytes;
+      if (openRows.rowCount() == MAX_ROW_GROUP_ROW_COUNT || openBytes >= MAX_ROW_GROUP_BYTES) {
+        writeRowGroup();
+      }
+      start = end;
+    }
+  }
+
+  /** Ends the file and writes it durably to {@code key}. */
+  EventFile finish(ObjectStore store, String key) throws IOException {
+    if (openRows.rowCount() > 0) {
+      writeRowGroup();
+    }
+    writeFooter();
+    byte[] content = file.toByteArray();
+    store.put(key, content);
+    return new EventFile(
+        table.id(),
+        key,
+        encodedRowCount,
+        content.length,
+        computeChecksum(content),
+        table.columns().size(),
+        decodedBytes);
+  }
+
+  static int computeChecksum(byte[] content) {
+    return Hashing.crc32c().hashBytes(content).asInt();
+  }
+
+  private void writeRowGroup() {
+    int rowCount = openRows.rowCount();
+    List<ColumnChunk> chunks = new ArrayList<>();
+    for (int i = 0; i < table.columns().size(); i++) {
+      ColumnChunkWriter writer =
+          new ColumnChunkWriter(file, schema.getColumn(i), openRows.nullArray(i), rowCount);
+      chunks.add(
+          table.columns().get(i).type().isVarchar()
+              ? writer.writeStrings(openRows.bytesArray(i))
+              : writer.writeNumbers(openRows.longArray(i)));
+    }
+    long[] values = new long[rowCount];
+    Arrays.setAll(values, i -> openRows.isDeleted(i) ? 1 : 0);
+    addRequiredChunk(chunks, values);
+    addRequiredChunk(chunks, openOrigins.elements());
+    if (layout == FileLayout.PACKED) {
+      Arrays.setAll(values, i -> encodedRowCount + i);
+      addRequiredChunk(chunks, values);
+    }
+    long sizeBytes = 0;
+    for (ColumnChunk chunk : chunks) {
+      sizeBytes += chunk.metaData().totalUncompressedSize();
+    }
+    rowGroups.add(new RowGroup(chunks, sizeBytes, rowCount));
+    encodedRowCount += rowCount;
+    openRows.clear();
+    decodedBytes += openBytes;
+    openBytes = 0;
+  }
+
+  private void addRequiredChunk(List<ColumnChunk> chunks, long[] values) {
+    int rowCount = openRows.rowCount();
+    boolean[] noNulls = openRows.nullArray(table.versionColumnIndex());
+    chunks.add(
+        new ColumnChunkWriter(file, schema.getColumn(chunks.size()), noNulls, rowCount)
+            .writeNumbers(values));
+  }
+
+  private void writeFooter() {
+    ThriftCompactWriter footer = new ThriftCompactWriter();
+    FileMetaDataWriter.write(
+        footer,
+        new FileMetaData(
+            PARQUET_VERSION,
+            schema.toSchemaElements(),
+            encodedRowCount,
+            rowGroups,
+            Map.of(FileLayout.VERSION_KEY, FileLayout.VERSION),
+            CREATED_BY,
+            Collections.nCopies(schema.getColumnCount(), ColumnOrder.TYPE_DEFINED_ORDER)));
+    write(footer.toByteArray());
+    write(ColumnChunkWriter.toLittleEndian(footer.size(), Integer.BYTES));
+    write(MAGIC);
+  }
+
+  private void write(byte[] bytes) {
+    file.writeRaw(bytes, 0, bytes.length);
+  }
+}

@@ -1,0 +1,98 @@
+package io.snaproll.lake.datafile;
+
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.Statistics;
+import io.snaproll.lake.EventFile;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.PackIndex.Slice;
+import io.snaproll.runtime.Interrupts;
+import io.snaproll.schema.RowBatch;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a slice of a packed file by snapshot. It keeps the compressed slice and one decoded row
+ * group, so ascending snapshot ids decode each row group once. Not thread-safe.
+ */
+final class PackedFileCursor {
+  private final EventFile file;
+  private final EventFileReader reader;
+  private final List<RowGroup> rowGroups;
+  private EventFileReader.@Nullable Rows decoded;
+  private int decodedRowGroupIndex;
+
+  /** Blocks on the store. */
+  PackedFileCursor(Lake lake, Slice slice) throws IOException {
+    file = slice.file();
+    reader =
+        new EventFileReader(lake, slice.file(), EventFileReader.fetchSlice(lake.store(), slice));
+    rowGroups = reader.getRowGroups();
+  }
+
+  RowBatch read(long snapshotId) throws IOException {
+    RowBatch batch = new RowBatch(reader.getTable());
+    for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
+      if (mayContain(rowGroups.get(groupIndex), snapshotId)) {
+        EventFileReader.Rows rows = decodeRowGroup(groupIndex);
+        int end = findLowerBound(rows.origins(), snapshotId + 1);
+        for (int i = findLowerBound(rows.origins(), snapshotId); i < end; i++) {
+          batch.appendRow(rows.batch(), i);
+        }
+      }
+    }
+    return batch;
+  }
+
+  /** Returns the digest of the rows that {@link #read} finds, decoding one row group at a time. */
+  long computeDigest() throws IOException {
+    RowDigest digest = new RowDigest();
+    for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
+      Interrupts.checkNotInterrupted();
+      RowGroup rowGroup = rowGroups.get(groupIndex);
+      EventFileReader.Rows rows = decodeRowGroup(groupIndex);
+      long[] snapshotIds = rows.origins();
+      if (mayContain(rowGroup, snapshotIds[0])
+          && mayContain(rowGroup, snapshotIds[snapshotIds.length - 1])) {
+        digest.addRows(rows.batch(), i -> snapshotIds[i]);
+      }
+    }
+    return digest.getValue();
+  }
+
+  private EventFileReader.Rows decodeRowGroup(int groupIndex) throws IOException {
+    if (decoded == null || decodedRowGroupIndex != groupIndex) {
+      decoded = reader.decode(List.of(rowGroups.get(groupIndex)));
+      decodedRowGroupIndex = groupIndex;
+    }
+    return decoded;
+  }
+
+  private boolean mayContain(RowGroup rowGroup, long snapshotId) {
+    Statistics statistics =
+        rowGroup.columns().get(FileLayout.getOriginColumnIndex(file)).metaData().statistics();
+    return decodeLong(statistics.minValue()) <= snapshotId
+        && snapshotId <= decodeLong(statistics.maxValue());
+  }
+
+  private static long decodeLong(byte[] value) {
+    return ByteBuffer.wrap(value).order(ByteOrder.LITTLE_ENDIAN).getLong();
+  }
+
+  /** Returns the number of elements of {@code sorted} that are below {@code value}. */
+  private static int findLowerBound(long[] sorted, long value) {
+    int low = 0;
+    int high = sorted.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (sorted[middle] < value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,197 @@
+package io.snaproll.lake.datafile;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+
+import dev.hardwood.internal.thrift.FileMetaDataReader;
+import dev.hardwood.internal.thrift.FileMetaDataWriter;
+import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.internal.thrift.ThriftCompactWriter;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.ColumnMetaData;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RowGroup;
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.EventFile;
+import io.snaproll.lake.PackIndex.Slice;
+import io.snaproll.store.ObjectStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins Parquet files of one schema without decoding a page: it copies each file whole and appends
+ * a footer that lists all their row groups. Any Parquet reader sees one file, and each source
+ * remains a valid file at its offset, which a node reads alone under its original checksum.
+ *
+ * <p>The sources are deleted later, so the result is read back: each copy under its checksum, and
+ * the footer, whose row groups must address the same bytes as the copies' own footers.
+ */
+final class ParquetConcatenation implements ObjectStore.PartSource {
+  private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+  private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
+
+  private record ChunkRange(long startOffset, long dataOffset, long sizeBytes, long rowCount) {}
+
+  private final ObjectStore store;
+  private final Iterator<Slice> sources;
+  private final List<RowGroup> rowGroups = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
+  private @Nullable FileMetaData sourceFooter;
+  private long sizeBytes;
+  private boolean finished;
+
+  private ParquetConcatenation(ObjectStore store, List<Slice> sources) {
+    this.store = store;
+    this.sources = sources.iterator();
+  }
+
+  /** Durably writes {@code sources}, which are not empty, and reports each one with its copy. */
+  static EventFile write(
+      ObjectStore store, List<Slice> sources, String key, BiConsumer<Slice, Slice> copyListener)
+      throws IOException {
+    ParquetConcatenation content = new ParquetConcatenation(store, sources);
+    store.putParts(key, content);
+    List<Slice> copies = new ArrayList<>();
+    long offset = 0;
+    for (Slice source : sources) {
+      EventFile file = source.file();
+      EventFile copy =
+          new EventFile(
+              file.tableId(),
+              key,
+              file.rowCount(),
+              file.sizeBytes(),
+              file.checksum(),
+              file.columnCount());
+      copies.add(new Slice(offset, copy));
+      copyListener.accept(source, copies.getLast());
+      offset += file.sizeBytes();
+    }
+    content.checkStoredFile(key, copies, offset);
+    return new EventFile(
+        sources.getFirst().file().tableId(),
+        key,
+        content.countRows(),
+        content.sizeBytes,
+        (int) content.checksum.getValue(),
+        sources.getFirst().file().columnCount());
+  }
+
+  @Override
+  public byte @Nullable [] readNextPart() throws IOException {
+    if (finished) {
+      return null;
+    }
+    finished = !sources.hasNext();
+    byte[] part = finished ? encodeFooter() : readSource(sources.next());
+    checksum.update(part);
+    sizeBytes += part.length;
+    return part;
+  }
+
+  private byte[] readSource(Slice source) throws IOException {
+    byte[] content = EventFileReader.fetchSlice(store, source);
+    sourceFooter = decodeFooter(content);
+    for (RowGroup rowGroup : sourceFooter.rowGroups()) {
+      List<ColumnChunk> chunks = rowGroup.columns().stream().map(this::relocateChunk).toList();
+      rowGroups.add(new RowGroup(chunks, rowGroup.totalByteSize(), rowGroup.numRows()));
+    }
+    return content;
+  }
+
+  private void checkStoredFile(String key, List<Slice> copies, long footerOffset)
+      throws IOException {
+    List<ChunkRange> expectedRanges = new ArrayList<>();
+    for (Slice copy : copies) {
+      expectedRanges.addAll(listRanges(EventFileReader.fetchSlice(store, copy), copy.offset()));
+    }
+    byte[] footer = encodeFooter();
+    if (!Arrays.equals(footer, store.getRange(key, footerOffset, footer.length + 1))
+        || !listRanges(footer, 0).equals(expectedRanges)) {
+      throw new CorruptDataException(
+          store.locate(key) + " has a footer that does not match its row groups");
+    }
+  }
+
+  private static List<ChunkRange> listRanges(byte[] content, long offset) throws IOException {
+    List<ChunkRange> ranges = new ArrayList<>();
+    for (RowGroup rowGroup : decodeFooter(content).rowGroups()) {
+      for (ColumnChunk chunk : rowGroup.columns()) {
+        ranges.add(
+            new ChunkRange(
+                offset + chunk.chunkStartOffset(),
+                offset + chunk.metaData().dataPageOffset(),
+                chunk.metaData().totalCompressedSize(),
+                rowGroup.numRows()));
+      }
+    }
+    return ranges;
+  }
+
+  /** Decodes the footer with which {@code content} ends. */
+  private static FileMetaData decodeFooter(byte[] content) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(content).order(LITTLE_ENDIAN);
+    int footerEnd = content.length - TRAILER_BYTES;
+    int footerLength = buffer.getInt(footerEnd);
+    return FileMetaDataReader.read(
+        new ThriftCompactReader(buffer.slice(footerEnd - footerLength, footerLength)));
+  }
+
+  /** Page indexes hold offsets of their own, so the new footer does not refer to any. */
+  private ColumnChunk relocateChunk(ColumnChunk chunk) {
+    ColumnMetaData source = chunk.metaData();
+    Long dictionaryOffset = source.dictionaryPageOffset();
+    ColumnMetaData relocated =
+        new ColumnMetaData(
+            source.type(),
+            source.encodings(),
+            source.pathInSchema(),
+            source.codec(),
+            source.numValues(),
+            source.totalUncompressedSize(),
+            source.totalCompressedSize(),
+            source.keyValueMetadata(),
+            source.dataPageOffset() + sizeBytes,
+            dictionaryOffset == null ? null : dictionaryOffset + sizeBytes,
+            source.statistics(),
+            null,
+            null,
+            null,
+            source.encodingStats(),
+            source.sizeStatistics());
+    return new ColumnChunk(relocated, null, null, null, null, chunk.filePath());
+  }
+
+  private byte[] encodeFooter() {
+    FileMetaData source = requireNonNull(sourceFooter);
+    ThriftCompactWriter writer = new ThriftCompactWriter();
+    FileMetaDataWriter.write(
+        writer,
+        new FileMetaData(
+            source.version(),
+            source.schema(),
+            countRows(),
+            rowGroups,
+            source.keyValueMetadata(),
+            source.createdBy(),
+            source.columnOrders()));
+    return ByteBuffer.allocate(writer.size() + TRAILER_BYTES)
+        .order(LITTLE_ENDIAN)
+        .put(writer.toByteArray())
+        .putInt(writer.size())
+        .put(MAGIC)
+        .array();
+  }
+
+  private long countRows() {
+    return rowGroups.stream().mapToLong(RowGroup::numRows).sum();
+  }
+}

@@ -1,0 +1,57 @@
+package io.snaproll.lake.iceberg;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
+import io.snaproll.schema.Table;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Keeps Iceberg metadata over the packed event files current: four times in each grace period of
+ * replaced files, so that a reader has the other three quarters, and soon after the tags change.
+ * The metadata is derived, and no node reads it. Calls do not overlap on one node.
+ */
+public final class IcebergPublisher {
+  private static final int VERSIONS_PER_GRACE_PERIOD = 4;
+
+  /** With less, files would be deleted under most readers. */
+  private static final long MIN_GRACE_MILLIS = 60_000;
+
+  private final Cluster cluster;
+  private Publication published = new Publication(0, List.of(), List.of());
+  private long nextVersionMillis = Long.MIN_VALUE;
+
+  public IcebergPublisher(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Blocks on the store. */
+  public void publishIfDue() throws IOException {
+    Lake lake = cluster.lake();
+    long graceMillis = lake.config().replacedFileGraceMillis();
+    if (graceMillis < MIN_GRACE_MILLIS) {
+      return;
+    }
+    long nowMillis = cluster.environment().monotonicMillis();
+    Publication publication = Publication.selectPacked(cluster.state());
+    boolean isDue =
+        !publication.tags().equals(published.tags())
+            || (!publication.packs().equals(published.packs()) && nowMillis >= nextVersionMillis);
+    if (isDue && !publication.packs().isEmpty()) {
+      List<Pack> packs =
+          PackIndex.listRecursively(lake.store(), publication.packs(), Long.MAX_VALUE);
+      for (Table table : lake.schema().tables()) {
+        try {
+          new MetadataWriter(lake, table).writeVersion(publication, packs);
+        } catch (RuntimeException e) {
+          // Unchecked, it would stop every leader in turn.
+          throw new IOException("cannot describe table " + table.name() + " in Iceberg: " + e, e);
+        }
+      }
+      published = publication;
+      nextVersionMillis = nowMillis + graceMillis / VERSIONS_PER_GRACE_PERIOD;
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.snaproll.lake.iceberg;
+
+import io.snaproll.lake.Hold;
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Pack;
+import io.snaproll.lake.Snapshot;
+import java.util.List;
+
+/**
+ * The part of a lake's state that Iceberg can describe.
+ *
+ * @param snapshotId the newest snapshot whose events are all in {@code packs}
+ * @param tags those of snapshots 1 to {@code snapshotId}
+ */
+record Publication(long snapshotId, List<Pack> packs, List<Hold> tags) {
+  static Publication selectPacked(LakeState state) {
+    List<Pack> packs = state.listPacks();
+    long snapshotId =
+        skipEmptySnapshots(state, packs.isEmpty() ? 0 : packs.getLast().lastSnapshotId());
+    return new Publication(
+        snapshotId,
+        packs,
+        state.getRetention().tags().stream()
+            .filter(tag -> tag.snapshotId() > 0 && tag.snapshotId() <= snapshotId)
+            .toList());
+  }
+
+  private static long skipEmptySnapshots(LakeState state, long snapshotId) {
+    for (long id = snapshotId; ; id++) {
+      Snapshot next = state.findSnapshot(id + 1);
+      if (next == null || !next.files().isEmpty()) {
+        return id;
+      }
+    }
+  }
+}

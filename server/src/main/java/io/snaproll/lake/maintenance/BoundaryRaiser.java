@@ -1,0 +1,66 @@
+package io.snaproll.lake.maintenance;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.DataReferences;
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.OrphanBoundary;
+import io.snaproll.lake.SnapshotKeys;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
+/**
+ * Raises the orphan boundary to the entry that raised it last, once that entry is old enough, so
+ * that only proposals slower than that are refused. Its age is read from the log, so restarts keep
+ * it; the local clock covers an idle log.
+ */
+final class BoundaryRaiser implements Job {
+  private static final long MAX_MIN_AGE_MILLIS = 120_000;
+
+  /** Without new files, the boundary rises only to free the proposal ids of this many entries. */
+  private static final long IDLE_ENTRY_COUNT = 50;
+
+  private final Cluster cluster;
+  private final long minAgeMillis;
+  private final LongSupplier limitSupplier;
+  private long seenRaiseSnapshotId = -1;
+  private long seenMillis;
+
+  /** The boundary does not pass {@code limitSupplier}'s snapshot id, so a slow pack can commit. */
+  BoundaryRaiser(Cluster cluster, LongSupplier limitSupplier) {
+    this.cluster = cluster;
+    this.limitSupplier = limitSupplier;
+    minAgeMillis = Math.min(cluster.lake().config().replacedFileGraceMillis(), MAX_MIN_AGE_MILLIS);
+  }
+
+  @Override
+  public CompletableFuture<?> run() {
+    LakeState state = cluster.state();
+    OrphanBoundary boundary = state.getOrphanBoundary();
+    long nowMillis = cluster.environment().monotonicMillis();
+    if (seenRaiseSnapshotId != boundary.raiseSnapshotId()) {
+      seenRaiseSnapshotId = boundary.raiseSnapshotId();
+      seenMillis = nowMillis;
+    }
+    long logAgeMillis = state.getLatest().logTimeMillis() - boundary.raiseLogTimeMillis();
+    long ageMillis =
+        Math.max(logAgeMillis - state.getWriteAllowanceMillis(), nowMillis - seenMillis);
+    if (ageMillis < minAgeMillis
+        || boundary.raiseSnapshotId() > limitSupplier.getAsLong()
+        || !isUseful(state)) {
+      return Job.done();
+    }
+    return Job.propose(
+        cluster,
+        state.getLatest().id(),
+        new Command.RaiseOrphanBoundary(boundary.raiseSnapshotId()));
+  }
+
+  private static boolean isUseful(LakeState state) {
+    DataReferences references = state.getDataReferences();
+    long boundary = references.orphanBoundary();
+    return !references.replacedFiles().isEmpty()
+        || references.smallFileKeys().stream().anyMatch(key -> SnapshotKeys.parse(key) >= boundary)
+        || state.getLatest().id() - boundary >= IDLE_ENTRY_COUNT;
+  }
+}

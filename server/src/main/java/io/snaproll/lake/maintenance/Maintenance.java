@@ -1,0 +1,152 @@
+package io.snaproll.lake.maintenance;
+
+import com.google.common.base.Throwables;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.runtime.Environment;
+import io.snaproll.store.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the lake compact. Only the leader does the work, but nothing depends on that: each deletion
+ * follows from a fact in the log that stays true, so two nodes may run at once and either may pause
+ * anywhere. Each job has its own thread, so a slow one does not delay the others.
+ */
+public final class Maintenance {
+  public static final long DEFAULT_INTERVAL_MILLIS = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+  private static final int PACK_CHECKS_PER_INTERVAL = 10;
+  private static final int INTERVALS_PER_DISCARD = 60;
+
+  /** Iceberg readers see only packs, so a lake with few events is packed too. */
+  private static final int MAX_UNPACKED_INTERVAL_COUNT = 30;
+
+  /** Keeps the log entries of packs and merges from filling the next pack. */
+  private static final double MIN_PACK_SCALE = 0.005;
+
+  private final Cluster cluster;
+  private final Environment environment;
+  private final long intervalMillis;
+  private final List<GarbageSource> garbageSources;
+  private final LongAdder failureCount = new LongAdder();
+
+  /**
+   * An {@code intervalMillis} below the default lowers the thresholds of work in proportion, and
+   * that of a pack by the square, so that a short test reaches every level of packs.
+   */
+  public Maintenance(Cluster cluster, long intervalMillis, List<GarbageSource> garbageSources) {
+    this.cluster = cluster;
+    this.intervalMillis = intervalMillis;
+    this.garbageSources = List.copyOf(garbageSources);
+    environment = cluster.environment();
+  }
+
+  public void start() {
+    ObjectStore store = cluster.lake().store();
+    StorePool deletePool = new StorePool(environment, "maintenance-delete");
+    double scale = Math.min(1, (double) intervalMillis / DEFAULT_INTERVAL_MILLIS);
+
+    Executor packExecutor = createExecutor("pack");
+    Packer packer =
+        new Packer(
+            cluster,
+            packExecutor,
+            Math.max(scale * scale, MIN_PACK_SCALE),
+            intervalMillis * MAX_UNPACKED_INTERVAL_COUNT);
+    long packCheckMillis = Math.ceilDiv(intervalMillis, PACK_CHECKS_PER_INTERVAL);
+    repeat("pack", packExecutor, packCheckMillis, packer);
+    PackMerger merger = new PackMerger(cluster, scale);
+    repeat("pack-merge", packCheckMillis, merger);
+
+    repeat("log", intervalMillis, new LogTrimmer(cluster, deletePool, scale));
+    LongSupplier activeBase =
+        () -> Math.min(packer.getActiveBaseSnapshotId(), merger.getActiveBaseSnapshotId());
+    repeat("boundary", intervalMillis, new BoundaryRaiser(cluster, activeBase));
+    repeat("data", intervalMillis, new DataCleaner(cluster, deletePool));
+    for (GarbageSource source : garbageSources) {
+      Job job = () -> deletePool.forEach(source.listGarbage(), store::delete);
+      repeat("garbage", intervalMillis, job);
+    }
+    repeat(
+        "discard", intervalMillis * INTERVALS_PER_DISCARD, toJob(store::discardIncompleteWrites));
+  }
+
+  /** Blocking work on the store, which an IOException only postpones. */
+  public interface StoreTask {
+    void run() throws IOException;
+  }
+
+  /**
+   * Runs {@code task} in each interval in which this node leads. It has normal priority, because a
+   * library's code has no interrupt checks, and a starved thread would outlast a shutdown.
+   */
+  public void startTask(String jobName, StoreTask task) {
+    Executor executor = environment.createExecutor("maintenance-" + jobName, 1);
+    repeat(jobName, executor, intervalMillis, toJob(task));
+  }
+
+  private static Job toJob(StoreTask task) {
+    return () -> {
+      task.run();
+      return Job.done();
+    };
+  }
+
+  /** Returns how many runs of a job the store has failed in this process. */
+  public long getFailureCount() {
+    return failureCount.sum();
+  }
+
+  private Executor createExecutor(String jobName) {
+    return environment.createBackgroundExecutor("maintenance-" + jobName, 1);
+  }
+
+  private void repeat(String jobName, long delayMillis, Job job) {
+    repeat(jobName, createExecutor(jobName), delayMillis, job);
+  }
+
+  private void repeat(String jobName, Executor executor, long delayMillis, Job job) {
+    Runnable task =
+        () -> {
+          var _ =
+              startRun(job)
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure != null) {
+                          executor.execute(() -> reportFailure(jobName, failure));
+                        }
+                        repeat(jobName, executor, delayMillis, job);
+                      });
+        };
+    environment.schedule(delayMillis, executor, task);
+  }
+
+  private CompletableFuture<?> startRun(Job job) {
+    try {
+      return cluster.isLeader() ? job.run() : Job.done();
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Runs as a task, so that any failure but the store's stops the node. */
+  private void reportFailure(String jobName, Throwable failure) {
+    Throwable cause =
+        Throwables.getCausalChain(failure).stream()
+            .filter(IOException.class::isInstance)
+            .findFirst()
+            .orElseThrow(() -> new IllegalStateException("job " + jobName + " failed", failure));
+    failureCount.increment();
+    LOG.atWarn()
+        .addKeyValue("job", jobName)
+        .addKeyValue("error", cause)
+        .log("A maintenance job failed and will run again");
+  }
+}

@@ -1,0 +1,131 @@
+package io.snaproll.lake.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Outcome;
+import io.snaproll.lake.Pack;
+import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.lake.datafile.PackWriter;
+import io.snaproll.lake.datafile.SmallFiles;
+import io.snaproll.runtime.Interrupts;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Rewrites the oldest unpacked snapshots into a pack. Their files are fetched in parallel and stay
+ * compressed until one thread decodes and appends them in order, so packing takes about one core
+ * and a few times the pack's size in memory.
+ */
+final class Packer implements Job {
+  private static final double TARGET_ROW_COUNT = 1_000_000;
+  private static final double TARGET_BYTES = 32 << 20;
+  private static final double TARGET_FILE_COUNT = 2_000;
+  private static final double TARGET_SNAPSHOT_COUNT = 5_000;
+
+  /** A backlog is packed in steps of this multiple of the targets, plus one snapshot. */
+  private static final double MAX_FULLNESS = 2;
+
+  private final Cluster cluster;
+  private final Executor executor;
+  private final StorePool readPool;
+  private final double minFullness;
+  private final long maxAgeMillis;
+  private long previousLatestId;
+  private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
+
+  /**
+   * Packs once any of the targets, multiplied by {@code minFullness}, is reached, or an event has
+   * waited for {@code maxAgeMillis}.
+   */
+  Packer(Cluster cluster, Executor executor, double minFullness, long maxAgeMillis) {
+    this.maxAgeMillis = maxAgeMillis;
+    this.cluster = cluster;
+    this.executor = executor;
+    this.minFullness = minFullness;
+    readPool = new StorePool(cluster.environment(), "maintenance-read");
+  }
+
+  /** Returns the base snapshot of the pack that is being written, or {@code Long.MAX_VALUE}. */
+  long getActiveBaseSnapshotId() {
+    return activeBaseSnapshotId;
+  }
+
+  @Override
+  public CompletableFuture<?> run() {
+    // The newest snapshots stay unpacked: merge is reading them, and small files are cheaper.
+    List<Snapshot> snapshots = selectSnapshots(cluster.state(), previousLatestId);
+    previousLatestId = cluster.state().getLatest().id();
+    if (snapshots.isEmpty()) {
+      return Job.done();
+    }
+    Map<CommittedFile, SmallFiles.FetchedFile> fetchedFiles = new ConcurrentHashMap<>();
+    return readPool
+        .forEach(
+            snapshots.stream().flatMap(snapshot -> snapshot.files().stream()).toList(),
+            file -> fetchedFiles.put(file, SmallFiles.fetch(cluster.lake(), file)))
+        .thenComposeAsync(_ -> writePack(snapshots, fetchedFiles), executor)
+        .whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
+  }
+
+  private List<Snapshot> selectSnapshots(LakeState state, long lastId) {
+    List<Snapshot> snapshots = new ArrayList<>();
+    long rowCount = 0;
+    long sizeBytes = 0;
+    long fileCount = 0;
+    double fullness = 0;
+    for (long id = state.getPackedSnapshotId() + 1; id <= lastId && fullness < MAX_FULLNESS; id++) {
+      Snapshot snapshot = state.findSnapshot(id);
+      if (snapshot == null) {
+        return List.of(); // Another node has just packed it.
+      }
+      snapshots.add(snapshot);
+      for (CommittedFile file : snapshot.files()) {
+        rowCount += file.file().rowCount();
+        sizeBytes += file.file().sizeBytes();
+        fileCount++;
+      }
+      fullness =
+          Math.max(
+              Math.max(rowCount / TARGET_ROW_COUNT, sizeBytes / TARGET_BYTES),
+              Math.max(fileCount / TARGET_FILE_COUNT, snapshots.size() / TARGET_SNAPSHOT_COUNT));
+    }
+    return fullness >= minFullness || snapshots.stream().anyMatch(this::hasOldEvents)
+        ? snapshots
+        : List.of();
+  }
+
+  private boolean hasOldEvents(Snapshot snapshot) {
+    return !snapshot.files().isEmpty()
+        && cluster.log().toLogTimeMillis(cluster.environment().monotonicMillis())
+                - snapshot.logTimeMillis()
+            >= maxAgeMillis;
+  }
+
+  private CompletableFuture<Outcome> writePack(
+      List<Snapshot> snapshots, Map<CommittedFile, SmallFiles.FetchedFile> fetchedFiles) {
+    try {
+      PackWriter writer = new PackWriter(cluster.lake());
+      for (Snapshot snapshot : snapshots) {
+        for (CommittedFile file : snapshot.files()) {
+          Interrupts.checkNotInterrupted();
+          writer.append(snapshot.id(), requireNonNull(fetchedFiles.remove(file)).decode());
+        }
+      }
+      long baseSnapshotId = cluster.state().getLatest().id();
+      activeBaseSnapshotId = baseSnapshotId;
+      Pack pack = writer.finish(snapshots, baseSnapshotId, cluster.environment().nextRandomLong());
+      return Job.propose(cluster, baseSnapshotId, new Command.AddPack(pack));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+}

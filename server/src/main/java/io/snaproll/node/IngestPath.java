@@ -1,0 +1,86 @@
+package io.snaproll.node;
+
+import io.snaproll.access.Caller;
+import io.snaproll.access.Permission;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.CursorUpdate;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.ValueText;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one way from any protocol to a commit of events. It checks the caller's role and gives each
+ * principal idempotency keys and loads of its own, so that none can block or probe those of
+ * another.
+ */
+public final class IngestPath {
+  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
+  private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
+  private IngestPath() {}
+
+  /** Commits {@code batches} atomically and returns the id of their snapshot. */
+  public static CompletableFuture<Long> submit(
+      Node node,
+      Caller caller,
+      List<RowBatch> batches,
+      @Nullable String idempotencyKey,
+      long bodyDigest) {
+    caller.checkPermission(Permission.WRITE_EVENTS);
+    if (idempotencyKey != null
+        && (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
+      throw RequestException.invalid(
+          "Idempotency-Key has %d characters; expected 1 to %d"
+              .formatted(idempotencyKey.length(), MAX_IDEMPOTENCY_KEY_LENGTH));
+    }
+    String scopedKey = idempotencyKey == null ? null : caller.getPrincipal() + "/" + idempotencyKey;
+    return node.getIngest().submit(batches, scopedKey, bodyDigest);
+  }
+
+  /** Commits {@code batches} only if the caller's load is at {@code previousPosition}. */
+  public static CompletableFuture<Long> submitLoadChunk(
+      Node node,
+      Caller caller,
+      List<RowBatch> batches,
+      String loadId,
+      @Nullable String previousPosition,
+      String position) {
+    CursorUpdate update =
+        new CursorUpdate(
+            formatCursorName(caller, loadId),
+            previousPosition == null
+                ? null
+                : checkLoadValue("Load-Previous-Position", previousPosition),
+            checkLoadValue("Load-Position", position));
+    return node.getIngest().submit(batches, List.of(update));
+  }
+
+  /** Commits with the authority of the operator who configured the topics. */
+  public static CompletableFuture<Long> submitFromKafka(
+      Node node, List<RowBatch> batches, List<CursorUpdate> updates) {
+    return node.getIngest().submit(batches, updates);
+  }
+
+  public static @Nullable String findLoadPosition(Node node, Caller caller, String loadId) {
+    return node.getCluster().state().findCursorPosition(formatCursorName(caller, loadId));
+  }
+
+  private static String formatCursorName(Caller caller, String loadId) {
+    caller.checkPermission(Permission.WRITE_EVENTS);
+    return CursorUpdate.LOAD_PREFIX
+        + caller.getPrincipal()
+        + "/"
+        + checkLoadValue("Load-Id", loadId);
+  }
+
+  private static String checkLoadValue(String name, String value) {
+    if (!LOAD_VALUE.matcher(value).matches()) {
+      throw RequestException.invalid(
+          "%s %s does not match %s".formatted(name, ValueText.quote(value), LOAD_VALUE));
+    }
+    return value;
+  }
+}

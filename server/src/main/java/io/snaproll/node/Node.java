@@ -1,0 +1,169 @@
+package io.snaproll.node;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.ingest.IngestService;
+import io.snaproll.ingest.kafka.KafkaStatistics;
+import io.snaproll.lake.Member.Role;
+import io.snaproll.lake.maintenance.Maintenance;
+import io.snaproll.merge.MergeService;
+import io.snaproll.merge.index.IndexCheckpoints;
+import io.snaproll.merge.index.KeyIndexFactory;
+import io.snaproll.query.coordinate.BackfillDriver;
+import io.snaproll.query.coordinate.SchemaRetry;
+import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.rollup.replica.CheckpointGarbage;
+import io.snaproll.rollup.replica.DiskReserve;
+import io.snaproll.rollup.replica.RollupStorage;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The roles of one node, assembled on any environment and transport. Thread-safe. */
+public final class Node {
+  private final Cluster cluster;
+  private final @Nullable IngestService ingest;
+  private final @Nullable MergeService merge;
+  private final @Nullable ServeService serve;
+  private final Maintenance maintenance;
+  private final QuerySample querySample;
+  private final SchemaRetry schemaRetry;
+  private final StartupGate startupGate;
+  private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
+  private final Readiness readiness;
+  private volatile boolean warmingUp;
+  private volatile boolean stopping;
+
+  public Node(
+      Cluster cluster,
+      KeyIndexFactory keyIndexFactory,
+      RollupStorage rollupStorage,
+      MaintenanceSchedule schedule) {
+    this.cluster = cluster;
+    long checkpointMillis = schedule.checkpointIntervalMillis();
+    ingest = hasRole(Role.INGEST) ? new IngestService(cluster) : null;
+    merge =
+        hasRole(Role.MERGE) ? new MergeService(cluster, keyIndexFactory, checkpointMillis) : null;
+    serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
+    querySample = new QuerySample(cluster);
+    schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
+    startupGate = new StartupGate(cluster);
+    readiness =
+        new Readiness(
+            cluster.environment()::monotonicMillis,
+            cluster.log(),
+            cluster.health(),
+            serve,
+            this::areRolesRestored);
+    CheckpointGarbage checkpointGarbage = new CheckpointGarbage(cluster.lake());
+    maintenance =
+        new Maintenance(
+            cluster,
+            schedule.maintenanceIntervalMillis(),
+            List.of(
+                () -> checkpointGarbage.listExpiredKeys(cluster.state().getRetention()),
+                () -> IndexCheckpoints.listExpiredKeys(cluster.lake())));
+  }
+
+  public void start() {
+    cluster.start();
+    findMerge().ifPresent(MergeService::start);
+    findServe().ifPresent(ServeService::start);
+    startupGate.start();
+    maintenance.start();
+    new BackfillDriver(cluster).start();
+  }
+
+  public Cluster getCluster() {
+    return cluster;
+  }
+
+  public KafkaStatistics getKafkaStatistics() {
+    return kafkaStatistics;
+  }
+
+  public SchemaRetry getSchemaRetry() {
+    return schemaRetry;
+  }
+
+  public Maintenance getMaintenance() {
+    return maintenance;
+  }
+
+  public Optional<MergeService> findMerge() {
+    return Optional.ofNullable(merge);
+  }
+
+  public Optional<ServeService> findServe() {
+    return Optional.ofNullable(serve);
+  }
+
+  /** Returns the ingest role, or throws the refusal that a client should get. */
+  public IngestService getIngest() {
+    if (stopping) {
+      throw RequestException.unavailable("node " + cluster.self().nodeId() + " is shutting down");
+    }
+    IngestService service = requireRole(ingest, Role.INGEST);
+    startupGate.checkOpen();
+    String shortage = DiskReserve.findShortage(cluster.state().getMembership(), cluster.peers());
+    if (shortage != null) {
+      throw RequestException.unavailable(shortage);
+    }
+    return service;
+  }
+
+  /** Returns the serve role, or throws the refusal that a client should get. */
+  public ServeService getServe() {
+    ServeService service = requireRole(serve, Role.SERVE);
+    if (service.isRestoring()) {
+      throw RequestException.unavailable(
+          "node " + cluster.self().nodeId() + " is restoring its shards");
+    }
+    return service;
+  }
+
+  public boolean isReady() {
+    return isCurrent() && !warmingUp;
+  }
+
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
+  }
+
+  public QuerySample getQuerySample() {
+    return querySample;
+  }
+
+  /** Returns whether the node is ready, apart from its warm-up. */
+  public boolean isCurrent() {
+    return readiness.updateState(!stopping && cluster.isActingMember() && !cluster.isDrained());
+  }
+
+  /** Refuses new events and lets the other nodes take over. */
+  public void beginShutdown() {
+    stopping = true;
+    cluster.beginShutdown();
+  }
+
+  private boolean areRolesRestored() {
+    return (ingest == null || !startupGate.isClosed())
+        && (merge == null || merge.isCaughtUp())
+        && (serve == null || serve.isCaughtUp());
+  }
+
+  private boolean hasRole(Role role) {
+    return cluster.self().hasRole(role);
+  }
+
+  private <T> T requireRole(@Nullable T service, Role role) {
+    if (service == null) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "node %s lacks the %s role; GET /v1/status lists the nodes that have it"
+              .formatted(cluster.self().nodeId(), role.name().toLowerCase(Locale.ROOT)));
+    }
+    return service;
+  }
+}

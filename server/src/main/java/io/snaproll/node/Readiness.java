@@ -1,0 +1,88 @@
+package io.snaproll.node;
+
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.NodeHealth;
+import io.snaproll.query.coordinate.ServeService;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether clients should come to this node. Catching up takes all of a node's processors,
+ * so the limit for becoming ready is tighter than that for staying ready. Neither a peer's failure
+ * nor an outage of the lake for all nodes ends readiness, or a load balancer would drop every node.
+ * Any thread may call; concurrent calls repeat the same transition.
+ */
+final class Readiness {
+  private static final long MAX_READY_STALENESS_MILLIS = 10_000;
+  private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
+
+  /** After an outage of the lake, all nodes are stale until they have applied its last commits. */
+  private static final long LAKE_RECOVERY_MILLIS = 5_000;
+
+  private enum State {
+    RESTORING,
+    READY,
+    LAGGING
+  }
+
+  private final LongSupplier monotonicClock;
+  private final LogFollower log;
+  private final NodeHealth health;
+  private final @Nullable ServeService serve;
+  private final BooleanSupplier areRolesRestored;
+  private volatile State state = State.RESTORING;
+  private volatile long lakeRecoveryEndMillis = Long.MIN_VALUE;
+
+  Readiness(
+      LongSupplier monotonicClock,
+      LogFollower log,
+      NodeHealth health,
+      @Nullable ServeService serve,
+      BooleanSupplier areRolesRestored) {
+    this.monotonicClock = monotonicClock;
+    this.log = log;
+    this.health = health;
+    this.serve = serve;
+    this.areRolesRestored = areRolesRestored;
+  }
+
+  /** Returns whether the node is ready; an active member is neither drained nor shutting down. */
+  boolean updateState(boolean isActiveMember) {
+    State next = isActiveMember ? computeNextState() : State.RESTORING;
+    state = next;
+    return next == State.READY;
+  }
+
+  private State computeNextState() {
+    if (health.isLakeUnreachableForAll()) {
+      lakeRecoveryEndMillis = monotonicClock.getAsLong() + LAKE_RECOVERY_MILLIS;
+    }
+    boolean isInLakeOutage = monotonicClock.getAsLong() < lakeRecoveryEndMillis;
+    return switch (state) {
+      case RESTORING ->
+          isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS)
+                  && !health.isLagging()
+                  && areRolesRestored.getAsBoolean()
+              ? State.READY
+              : State.RESTORING;
+      case READY ->
+          (isInLakeOutage || isFresh(MAX_READY_STALENESS_MILLIS)) && !health.isLagging()
+              ? State.READY
+              : State.LAGGING;
+      // A partitioned node is fresh for a moment whenever a change log segment reaches the lake.
+      case LAGGING ->
+          (isInLakeOutage || isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS))
+                  && !health.isLagging()
+                  && !health.isPartitioned()
+              ? State.READY
+              : State.LAGGING;
+    };
+  }
+
+  private boolean isFresh(long millis) {
+    return log.getLogStalenessMillis() <= MAX_READY_STALENESS_MILLIS
+        && log.wasNewestWithin(Long.MAX_VALUE, millis)
+        && (serve == null || serve.isFresh(millis));
+  }
+}

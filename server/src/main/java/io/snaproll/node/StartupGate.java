@@ -1,0 +1,75 @@
+package io.snaproll.node;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Member.Role;
+import io.snaproll.lake.Membership;
+import io.snaproll.query.coordinate.ServeService;
+import java.util.concurrent.Executor;
+
+/**
+ * Refuses events on a node that starts while no serving node has restored its shards, until all of
+ * them have. Such events would stay invisible, and the producers' backlog would arrive faster than
+ * the last node can replay it. Events are accepted if no serving node is live, and after a timeout,
+ * because saving them matters more than a restore that takes long. Any thread may check.
+ */
+final class StartupGate {
+  private static final long CHECK_INTERVAL_MILLIS = 100;
+
+  /** By then a new process has the heartbeats of the nodes that were serving all along. */
+  private static final long DISCOVERY_MILLIS = 1_000;
+
+  private static final long TIMEOUT_MILLIS = 30_000;
+
+  private final Cluster cluster;
+  private final Executor executor;
+  private long startMillis;
+  private boolean sawOutage;
+  private volatile boolean closed;
+
+  StartupGate(Cluster cluster) {
+    this.cluster = cluster;
+    executor = cluster.environment().createExecutor("startup-gate", 1);
+    closed = cluster.self().hasRole(Role.SERVE);
+  }
+
+  void start() {
+    startMillis = cluster.environment().monotonicMillis();
+    executor.execute(this::update);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void checkOpen() {
+    if (closed) {
+      throw RequestException.unavailable("the serving nodes are restoring their shards");
+    }
+  }
+
+  private void update() {
+    long elapsedMillis = cluster.environment().monotonicMillis() - startMillis;
+    boolean isVisible = ServeService.getVisibleSnapshotId(cluster) >= 0;
+    boolean isRestoring = isAnyServerRestoring();
+    if (elapsedMillis >= TIMEOUT_MILLIS || (isVisible && !(sawOutage && isRestoring))) {
+
+      closed = false;
+      return;
+    }
+    sawOutage |= elapsedMillis >= DISCOVERY_MILLIS;
+    closed = isRestoring;
+    cluster.environment().schedule(CHECK_INTERVAL_MILLIS, executor, this::update);
+  }
+
+  private boolean isAnyServerRestoring() {
+    Membership membership = cluster.state().getMembership();
+    Peers peers = cluster.peers();
+    return (cluster.self().hasRole(Role.SERVE) && !cluster.isActingMember())
+        || membership.listMembers(Role.SERVE).stream()
+            .filter(
+                member -> peers.isLive(member) && peers.getServeProgress(member).snapshotId() < 0)
+            .anyMatch(member -> !membership.getShardIds(member.nodeId()).isEmpty());
+  }
+}

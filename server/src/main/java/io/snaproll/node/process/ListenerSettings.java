@@ -1,0 +1,18 @@
+package io.snaproll.node.process;
+
+import io.snaproll.access.Secrets;
+import io.snaproll.access.ServerCertificate;
+import java.net.InetAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node listens, and how it protects its ports.
+ *
+ * @param secrets null if callers need no token; {@code address} is then a loopback address
+ * @param certificate null if clients use plain HTTP
+ */
+public record ListenerSettings(
+    InetAddress address,
+    String advertiseHost,
+    @Nullable Secrets secrets,
+    @Nullable ServerCertificate certificate) {}

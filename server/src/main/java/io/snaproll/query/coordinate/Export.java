@@ -1,0 +1,121 @@
+package io.snaproll.query.coordinate;
+
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.query.KeyPartition;
+import io.snaproll.query.Query;
+import io.snaproll.query.ReadOptions;
+import io.snaproll.query.SpillFile;
+import io.snaproll.runtime.RequestContext;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Reads a query with format=csv, of any size. If its rows do not fit in memory, it is divided by
+ * the hash of their keys until each partition does. The partitions are read in turn at the snapshot
+ * of the first, each on whichever nodes have the shards, and are sorted through a {@link
+ * SpillFile}. State belongs to the caller's single-threaded executor.
+ */
+final class Export {
+  /** Reads one query, and fails with UNPROCESSABLE if it has too many rows. */
+  interface Reader {
+    CompletableFuture<Answer> read(Query query, ReadOptions options, RequestContext context);
+  }
+
+  private final Query query;
+  private final Reader reader;
+  private final ScanPool scanPool;
+  private final Executor executor;
+  private final RequestContext context;
+  private final SpillFile spillFile;
+  private final Deque<KeyPartition> remainingPartitions = new ArrayDeque<>();
+  private final CompletableFuture<Answer> result = new CompletableFuture<>();
+  private ReadOptions options;
+
+  Export(
+      Query query,
+      Reader reader,
+      ScanPool scanPool,
+      Path spillDirectory,
+      Executor executor,
+      RequestContext context) {
+    this.query = query;
+    this.reader = reader;
+    this.scanPool = scanPool;
+    this.executor = executor;
+    this.context = context;
+    options = query.options();
+    spillFile = new SpillFile(query, spillDirectory, context);
+  }
+
+  CompletableFuture<Answer> start() {
+    context.addCancelListener(_ -> spillFile.close());
+    readPartition(KeyPartition.WHOLE);
+    return result;
+  }
+
+  private void readPartition(KeyPartition partition) {
+    RequestContext partitionContext = context.createChild();
+    var _ =
+        reader
+            .read(query.restrictTo(partition), options, partitionContext)
+            .whenCompleteAsync(
+                (answer, failure) -> {
+                  if (failure != null) {
+                    partitionContext.close();
+                    splitOrFail(partition, RequestException.from(failure));
+                  } else if (partition.isWhole()) {
+                    result.complete(answer);
+                  } else {
+                    spillPartition(answer, partitionContext);
+                  }
+                },
+                executor);
+  }
+
+  private void splitOrFail(KeyPartition partition, RequestException refusal) {
+    if (refusal.code() == ErrorCode.UNPROCESSABLE && partition.canSplit()) {
+      partition.split().forEach(remainingPartitions::push);
+      readPartition(remainingPartitions.pop());
+    } else {
+      result.completeExceptionally(refusal);
+    }
+  }
+
+  private void spillPartition(Answer answer, RequestContext partitionContext) {
+    options =
+        new ReadOptions(
+            0, OptionalLong.of(answer.snapshotId()), Optional.empty(), OptionalLong.empty(), true);
+    var _ =
+        scanPool
+            .runLongScan(
+                partitionContext,
+                _ -> {
+                  spillFile.appendRun(answer.results().getFirst());
+                  return spillFile;
+                })
+            .whenCompleteAsync(
+                (_, failure) -> {
+                  partitionContext.close();
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                  } else if (remainingPartitions.isEmpty()) {
+                    result.complete(
+                        new Answer(
+                            answer.snapshotId(),
+                            answer.commitTimeMillis(),
+                            answer.stalenessMillis(),
+                            List.of(spillFile.toResult())));
+                  } else {
+                    readPartition(remainingPartitions.pop());
+                  }
+                },
+                executor);
+  }
+}

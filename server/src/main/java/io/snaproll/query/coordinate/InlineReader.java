@@ -1,0 +1,94 @@
+package io.snaproll.query.coordinate;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.RequestException;
+import io.snaproll.query.PointQuery;
+import io.snaproll.query.Query;
+import io.snaproll.query.QueryResult;
+import io.snaproll.query.ReadOptions;
+import io.snaproll.query.ShardSet;
+import io.snaproll.query.coordinate.SnapshotSelector.Selection;
+import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.replica.ServedShards;
+import io.snaproll.rollup.replica.ShardReplicator;
+import io.snaproll.rollup.segment.MissingExtentException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers cheap queries from this node's shards in the calling thread, which is an event loop. It
+ * never waits or refuses: whatever it cannot answer at once is left to a {@link CoordinatedRead}.
+ * Thread-safe.
+ */
+final class InlineReader {
+  private final Cluster cluster;
+  private final ShardReplicator replicator;
+  private final ResultCache resultCache = new ResultCache();
+
+  InlineReader(Cluster cluster, ShardReplicator replicator) {
+    this.cluster = cluster;
+    this.replicator = replicator;
+  }
+
+  /** The answer to a single query may be transient; see {@link QueryResult}. */
+  @Nullable Answer tryRead(List<Query> queries, ReadOptions options) {
+    ServedShards served = replicator.getServed();
+    // The cache key omits the format, and a cached result has only its JSON.
+    if (options.csv()
+        || served.snapshotId() < options.minSnapshot()
+        || queries.size() > ScanPool.MAX_INLINE_QUERY_COUNT) {
+      return null;
+    }
+    try {
+      // A selection takes the lock of the lake's state, which the newest snapshot does not need.
+      Selection selection =
+          options.fixesSnapshot()
+              ? SnapshotSelector.select(cluster, options, served.snapshotId())
+              : new Selection(served.snapshotId(), served.commitTimeMillis());
+      long snapshotId = selection.snapshotId();
+      long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, selection);
+      List<QueryResult> results =
+          served.isRecent(snapshotId)
+                  && ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)
+              ? tryGetResults(queries, served.toShardSet(), snapshotId)
+              : null;
+      return results == null
+          ? null
+          : new Answer(snapshotId, selection.commitTimeMillis(), stalenessMillis, results);
+    } catch (RequestException | SnapshotUnavailableException | MissingExtentException e) {
+      return null;
+    }
+  }
+
+  /** Executes no query unless all are cheap. */
+  private @Nullable List<QueryResult> tryGetResults(
+      List<Query> queries, ShardSet shards, long snapshotId) {
+    QueryResult[] results = new QueryResult[queries.size()];
+    @Nullable PointQuery[] plans = new PointQuery[results.length];
+    for (int i = 0; i < results.length; i++) {
+      QueryResult cached = resultCache.find(queries.get(i), snapshotId);
+      if (cached != null) {
+        results[i] = cached;
+      } else {
+        PointQuery plan = PointQuery.plan(queries.get(i), shards, snapshotId);
+        if (plan == null || !plan.isComplete()) {
+          return null;
+        }
+        plans[i] = plan;
+      }
+    }
+    for (int i = 0; i < results.length; i++) {
+      PointQuery plan = plans[i];
+      if (plan != null) {
+        QueryResult result = plan.execute();
+        if (results.length > 1) {
+          result.retainJson();
+        }
+        resultCache.offer(queries.get(i), snapshotId, result);
+        results[i] = result;
+      }
+    }
+    return Arrays.asList(results);
+  }
+}

@@ -1,0 +1,108 @@
+package io.snaproll.query.coordinate;
+
+import io.snaproll.query.Query;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.FairExecutor;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.runtime.WorkLimits;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Keeps expensive queries off the event loops, and long ones out of the way of short ones. A scan
+ * starts on the threads for short scans. If it needs more than 50 ms of processor time, it is
+ * abandoned and starts again on background threads, which yield the processors to tiles and
+ * commits; sellers have their own. Each set of threads is divided fairly among owners. Thread-safe.
+ */
+public final class ScanPool {
+  static final int MAX_INLINE_QUERY_COUNT = 16;
+  private static final long MAX_SHORT_QUEUE_MILLIS = 900;
+  private static final long MAX_SHORT_CPU_MILLIS = 50;
+  private static final int LONG_THREADS_PER_PROCESSOR = 4;
+
+  /** Unwinds a scan that is too long for the threads of short scans. */
+  private static final class PreemptedException extends RuntimeException {
+    PreemptedException() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final Environment environment;
+  private final FairExecutor shortScans;
+  private final FairExecutor longScans;
+  private final FairExecutor longSellerScans;
+
+  ScanPool(Environment environment) {
+    this.environment = environment;
+    int threadCount = Math.max(2, environment.processorCount());
+    shortScans =
+        new FairExecutor(environment, environment.createExecutor("scan", threadCount), threadCount);
+    longScans =
+        FairExecutor.createInBackground(
+            environment, "long-scan", LONG_THREADS_PER_PROCESSOR * threadCount);
+    longSellerScans = FairExecutor.createInBackground(environment, "seller-scan", threadCount);
+  }
+
+  /** Judges by the texts, for a read whose shards may be on other nodes. */
+  static boolean isScan(List<Query> queries) {
+    return queries.size() > MAX_INLINE_QUERY_COUNT || queries.stream().anyMatch(Query::isScan);
+  }
+
+  /**
+   * Runs {@code work}, in the calling thread unless it is a scan. A scan may be started twice, so
+   * it has no side effects. What it reserves stays reserved until {@code context} ends.
+   */
+  public <T> CompletableFuture<T> run(
+      boolean isScan, RequestContext context, Function<WorkLimits, T> work) {
+    if (!isScan) {
+      return CompletableFuture.supplyAsync(() -> work.apply(context), Runnable::run);
+    }
+    long deadlineMillis = environment.monotonicMillis() + MAX_SHORT_QUEUE_MILLIS;
+    return shortScans
+        .submit(context, () -> runShortScan(context, work, deadlineMillis))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof PreemptedException
+                    ? runLongScan(context, work)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Runs {@code work} once, on a background thread. */
+  <T> CompletableFuture<T> runLongScan(RequestContext context, Function<WorkLimits, T> work) {
+    return (context.getPool() == MemoryPool.SELLER_QUERIES ? longSellerScans : longScans)
+        .submit(
+            context,
+            () -> {
+              context.checkActive();
+              return work.apply(context);
+            });
+  }
+
+  private <T> T runShortScan(
+      RequestContext context, Function<WorkLimits, T> work, long startDeadlineMillis) {
+    if (environment.monotonicMillis() > startDeadlineMillis) {
+      throw FairExecutor.refuseOverload();
+    }
+    RequestContext attempt = context.createChild();
+    preemptAt(attempt, environment.threadCpuMillis() + MAX_SHORT_CPU_MILLIS);
+    try {
+      T result = work.apply(attempt);
+      attempt.clearTimeout();
+      return result;
+    } catch (RuntimeException e) {
+      attempt.close();
+      throw e;
+    }
+  }
+
+  /** Reads the processor time, which takes a system call, only when it may have run out. */
+  private void preemptAt(RequestContext attempt, long cpuDeadlineMillis) {
+    long remainingMillis = cpuDeadlineMillis - environment.threadCpuMillis();
+    if (remainingMillis <= 0) {
+      throw new PreemptedException();
+    }
+    attempt.setTimeout(remainingMillis, () -> preemptAt(attempt, cpuDeadlineMillis));
+  }
+}

@@ -1,0 +1,221 @@
+package io.snaproll.query.coordinate;
+
+import io.snaproll.access.Caller;
+import io.snaproll.access.Permission;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.RequestException;
+import io.snaproll.merge.ChangeFeed;
+import io.snaproll.query.Query;
+import io.snaproll.query.QueryResult;
+import io.snaproll.query.ReadOptions;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.replica.ArchivedShards;
+import io.snaproll.rollup.replica.CheckpointCatalog;
+import io.snaproll.rollup.replica.Checkpointer;
+import io.snaproll.rollup.replica.DiskReserve;
+import io.snaproll.rollup.replica.RollupMemory;
+import io.snaproll.rollup.replica.RollupStorage;
+import io.snaproll.rollup.replica.SegmentPrefetcher;
+import io.snaproll.rollup.replica.ShardReplay;
+import io.snaproll.rollup.replica.ShardReplicator;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.schema.View;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The serve role: this node's rollup shards, and answers to any query. Thread-safe. */
+public final class ServeService {
+  private final Cluster cluster;
+  private final long checkpointIntervalMillis;
+  private final ReadableViews views;
+  private final ShardReplicator replicator;
+  private final Checkpointer checkpointer;
+  private final SegmentPrefetcher prefetcher;
+  private final DiskReserve diskReserve;
+  private final CoordinatedRead.Context readContext;
+  private final ScanCache scanCache;
+  private final InlineReader inlineReader;
+  private final AtomicInteger readCount = new AtomicInteger();
+
+  public ServeService(Cluster cluster, RollupStorage storage, long checkpointIntervalMillis) {
+    this.cluster = cluster;
+    this.checkpointIntervalMillis = checkpointIntervalMillis;
+    views = new ReadableViews(cluster);
+    CheckpointCatalog catalog = new CheckpointCatalog(cluster, storage.directory());
+    RollupMemory memory =
+        new RollupMemory(cluster.environment(), cluster.memory(), storage.maxHeapBytes());
+    diskReserve =
+        new DiskReserve(
+            storage.freeDiskBytes(), () -> cluster.memory().getReservedBytes(MemoryPool.ROLLUPS));
+    replicator =
+        new ShardReplicator(
+            new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog, memory),
+            diskReserve);
+    checkpointer = new Checkpointer(cluster, catalog, replicator);
+    inlineReader = new InlineReader(cluster, replicator);
+    scanCache = new ScanCache(cluster);
+    ScanPool scanPool = new ScanPool(cluster.environment());
+    ArchivedShards archivedShards =
+        new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
+    prefetcher = new SegmentPrefetcher(catalog, replicator, archivedShards, diskReserve);
+    LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool);
+    readContext =
+        new CoordinatedRead.Context(
+            cluster, localReader, new RemoteReads(cluster, views, localReader), scanPool);
+  }
+
+  public void start() {
+    replicator.start();
+    scanCache.start();
+    checkpointer.start(checkpointIntervalMillis);
+    prefetcher.start(cluster.environment(), checkpointIntervalMillis);
+  }
+
+  /**
+   * Parses a view's name followed by a URL query string, into a query that reads only what {@code
+   * caller} may. Every protocol gets its queries here.
+   */
+  public Query parse(Caller caller, String queryText) {
+    caller.checkPermission(Permission.QUERY);
+    return views.getParser().parse(queryText, caller.filter());
+  }
+
+  /**
+   * Answers {@code queries} at one snapshot. The caller runs on {@code executor}, which is
+   * single-threaded. The future is already complete if the queries are cheap and this node has
+   * their shards; otherwise it completes on any thread. The rows stay reserved until {@code
+   * context} ends.
+   */
+  public CompletableFuture<Answer> read(
+      List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
+    Answer inline = tryReadInline(queries, options);
+    if (inline != null) {
+      inline.results().forEach(QueryResult::retainJson);
+      return CompletableFuture.completedFuture(inline);
+    }
+    return readOrExport(queries, options, executor, context);
+  }
+
+  /**
+   * Like {@link #read}, for an answer that only {@code encoder} uses, and only during its call.
+   * That spares a point query a copy of its JSON.
+   */
+  public <T> CompletableFuture<T> readAndEncode(
+      List<Query> queries,
+      ReadOptions options,
+      Executor executor,
+      Supplier<RequestContext> contextSupplier,
+      BiFunction<Answer, Supplier<RequestContext>, T> encoder) {
+    Answer inline = tryReadInline(queries, options);
+    if (inline != null) {
+      return CompletableFuture.completedFuture(encoder.apply(inline, contextSupplier));
+    }
+    RequestContext context = contextSupplier.get();
+    return readOrExport(queries, options, executor, context)
+        .thenApply(answer -> encoder.apply(answer, () -> context));
+  }
+
+  public ScanPool getScanPool() {
+    return readContext.scanPool();
+  }
+
+  private CompletableFuture<Answer> readOrExport(
+      List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
+    if (!options.csv()) {
+      return readCoordinated(queries, options, executor, context);
+    }
+    Export.Reader reader =
+        (query, partOptions, partContext) ->
+            readCoordinated(List.of(query), partOptions, executor, partContext);
+    return new Export(
+            queries.getFirst(),
+            reader,
+            getScanPool(),
+            cluster.environment().temporaryDirectory(),
+            executor,
+            context)
+        .start();
+  }
+
+  private @Nullable Answer tryReadInline(List<Query> queries, ReadOptions options) {
+    Answer answer = inlineReader.tryRead(queries, options);
+    return answer != null && views.canRead(queries, answer.snapshotId()) ? answer : null;
+  }
+
+  private CompletableFuture<Answer> readCoordinated(
+      List<Query> queries,
+      ReadOptions requestedOptions,
+      Executor executor,
+      RequestContext context) {
+    ReadOptions options;
+    try {
+      options = views.restrict(queries, requestedOptions);
+    } catch (RequestException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    Supplier<CompletableFuture<Answer>> reader =
+        () ->
+            new CoordinatedRead(
+                    readContext, queries, options, executor, context, readCount.getAndIncrement())
+                .start();
+    CompletableFuture<Answer> read =
+        queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())
+            ? scanCache.read(queries.getFirst(), options, executor, reader)
+            : reader.get();
+    return read.thenApply(
+        answer -> {
+          views.checkReadable(queries, answer.snapshotId());
+          return answer;
+        });
+  }
+
+  /** Returns the newest snapshot at which every shard can be read, or -1. */
+  public static long getVisibleSnapshotId(Cluster cluster) {
+    BitSet shardIds = new BitSet();
+    shardIds.set(0, cluster.lake().config().shardCount());
+    return Math.min(
+        new ShardRouter(cluster, 0, false).chooseSnapshotId(shardIds),
+        cluster.state().getLatest().id());
+  }
+
+  /** Returns whether this node serves its assigned shards and some node serves each other one. */
+  public boolean isCaughtUp() {
+    BitSet assignedIds = cluster.state().getMembership().getShardIds(cluster.self().nodeId());
+    return replicator.getServed().findShards(assignedIds) != null
+        && getVisibleSnapshotId(cluster) >= 0;
+  }
+
+  /** Returns whether this node is assigned shards and serves none yet. */
+  public boolean isRestoring() {
+    return replicator.getServed().snapshotId() < 0
+        && !cluster.state().getMembership().getShardIds(cluster.self().nodeId()).isEmpty();
+  }
+
+  /** Returns whether this node's shards, if it has any, were the newest within {@code millis}. */
+  public boolean isFresh(long millis) {
+    long snapshotId = replicator.getServed().snapshotId();
+    return snapshotId < 0 ? isCaughtUp() : cluster.log().wasNewestWithin(snapshotId, millis);
+  }
+
+  /** Counts the groups of {@code view} in this node's shards. */
+  public long countGroups(View view) {
+    return replicator.getServed().listShards().stream()
+        .mapToLong(shard -> shard.countGroups(view))
+        .sum();
+  }
+
+  public DiskReserve getDiskReserve() {
+    return diskReserve;
+  }
+
+  public long estimateSizeBytes() {
+    return replicator.getServed().listShards().stream().mapToLong(Shard::estimateSizeBytes).sum();
+  }
+}

@@ -1,0 +1,119 @@
+package io.snaproll.query.coordinate;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses a snapshot and replicas from the progress that the nodes have announced. The choice
+ * affects only latency and freshness: each replica reads exactly the requested snapshot or refuses.
+ */
+final class ShardRouter {
+  private static final long FRESH_MILLIS = 1_000;
+  private static final long MAX_PREFERRED_STALENESS_MILLIS = 5_000;
+
+  private record Replica(Member member, ServeProgress progress, boolean preferred) {}
+
+  private final Membership membership;
+  private final List<Replica> replicas = new ArrayList<>();
+
+  /**
+   * Captures the current progress; {@code rotation} spreads reads over equal replicas. Without
+   * {@code needsPeers} it omits the peers if this node has every shard, so that the cost of a local
+   * read does not grow with the cluster.
+   */
+  ShardRouter(Cluster cluster, int rotation, boolean needsPeers) {
+    membership = cluster.state().getMembership();
+    ServeProgress own = cluster.peers().getServeProgress(cluster.self());
+    long stalenessMillis = cluster.log().getStalenessMillis(own.snapshotId());
+    replicas.add(
+        new Replica(cluster.self(), own, prefersLocal(cluster, own.snapshotId(), stalenessMillis)));
+    int shardCount = cluster.lake().config().shardCount();
+    if (!needsPeers
+        && replicas.getFirst().preferred()
+        && BitSet.valueOf(own.shardIds()).cardinality() == shardCount) {
+      return;
+    }
+    List<Member> members = membership.members();
+    for (int i = 0; i < members.size(); i++) {
+      Member member =
+          cluster.peers().resolveProcess(members.get(Math.floorMod(rotation + i, members.size())));
+      ServeProgress progress = cluster.peers().getServeProgress(member);
+      if (progress.snapshotId() >= 0 && !member.equals(cluster.self())) {
+        replicas.add(new Replica(member, progress, false));
+      }
+    }
+  }
+
+  /**
+   * Returns whether to read local shards at {@code snapshotId} even if a peer is ahead. When every
+   * node lags about equally, forwarding would only add work and overload the one that lags least.
+   */
+  static boolean prefersLocal(Cluster cluster, long snapshotId, long stalenessMillis) {
+    if (stalenessMillis <= FRESH_MILLIS) {
+      return true;
+    }
+    if (stalenessMillis > MAX_PREFERRED_STALENESS_MILLIS
+        || snapshotId < cluster.state().getOldestRetainedSnapshotId()) {
+      return false;
+    }
+    for (Member member : cluster.state().getMembership().members()) {
+      long peerSnapshotId = cluster.peers().getServeProgress(member).snapshotId();
+      if (cluster.log().wasNewestWithin(peerSnapshotId, stalenessMillis / 2)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the newest snapshot that all of {@code shardIds} have, or -1 if one is not served. */
+  long chooseSnapshotId(BitSet shardIds) {
+    long snapshotId = Long.MAX_VALUE;
+    for (int id = shardIds.nextSetBit(0); id >= 0; id = shardIds.nextSetBit(id + 1)) {
+      long newestId = -1;
+      for (Replica replica : replicas) {
+        if (replica.progress().hasShard(id)) {
+          newestId = Math.max(newestId, replica.progress().snapshotId());
+          if (replica.preferred()) {
+            break;
+          }
+        }
+      }
+      snapshotId = Math.min(snapshotId, newestId);
+    }
+    return snapshotId;
+  }
+
+  /**
+   * Assigns each shard to a node, using few nodes and those in {@code avoided} only where no other
+   * serves the shard. Returns null if a shard is not served.
+   */
+  @Nullable Map<Member, BitSet> route(BitSet shardIds, long snapshotId, Set<Member> avoided) {
+    List<Replica> ranked = new ArrayList<>(replicas);
+    ranked.sort(
+        Comparator.comparing((Replica replica) -> avoided.contains(replica.member()))
+            .thenComparing(replica -> !replica.preferred())
+            .thenComparing(replica -> membership.isDrained(replica.member()))
+            .thenComparingLong(replica -> -Math.min(snapshotId, replica.progress().snapshotId())));
+    Map<Member, BitSet> shardIdsByMember = new LinkedHashMap<>();
+    BitSet remainingIds = (BitSet) shardIds.clone();
+    for (Replica replica : ranked) {
+      BitSet ids = BitSet.valueOf(replica.progress().shardIds());
+      ids.and(remainingIds);
+      if (!ids.isEmpty()) {
+        shardIdsByMember.put(replica.member(), ids);
+        remainingIds.andNot(ids);
+      }
+    }
+    return remainingIds.isEmpty() ? shardIdsByMember : null;
+  }
+}

@@ -1,0 +1,73 @@
+package io.snaproll.query.coordinate;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.LogFollower;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Hold;
+import io.snaproll.lake.LakeState;
+import io.snaproll.query.ReadOptions;
+import java.util.OptionalLong;
+
+/** Turns the read options of a request into the one snapshot at which it is answered. */
+final class SnapshotSelector {
+  record Selection(long snapshotId, long commitTimeMillis) {}
+
+  private SnapshotSelector() {}
+
+  /**
+   * Selects a snapshot, given the newest that the needed shards have.
+   *
+   * @throws RequestException UNAVAILABLE or NOT_FOUND, which a newer state may change, or
+   *     SNAPSHOT_EXPIRED, which is final
+   */
+  static Selection select(Cluster cluster, ReadOptions options, long appliedSnapshotId) {
+    LakeState state = cluster.state();
+    long latestId = state.getLatest().id();
+    long requiredId = Math.max(options.minSnapshot(), options.snapshot().orElse(0));
+    if (requiredId > latestId) {
+      throw RequestException.unavailable(
+          "%s=%d is ahead of this node, whose newest snapshot is %d"
+              .formatted(
+                  requiredId == options.minSnapshot() ? "min_snapshot" : "snapshot",
+                  requiredId,
+                  latestId));
+    }
+    if (options.tag().isPresent()) {
+      Hold tag = state.findTag(options.tag().get());
+      if (tag == null) {
+        throw new RequestException(
+            ErrorCode.NOT_FOUND, "tag=" + options.tag().get() + " does not exist");
+      }
+      return new Selection(tag.snapshotId(), tag.commitTimeMillis());
+    }
+    long oldestId = Math.max(options.minSnapshot(), state.getOldestRetainedSnapshotId());
+    long snapshotId =
+        options.snapshot().orElse(Math.max(oldestId, Math.min(appliedSnapshotId, latestId)));
+    OptionalLong commitTimeMillis = state.findQueryableCommitTime(snapshotId);
+    if (commitTimeMillis.isEmpty()) {
+      throw new RequestException(
+          options.snapshot().isPresent() ? ErrorCode.SNAPSHOT_EXPIRED : ErrorCode.UNAVAILABLE,
+          state.describeExpiry(snapshotId));
+    }
+    return new Selection(snapshotId, commitTimeMillis.getAsLong());
+  }
+
+  /** Returns the staleness of {@code selection}, or throws if it exceeds max_staleness_ms. */
+  static long checkStaleness(Cluster cluster, ReadOptions options, Selection selection) {
+    long stalenessMillis = cluster.log().getStalenessMillis(selection.snapshotId());
+    if (stalenessMillis == LogFollower.UNBOUNDED_STALENESS_MILLIS && !options.fixesSnapshot()) {
+      throw RequestException.unavailable(
+          "snapshot " + selection.snapshotId() + " was superseded before this node started");
+    }
+    if (stalenessMillis > options.maxStalenessMillis().orElse(Long.MAX_VALUE)) {
+      throw RequestException.unavailable(
+          "snapshot %d is %d ms stale, above max_staleness_ms=%d"
+              .formatted(
+                  selection.snapshotId(),
+                  stalenessMillis,
+                  options.maxStalenessMillis().getAsLong()));
+    }
+    return stalenessMillis;
+  }
+}

@@ -1,0 +1,182 @@
+package io.snaproll.rollup.replica;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Lake;
+import io.snaproll.query.Query;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardLoader;
+import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.runtime.Environment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Prepares reads that need the lake, on threads of its own, so that neither event loops nor scans
+ * wait for the store. A snapshot that a served shard lacks is read in place from the segments of
+ * the checkpoint that covers it, and only the pages that a query reads are fetched. Thread-safe.
+ */
+public final class ArchivedShards {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchivedShards.class);
+  private static final Duration IDLE_LIFETIME = Duration.ofMinutes(5);
+  private static final int THREAD_COUNT = 32;
+  private static final int MAX_PENDING_COUNT = 16_384;
+
+  // A shard weighs what its empty overlays take on the heap; the limits bound the mappings too.
+  private static final int VIEW_WEIGHT_BYTES = 4 * 1024;
+  private static final int MIN_WEIGHED_VIEW_COUNT = 2;
+  private static final long MAX_WEIGHT_BYTES = 32L << 20;
+
+  private record Key(int shardId, long checkpointId) {}
+
+  private final Lake lake;
+  private final CheckpointCatalog catalog;
+  private final ShardCheckpoints checkpoints;
+  private final Checkpointer checkpointer;
+  private final Executor executor;
+  private final Cache<Key, Shard> cache;
+  private final Semaphore pendingPermits = new Semaphore(MAX_PENDING_COUNT);
+
+  public ArchivedShards(
+      Environment environment, Lake lake, CheckpointCatalog catalog, Checkpointer checkpointer) {
+    this.lake = lake;
+    this.catalog = catalog;
+    this.checkpointer = checkpointer;
+    checkpoints = catalog.getCheckpoints();
+    executor = environment.createExecutor("archive-read", THREAD_COUNT);
+    cache =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .ticker(() -> TimeUnit.MILLISECONDS.toNanos(environment.monotonicMillis()))
+            .expireAfterAccess(IDLE_LIFETIME)
+            .maximumWeight(MAX_WEIGHT_BYTES)
+            .weigher(
+                (Key _, Shard _) ->
+                    Math.max(MIN_WEIGHED_VIEW_COUNT, lake.schema().views().size())
+                        * VIEW_WEIGHT_BYTES)
+            .build();
+  }
+
+  Collection<Shard> listShards() {
+    cache.cleanUp();
+    return cache.asMap().values();
+  }
+
+  /** Returns whether {@code shard} has a snapshot, and all that {@code filters} select is local. */
+  public static boolean isReady(Shard shard, List<SeriesFilter> filters, long snapshotId) {
+    return shard.canRead(snapshotId) && filters.stream().allMatch(shard::isLoaded);
+  }
+
+  /**
+   * Completes with {@code served} or its archived version, with all that {@code queries} read
+   * local, or with null if the lake cannot supply it now.
+   */
+  public CompletableFuture<@Nullable Shard> prepareShard(
+      Shard served, List<Query> queries, List<SeriesFilter> filters, long snapshotId) {
+    Shard open = served.canRead(snapshotId) ? served : findCached(served.shardId(), snapshotId);
+    if (open != null && isReady(open, filters, snapshotId)) {
+      return CompletableFuture.<@Nullable Shard>completedFuture(open);
+    }
+    if (!pendingPermits.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new RequestException(ErrorCode.OVERLOADED, "too many queries wait for the lake"));
+    }
+    CompletableFuture<@Nullable Shard> result = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          Shard shard = tryPrepare(served, queries, snapshotId);
+          pendingPermits.release();
+          result.complete(shard);
+        });
+    return result;
+  }
+
+  /** A checkpoint may have been replaced since it was listed, so there is a second attempt. */
+  private @Nullable Shard tryPrepare(Shard served, List<Query> queries, long snapshotId) {
+    int shardId = served.shardId();
+    try {
+      Shard shard = loadPages(served, queries, snapshotId);
+      if (shard == null && !served.canRead(snapshotId)) {
+        checkpoints.listShard(shardId);
+        if (checkpoints.isCovered(shardId, snapshotId)) {
+          return loadPages(served, queries, snapshotId);
+        }
+        checkpointer.repairSnapshot(shardId, snapshotId);
+      }
+      return shard;
+    } catch (IOException e) {
+      LOG.atWarn()
+          .addKeyValue("shard_id", shardId)
+          .addKeyValue("snapshot_id", snapshotId)
+          .addKeyValue("error", e)
+          .log("Cannot read a shard from the lake");
+      return null;
+    }
+  }
+
+  private @Nullable Shard loadPages(Shard served, List<Query> queries, long snapshotId)
+      throws IOException {
+    int shardId = served.shardId();
+    Shard shard = served.canRead(snapshotId) ? served : openArchived(shardId, snapshotId);
+    if (shard == null || !shard.canRead(snapshotId)) {
+      return null;
+    }
+    try {
+      for (Query query : queries) {
+        if (query.shardIds(lake.config().shardCount()).get(shardId)) {
+          shard.loadPages(query.createSeriesFilter(), snapshotId);
+        }
+      }
+      return shard;
+    } catch (CorruptDataException | SnapshotUnavailableException e) {
+      LOG.atInfo().addKeyValue("error", e).log("Cannot load the pages of a query");
+      catalog.getSegments().forgetSegments(shard.listSegments());
+      cache.invalidate(new Key(shardId, shard.snapshotId()));
+      return null;
+    }
+  }
+
+  private @Nullable Shard findCached(int shardId, long snapshotId) {
+    Long checkpointId = checkpoints.getIds(shardId).ceiling(snapshotId);
+    Shard shard = checkpointId == null ? null : cache.getIfPresent(new Key(shardId, checkpointId));
+    return shard != null && shard.canRead(snapshotId) ? shard : null;
+  }
+
+  private @Nullable Shard openArchived(int shardId, long snapshotId) throws IOException {
+    Shard cached = findCached(shardId, snapshotId);
+    Long checkpointId = checkpoints.getIds(shardId).ceiling(snapshotId);
+    if (cached != null || checkpointId == null) {
+      return cached;
+    }
+    try {
+      Checkpoint checkpoint = catalog.getWriter().readAndMigrate(shardId, checkpointId);
+      if (checkpoint == null) {
+        return null;
+      }
+      Shard shard =
+          ShardLoader.mapShard(
+              lake.schema(),
+              shardId,
+              checkpoint.firstSnapshotId(),
+              checkpointId,
+              catalog.getSegments().openShared(checkpoint));
+      cache.put(new Key(shardId, checkpointId), shard);
+      return shard;
+    } catch (CorruptDataException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Retention;
+import io.snaproll.merge.ChangeLog;
+import io.snaproll.rollup.segment.SegmentReference;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the checkpoints, segments and change logs that no restore and no retained snapshot needs,
+ * now or later. It reads each checkpoint once. One thread at a time uses it.
+ */
+public final class CheckpointGarbage {
+  private final Lake lake;
+  private final ShardCheckpoints checkpoints;
+
+  public CheckpointGarbage(Lake lake) {
+    this.lake = lake;
+    checkpoints = new ShardCheckpoints(lake);
+  }
+
+  /** {@code retention} was read before the call. Blocks on the store. */
+  public List<String> listExpiredKeys(Retention retention) throws IOException {
+    checkpoints.listAllShards();
+    Map<Integer, List<SegmentKey>> segmentsByShard =
+        lake.store().list(SegmentKey.PREFIX).stream()
+            .map(SegmentKey::tryParse)
+            .filter(Objects::nonNull)
+            .collect(Collectors.groupingBy(SegmentKey::shardId));
+    long[] heldIds = retention.listHeldSnapshotIds();
+    List<String> keys = new ArrayList<>();
+    long replayFloorId = Long.MAX_VALUE;
+    for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
+      List<SegmentKey> segments = segmentsByShard.getOrDefault(shardId, List.of());
+      Set<String> usedKeys = listUsedSegments(shardId, segments);
+      checkSegmentsExist(shardId, usedKeys, segments);
+      long spareId = chooseSpareId(shardId, retention.oldestSnapshotId(), heldIds);
+      replayFloorId = Math.min(replayFloorId, spareId);
+      addExpiredCheckpoints(shardId, spareId, heldIds, keys);
+      // A later segment may belong to a checkpoint that is being written.
+      segments.stream()
+          .filter(segment -> segment.createSnapshotId() < spareId)
+          .map(SegmentKey::format)
+          .filter(key -> !usedKeys.contains(key))
+          .forEach(keys::add);
+    }
+    keys.addAll(ChangeLog.listExpiredKeys(lake, replayFloorId));
+    return keys;
+  }
+
+  /** A checkpoint that lacks a segment that was written for it may have been replaced. */
+  private Set<String> listUsedSegments(int shardId, List<SegmentKey> segments) throws IOException {
+    Set<Long> outdatedIds = new HashSet<>();
+    for (SegmentKey segment : segments) {
+      Checkpoint known = checkpoints.findKnown(shardId, segment.checkpointId());
+      if (known != null && !known.hasSegment(segment.format())) {
+        outdatedIds.add(segment.checkpointId());
+      }
+    }
+    Set<String> usedKeys = new LinkedHashSet<>();
+    for (long id : checkpoints.getIds(shardId)) {
+      if (outdatedIds.contains(id)) {
+        var _ = checkpoints.read(shardId, id);
+      }
+      Checkpoint checkpoint = checkpoints.findOrRead(shardId, id);
+      if (checkpoint != null) {
+        checkpoint.segments().stream().map(SegmentReference::key).forEach(usedKeys::add);
+      }
+    }
+    return usedKeys;
+  }
+
+  /** Nodes that have a local copy of a lost segment would go on building on it. */
+  private void checkSegmentsExist(int shardId, Set<String> usedKeys, List<SegmentKey> segments)
+      throws IOException {
+    Set<String> listedKeys = segments.stream().map(SegmentKey::format).collect(Collectors.toSet());
+    for (String key : usedKeys) {
+      if (!listedKeys.contains(key) && lake.store().getRange(key, 0, 1) == null) {
+        checkpoints.deleteWithSegment(shardId, key, new CorruptDataException(key + " is missing"));
+      }
+    }
+  }
+
+  /**
+   * Returns the checkpoint before the newest from which a replay would restore every snapshot that
+   * is retained and may not be covered. It also serves a replica that lags.
+   */
+  private long chooseSpareId(int shardId, long oldestId, long[] heldIds) throws IOException {
+    long limitId = oldestId;
+    for (long heldId : heldIds) {
+      if (heldId < limitId && !checkpoints.isCovered(shardId, heldId)) {
+        limitId = heldId;
+      }
+    }
+    return checkpoints.findFloorId(
+        shardId, Math.max(0, checkpoints.findFloorId(shardId, limitId) - 1));
+  }
+
+  private void addExpiredCheckpoints(int shardId, long spareId, long[] heldIds, List<String> keys) {
+    NavigableSet<Long> ids = checkpoints.getIds(shardId);
+    Set<Long> expiredIds = new LinkedHashSet<>(ids.subSet(0L, false, spareId, false));
+    for (long heldId : heldIds) {
+      expiredIds.remove(ids.ceiling(heldId));
+    }
+    expiredIds.forEach(id -> keys.add(ShardCheckpoints.getKey(shardId, id)));
+  }
+}

@@ -1,0 +1,319 @@
+package io.snaproll.rollup.replica;
+
+import com.github.luben.zstd.Zstd;
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Retention;
+import io.snaproll.rollup.LegacyCheckpoint;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardEncoder;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentReference;
+import io.snaproll.rollup.segment.SegmentWriter;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes checkpoints: the segments first, and then the manifest. Any node may write any checkpoint
+ * at any time, because all chains that end at one snapshot have the same sum. Thread-safe; the
+ * methods block on the store, and those that read a shard may throw SnapshotUnavailableException.
+ */
+final class CheckpointWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
+
+  /** A segment is merged with its successors once they have half its size. */
+  private static final int MERGE_RATIO = 2;
+
+  /** Below this size a segment costs its requests, not its bytes. */
+  private static final long MIN_WEIGHT_BYTES = 8 * 1024;
+
+  /** Held snapshots share a checkpoint's history if there are more than this many. */
+  private static final int MAX_SEPARATED_HOLD_COUNT = 4;
+
+  private static final int MAX_CONCURRENT_CONVERSION_COUNT = 4;
+
+  private final Lake lake;
+  private final ShardCheckpoints checkpoints;
+  private final SegmentCache segments;
+  private final LongSupplier latestSnapshotId;
+  private final LongSupplier nonces;
+
+  /** A conversion has a whole shard on the heap. No permit is held while the store blocks. */
+  private final Semaphore conversionPermits = new Semaphore(MAX_CONCURRENT_CONVERSION_COUNT);
+
+  CheckpointWriter(
+      Lake lake,
+      ShardCheckpoints checkpoints,
+      SegmentCache segments,
+      LongSupplier latestSnapshotId,
+      LongSupplier nonces) {
+    this.lake = lake;
+    this.checkpoints = checkpoints;
+    this.segments = segments;
+    this.latestSnapshotId = latestSnapshotId;
+    this.nonces = nonces;
+  }
+
+  /**
+   * Returns a checkpoint for this node to read, or null if it is missing or corrupt. One of the
+   * legacy format is converted, and replaced in the lake unless that refuses writes.
+   */
+  @Nullable Checkpoint readAndMigrate(int shardId, long snapshotId) throws IOException {
+    ShardCheckpoints.Stored stored = readStored(shardId, snapshotId);
+    if (stored == null || stored.legacyContent() == null) {
+      return stored == null ? null : stored.checkpoint();
+    }
+    Draft draft = convertLegacy(shardId, snapshotId, stored.legacyContent());
+    try {
+      return draft.publish(snapshotId);
+    } catch (IOException e) {
+      LOG.atWarn().addKeyValue("error", e).log("Cannot replace a legacy shard checkpoint");
+      return draft.toCheckpoint(snapshotId);
+    }
+  }
+
+  /**
+   * Writes the changes since the previous checkpoint, so that the snapshots of {@code retention} in
+   * between are covered. Writes all cells if {@code shard} lacks some of those changes.
+   */
+  Checkpoint writeChanges(Shard shard, long snapshotId, Retention retention) throws IOException {
+    Checkpoint parent = findParent(shard, snapshotId);
+    if (parent == null) {
+      return writeCells(shard, snapshotId);
+    }
+    long parentId = parent.snapshotId();
+    if (parentId == snapshotId) {
+      return parent;
+    }
+    long firstRetainedId =
+        Arrays.stream(retention.listHeldSnapshotIds())
+            .filter(id -> id > parentId)
+            .reduce(retention.oldestSnapshotId(), Math::min);
+    long firstId = Math.clamp(firstRetainedId, parentId, snapshotId);
+    Draft draft = new Draft(shard.shardId(), snapshotId, parent.segments());
+    // The changes are read first, so that a long merge cannot outlast their retention.
+    if (draft.appendSegment(
+        writer -> ShardEncoder.writeChanges(shard, parentId, firstId, writer))) {
+      int firstMerged = findFirstMerged(parent.segments());
+      if (firstMerged < parent.segments().size() - 1) {
+        draft.mergeSegments(firstMerged, parent.segments().size(), parentId);
+      }
+    }
+    draft.removeDroppedViews(parentId);
+    return draft.publish(firstId);
+  }
+
+  /**
+   * Writes the held snapshots whose checkpoints were lost, and returns those that {@code shard} no
+   * longer has. The next {@link #writeChanges} covers the ones after the last checkpoint.
+   */
+  List<Long> coverHolds(Shard shard, Retention retention) throws IOException {
+    int shardId = shard.shardId();
+    long lastId =
+        Math.max(shard.oldestSnapshotId(), checkpoints.findFloorId(shardId, shard.snapshotId()));
+    List<Long> lostIds = new ArrayList<>();
+    for (long heldId : retention.listHeldSnapshotIds()) {
+      if (heldId <= lastId && !checkpoints.isCovered(shardId, heldId)) {
+        if (shard.canRead(heldId)) {
+          writeCells(shard, heldId);
+        } else {
+          lostIds.add(heldId);
+        }
+      }
+    }
+    return lostIds;
+  }
+
+  /** Writes a checkpoint that shares no segment and covers one snapshot. */
+  private Checkpoint writeCells(Shard shard, long snapshotId) throws IOException {
+    Draft draft = new Draft(shard.shardId(), snapshotId, List.of());
+    draft.appendSegment(writer -> ShardEncoder.writeCells(shard, writer));
+    return draft.publish(snapshotId);
+  }
+
+  /**
+   * Gives held snapshots checkpoints of their own where a history is kept for a few of them alone,
+   * which frees it and spares their readers the subtraction.
+   */
+  void separateHolds(int shardId, Retention retention) throws IOException {
+    long[] heldIds = retention.listHeldSnapshotIds();
+    for (int from = 0, to = 0; from < heldIds.length; from = to) {
+      Long sharedId = checkpoints.getIds(shardId).ceiling(heldIds[from]);
+      if (sharedId == null || sharedId >= retention.oldestSnapshotId()) {
+        return;
+      }
+      while (to < heldIds.length && heldIds[to] <= sharedId) {
+        to++;
+      }
+      boolean separates = to - from <= MAX_SEPARATED_HOLD_COUNT && heldIds[to - 1] < sharedId;
+      ShardCheckpoints.Stored shared = separates ? readStored(shardId, sharedId) : null;
+      // In ascending order, because each hides the shared one from all earlier snapshots.
+      for (int i = from; shared != null && i < to; i++) {
+        if (heldIds[i] >= shared.checkpoint().firstSnapshotId()) {
+          writeEarlier(shared.checkpoint(), heldIds[i]);
+        }
+      }
+    }
+  }
+
+  private void writeEarlier(Checkpoint shared, long snapshotId) throws IOException {
+    List<SegmentReference> chain = shared.segments();
+    Draft draft = new Draft(shared.shardId(), snapshotId, chain);
+    if (!chain.isEmpty() && chain.getLast().lastSnapshotId() > snapshotId) {
+      draft.mergeSegments(chain.size() - 1, chain.size(), snapshotId);
+    }
+    draft.publish(snapshotId);
+  }
+
+  /** Returns the newest checkpoint up to a snapshot since which {@code shard} has all changes. */
+  private @Nullable Checkpoint findParent(Shard shard, long snapshotId) throws IOException {
+    int shardId = shard.shardId();
+    for (long id : checkpoints.getIds(shardId).headSet(snapshotId, true).descendingSet()) {
+      ShardCheckpoints.Stored stored =
+          id < shard.oldestSnapshotId() ? null : readStored(shardId, id);
+      if (stored != null) {
+        byte[] legacyContent = stored.legacyContent();
+        return legacyContent == null
+            ? stored.checkpoint()
+            : convertLegacy(shardId, id, legacyContent).publish(id);
+      }
+    }
+    return null;
+  }
+
+  /** Sizes at least halve along a chain, so its length and each cell's rewrites are logarithmic. */
+  private static int findFirstMerged(List<SegmentReference> chain) {
+    int first = chain.size();
+    long laterBytes = 0;
+    for (int i = chain.size() - 1; i >= 0; i--) {
+      long weightBytes =
+          Math.max(MIN_WEIGHT_BYTES, chain.get(i).sizeBytes() - chain.get(i).historyBytes());
+      first = laterBytes * MERGE_RATIO >= weightBytes ? i : first;
+      laterBytes += weightBytes;
+    }
+    return first;
+  }
+
+  private ShardCheckpoints.@Nullable Stored readStored(int shardId, long snapshotId)
+      throws IOException {
+    ShardCheckpoints.Stored stored = checkpoints.read(shardId, snapshotId);
+    checkSchemaVersion(stored == null ? 0 : stored.checkpoint().schemaVersion());
+    return stored;
+  }
+
+  /** A checkpoint lacks any view that was dropped, which this node would take for an empty one. */
+  private void checkSchemaVersion(int version) throws IOException {
+    if (version > lake.schema().version()) {
+      throw new IOException(
+          "a checkpoint has schema_version=" + version + ", which this node has not read yet");
+    }
+  }
+
+  private Draft convertLegacy(int shardId, long snapshotId, byte[] content) throws IOException {
+    Draft draft = new Draft(shardId, snapshotId, List.of());
+    try {
+      draft.appendSegment(writer -> convertTables(shardId, content, writer));
+    } catch (CorruptDataException e) {
+      checkpoints.deleteCorrupt(shardId, snapshotId, e);
+      throw e;
+    }
+    return draft;
+  }
+
+  private void convertTables(int shardId, byte[] content, SegmentWriter writer) throws IOException {
+    conversionPermits.acquireUninterruptibly();
+    try {
+      byte[] payload = Zstd.decompress(content);
+      if (!LegacyCheckpoint.belongsTo(payload, shardId, writer.lastSnapshotId())) {
+        throw new CorruptDataException("the checkpoint is of another shard or snapshot");
+      }
+      checkSchemaVersion(LegacyCheckpoint.readSchemaVersion(payload));
+      LegacyCheckpoint.convertTables(payload, lake.schema(), writer);
+    } finally {
+      conversionPermits.release();
+    }
+  }
+
+  /** A chain whose new segments are only local. */
+  private final class Draft {
+    private final int shardId;
+    private final long snapshotId;
+    private final List<SegmentReference> inherited;
+    private final List<SegmentReference> chain;
+
+    Draft(int shardId, long snapshotId, List<SegmentReference> inherited) {
+      this.shardId = shardId;
+      this.snapshotId = snapshotId;
+      this.inherited = inherited;
+      chain = new ArrayList<>(inherited);
+    }
+
+    /** Returns false if the segment would be empty. */
+    boolean appendSegment(SegmentCache.Content content) throws IOException {
+      return chain.addAll(createSegment(snapshotId, content));
+    }
+
+    /**
+     * Replaces the segments from index {@code from} up to {@code to} by their sum at a snapshot.
+     */
+    void mergeSegments(int from, int to, long lastSnapshotId) throws IOException {
+      try (Arena arena = Arena.ofConfined()) {
+        List<Segment> inputs = new ArrayList<>();
+        for (SegmentReference reference : chain.subList(from, to)) {
+          inputs.add(segments.openSegment(shardId, reference, arena));
+          inputs.getLast().loadAll();
+        }
+        chain.subList(from, to).clear();
+        chain.addAll(
+            from,
+            createSegment(
+                lastSnapshotId,
+                writer -> ShardEncoder.mergeSegments(lake.schema(), inputs, writer)));
+      }
+    }
+
+    /** Rewrites the segments up to a snapshot that have a dropped view. */
+    void removeDroppedViews(long lastSnapshotId) throws IOException {
+      for (int i = chain.size() - 1; i >= 0; i--) {
+        SegmentReference segment = chain.get(i);
+        if (segment.lastSnapshotId() <= lastSnapshotId
+            && ShardEncoder.hasDroppedView(lake.schema(), segment)) {
+          mergeSegments(i, i + 1, segment.lastSnapshotId());
+        }
+      }
+    }
+
+    /** The schema is read last, so it is at least the one by which any view was left out. */
+    Checkpoint toCheckpoint(long firstSnapshotId) {
+      return new Checkpoint(
+          shardId, firstSnapshotId, snapshotId, lake.schema().version(), List.copyOf(chain));
+    }
+
+    Checkpoint publish(long firstSnapshotId) throws IOException {
+      for (SegmentReference reference : chain) {
+        if (!inherited.contains(reference)) {
+          segments.uploadSegment(reference);
+        }
+      }
+      Checkpoint checkpoint = toCheckpoint(firstSnapshotId);
+      checkpoints.write(checkpoint);
+      return checkpoint;
+    }
+
+    private List<SegmentReference> createSegment(long lastSnapshotId, SegmentCache.Content content)
+        throws IOException {
+      SegmentKey key =
+          new SegmentKey(shardId, latestSnapshotId.getAsLong(), snapshotId, nonces.getAsLong());
+      SegmentReference reference = segments.createSegment(key, lastSnapshotId, content);
+      return reference == null ? List.of() : List.of(reference);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
+import io.snaproll.lake.Retention;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardEncoder;
+import io.snaproll.rollup.SnapshotUnavailableException;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes this node's share of the shard checkpoints, at the newest snapshot, and makes sure that
+ * they cover every held snapshot. It reads the shards like any query, so applies go on. Runs on its
+ * own executor.
+ */
+public final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+  /** How many snapshots without rows make a new checkpoint worthwhile. */
+  private static final long MAX_IDLE_SNAPSHOT_COUNT = 1_000;
+
+  /** So many events end an interval early, which bounds the replay of a restart. */
+  private static final long MAX_INTERVAL_ROW_COUNT = 1_000_000;
+
+  private static final int CHECKS_PER_INTERVAL = 6;
+
+  private final Cluster cluster;
+  private final CheckpointCatalog catalog;
+  private final ShardCheckpoints checkpoints;
+  private final ShardReplicator replicator;
+  private final long[] checkpointedRowCounts;
+  private long visitedRowCount;
+  private int remainingCheckCount;
+
+  public Checkpointer(Cluster cluster, CheckpointCatalog catalog, ShardReplicator replicator) {
+    this.cluster = cluster;
+    this.catalog = catalog;
+    this.replicator = replicator;
+    checkpoints = catalog.getCheckpoints();
+    checkpointedRowCounts = new long[cluster.lake().config().shardCount()];
+  }
+
+  public void start(long intervalMillis) {
+    cluster
+        .environment()
+        .repeat(
+            Math.ceilDiv(intervalMillis, CHECKS_PER_INTERVAL),
+            cluster.environment().createBackgroundExecutor("checkpoint-write", 1),
+            this::visitShardsIfDue);
+  }
+
+  /** Restores a shard again, with a snapshot that is neither in memory nor in the lake. */
+  void repairSnapshot(int shardId, long snapshotId) {
+    if (catalog.recordLostSnapshot(shardId, snapshotId)) {
+      replicator.requestRepair(shardId);
+    }
+  }
+
+  private void visitShardsIfDue() {
+    long rowCount = cluster.state().getLatest().totalRowCount();
+    if (--remainingCheckCount > 0 && rowCount - visitedRowCount < MAX_INTERVAL_ROW_COUNT) {
+      return;
+    }
+    remainingCheckCount = CHECKS_PER_INTERVAL;
+    visitedRowCount = rowCount;
+    try {
+      checkpoints.listAllShards();
+      ServedShards served = replicator.getServed();
+      for (Shard shard : served.listShards()) {
+        if (isWriter(shard.shardId())) {
+          visitShard(shard, served.snapshotId());
+        }
+      }
+    } catch (IOException e) {
+      LOG.atWarn().addKeyValue("error", e).log("Cannot checkpoint the shards");
+    }
+  }
+
+  private void visitShard(Shard shard, long snapshotId) throws IOException {
+    int shardId = shard.shardId();
+    Retention retention = cluster.state().getRetention();
+    try {
+      if (needsCheckpoint(shard, snapshotId)) {
+        catalog.getWriter().writeChanges(shard, snapshotId, retention);
+        checkpointedRowCounts[shardId] = visitedRowCount;
+      }
+      catalog.getWriter().coverHolds(shard, retention).forEach(id -> repairSnapshot(shardId, id));
+      catalog.getWriter().separateHolds(shardId, retention);
+    } catch (SnapshotUnavailableException e) {
+      LOG.atDebug().addKeyValue("error", e).log("A snapshot was released during its checkpoint");
+    }
+  }
+
+  private boolean needsCheckpoint(Shard shard, long snapshotId) {
+    long previousId = checkpoints.getIds(shard.shardId()).last();
+    return snapshotId > previousId
+        && (visitedRowCount != checkpointedRowCounts[shard.shardId()]
+            || snapshotId - previousId >= MAX_IDLE_SNAPSHOT_COUNT
+            || previousId == 0
+            || ShardEncoder.hasChanges(shard, previousId)
+            || hasDroppedView(checkpoints.findKnown(shard.shardId(), previousId)));
+  }
+
+  private boolean hasDroppedView(@Nullable Checkpoint checkpoint) {
+    return checkpoint != null
+        && checkpoint.segments().stream()
+            .anyMatch(segment -> ShardEncoder.hasDroppedView(cluster.lake().schema(), segment));
+  }
+
+  /** Spreads the shards over the nodes that serve them; two writers at once are harmless. */
+  private boolean isWriter(int shardId) {
+    Membership membership = cluster.state().getMembership();
+    List<Member> servers =
+        membership.members().stream()
+            .filter(member -> cluster.peers().getServeProgress(member).hasShard(shardId))
+            .toList();
+    return !servers.isEmpty() && servers.get(shardId % servers.size()).equals(cluster.self());
+  }
+}

@@ -1,0 +1,65 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The heap budget that the {@link ShardEvictor}s of a node share. Thread-safe. */
+public final class RollupMemory {
+  static final int EVICTION_THREAD_COUNT = 4;
+
+  private static final int EVICTION_START_PERCENT = 85;
+  private static final int SHARDS_PERCENT = 70;
+  private static final int COMBINED_TOTALS_PERCENT = 10;
+
+  /** A byte of changes adds at most about 50 to the heap, so this allows a tenth of the budget. */
+  private static final int CHANGE_BYTES_DIVISOR = 512;
+
+  private final MemoryAccount account;
+  private final long maxBytes;
+  private final Executor evictionExecutor;
+  private final AtomicInteger shardCount = new AtomicInteger();
+
+  public RollupMemory(Environment environment, MemoryAccount account, long maxBytes) {
+    this.account = account;
+    this.maxBytes = maxBytes;
+    evictionExecutor = environment.createExecutor("shard-evict", EVICTION_THREAD_COUNT);
+  }
+
+  MemoryAccount.Reservation openReservation() {
+    return account.openReservation(MemoryPool.ROLLUPS, this);
+  }
+
+  Executor getEvictionExecutor() {
+    return evictionExecutor;
+  }
+
+  /** {@code count} is negative for shards that are given up. */
+  void addShards(int count) {
+    shardCount.addAndGet(count);
+  }
+
+  boolean needsEviction() {
+    return account.getReservedBytes(MemoryPool.ROLLUPS) > maxBytes / 100 * EVICTION_START_PERCENT;
+  }
+
+  boolean isFull() {
+    return account.getReservedBytes(MemoryPool.ROLLUPS) > maxBytes;
+  }
+
+  /** Returns the size down to which a shard is evicted, once {@code addedCount} more exist. */
+  long computeShardShareBytes(int addedCount) {
+    return maxBytes / 100 * SHARDS_PERCENT / Math.max(1, shardCount.get() + addedCount);
+  }
+
+  long getCombinedTotalsBytes() {
+    return maxBytes / 100 * COMBINED_TOTALS_PERCENT;
+  }
+
+  /** Returns the size of the changes after which the shards are measured again. */
+  long getMeasurementIntervalBytes() {
+    return maxBytes / CHANGE_BYTES_DIVISOR;
+  }
+}

@@ -1,0 +1,127 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentReference;
+import io.snaproll.rollup.segment.SegmentWriter;
+import io.snaproll.store.ObjectStore;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The local copies of segments. Keys are unique and all bytes are checked, so any file that an
+ * earlier process or another lake has left is harmless. Thread-safe.
+ */
+final class SegmentCache {
+  @FunctionalInterface
+  interface Content {
+    void writeTables(SegmentWriter writer) throws IOException;
+  }
+
+  private final Path directory;
+  private final ObjectStore store;
+  private final ShardCheckpoints checkpoints;
+  private final LongSupplier clockMillis;
+  private final Map<Path, Segment> sharedSegments = new ConcurrentHashMap<>();
+  private final Map<Path, Long> lastUseMillis = new ConcurrentHashMap<>();
+  private final Set<Path> unfinishedFiles = ConcurrentHashMap.newKeySet();
+
+  SegmentCache(
+      Path directory, ObjectStore store, ShardCheckpoints checkpoints, LongSupplier clockMillis) {
+    this.directory = directory;
+    this.store = store;
+    this.checkpoints = checkpoints;
+    this.clockMillis = clockMillis;
+  }
+
+  /** Writes a local segment, or returns null if it would be empty. */
+  @Nullable SegmentReference createSegment(SegmentKey key, long lastSnapshotId, Content content)
+      throws IOException {
+    Path path = getPath(key.format());
+    SegmentReference reference = null;
+    unfinishedFiles.add(path);
+    try (SegmentWriter writer = new SegmentWriter(key.format(), path, lastSnapshotId)) {
+      content.writeTables(writer);
+      reference = writer.isEmpty() ? null : writer.finishSegment();
+      return reference;
+    } catch (MissingExtentException e) {
+      throw new IOException(e);
+    } finally {
+      unfinishedFiles.remove(path);
+      if (reference == null) {
+        var _ = path.toFile().delete();
+      }
+    }
+  }
+
+  void uploadSegment(SegmentReference reference) throws IOException {
+    Path path = getPath(reference.key());
+    unfinishedFiles.add(path);
+    try {
+      store.putFile(reference.key(), path);
+    } finally {
+      recordUse(reference);
+      unfinishedFiles.remove(path);
+    }
+  }
+
+  /** Opens segments for queries, which may outlive any owner, so the collector unmaps them. */
+  List<Segment> openShared(Checkpoint checkpoint) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (SegmentReference reference : checkpoint.segments()) {
+      recordUse(reference);
+      Segment segment = sharedSegments.get(getPath(reference.key()));
+      if (segment == null) {
+        segment = openSegment(checkpoint.shardId(), reference, Arena.ofAuto());
+        sharedSegments.put(getPath(reference.key()), segment);
+      }
+      segments.add(segment);
+    }
+    return segments;
+  }
+
+  Segment openSegment(int shardId, SegmentReference reference, Arena arena) throws IOException {
+    recordUse(reference);
+    LakeSegment origin = new LakeSegment(store, checkpoints, shardId, reference.key());
+    return Segment.open(reference, getPath(reference.key()), origin, arena);
+  }
+
+  void recordUse(SegmentReference reference) {
+    lastUseMillis.put(getPath(reference.key()), clockMillis.getAsLong());
+  }
+
+  /** Deletes the files that have had no use for {@code idleMillis} since they were first seen. */
+  void deleteIdleFiles(long idleMillis) throws IOException {
+    long nowMillis = clockMillis.getAsLong();
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(Files.createDirectories(directory))) {
+      for (Path path : paths) {
+        if (!unfinishedFiles.contains(path)
+            && nowMillis - lastUseMillis.computeIfAbsent(path, _ -> nowMillis) > idleMillis) {
+          Files.deleteIfExists(path);
+          sharedSegments.remove(path);
+          lastUseMillis.remove(path);
+        }
+      }
+    }
+  }
+
+  /** Makes the next {@link #openShared} map the files again, after a read of them has failed. */
+  void forgetSegments(List<Segment> segments) {
+    segments.forEach(segment -> sharedSegments.remove(getPath(segment.reference().key()), segment));
+  }
+
+  private Path getPath(String key) {
+    return directory.resolve(key.substring(SegmentKey.PREFIX.length()).replace('/', '-'));
+  }
+}

@@ -1,0 +1,120 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.SegmentReference;
+import io.snaproll.runtime.Environment;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps on the local disk the segments that the served shards map, so that their tiles can run on
+ * the event loops, and those of their newest checkpoints, so that a restart downloads little. It
+ * deletes the files that nothing uses. State belongs to its executor.
+ */
+public final class SegmentPrefetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentPrefetcher.class);
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
+
+  /** Covers the time between the write of a segment and its upload. */
+  private static final long MIN_IDLE_MILLIS = 10_000;
+
+  private final ShardCheckpoints checkpoints;
+  private final SegmentCache segments;
+  private final ShardReplicator replicator;
+  private final ArchivedShards archivedShards;
+  private final DiskReserve diskReserve;
+  private final Map<Integer, List<SegmentReference>> fetchedChains = new HashMap<>();
+
+  public SegmentPrefetcher(
+      CheckpointCatalog catalog,
+      ShardReplicator replicator,
+      ArchivedShards archivedShards,
+      DiskReserve diskReserve) {
+    this.diskReserve = diskReserve;
+    checkpoints = catalog.getCheckpoints();
+    segments = catalog.getSegments();
+    this.replicator = replicator;
+    this.archivedShards = archivedShards;
+  }
+
+  public void start(Environment environment, long intervalMillis) {
+    Executor executor = environment.createBackgroundExecutor("segment-prefetch", 1);
+    environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::fetchBases);
+    environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::measureDisk);
+    environment.repeat(intervalMillis, executor, () -> updateFiles(intervalMillis));
+  }
+
+  private void measureDisk() {
+    diskReserve.measureDisk(
+        fetchedChains.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(SegmentReference::sizeBytes)
+            .sum());
+  }
+
+  private void fetchBases() {
+    for (Shard shard : replicator.getServed().listShards()) {
+      try {
+        for (Segment segment : shard.listSegments()) {
+          segment.loadAll();
+        }
+      } catch (CorruptDataException e) {
+        LOG.atWarn().addKeyValue("error", e).log("Restoring a shard that has lost a segment");
+        segments.forgetSegments(shard.listSegments());
+        replicator.requestRepair(shard.shardId());
+      } catch (IOException e) {
+        LOG.atWarn().addKeyValue("error", e).log("Cannot fetch the segments of a shard");
+        return;
+      }
+    }
+  }
+
+  private void updateFiles(long idleMillis) {
+    ServedShards served = replicator.getServed();
+    if (served.snapshotId() < 0) {
+      return;
+    }
+    fetchedChains.keySet().removeIf(shardId -> !served.shardIds().get(shardId));
+    fetchedChains.values().forEach(chain -> chain.forEach(segments::recordUse));
+    Stream.concat(served.listShards().stream(), archivedShards.listShards().stream())
+        .flatMap(shard -> shard.listSegments().stream())
+        .forEach(segment -> segments.recordUse(segment.reference()));
+    try {
+      segments.deleteIdleFiles(Math.max(idleMillis, MIN_IDLE_MILLIS));
+      if (diskReserve.getMissingBytes() > 0) {
+        System.gc(); // A deleted file keeps its space until the collector unmaps it.
+      }
+      checkpoints.listAllShards();
+      for (Shard shard : served.listShards()) {
+        fetchNewestChain(shard.shardId());
+      }
+    } catch (IOException e) {
+      LOG.atWarn().addKeyValue("error", e).log("Cannot update the local segments");
+    }
+  }
+
+  private void fetchNewestChain(int shardId) throws IOException {
+    long newestId = checkpoints.getIds(shardId).last();
+    Checkpoint newest = checkpoints.findOrRead(shardId, newestId);
+    if (newest == null) {
+      return;
+    }
+    for (SegmentReference reference : newest.segments()) {
+      if (!fetchedChains.getOrDefault(shardId, List.of()).contains(reference)) {
+        try (Arena arena = Arena.ofConfined()) {
+          segments.openSegment(shardId, reference, arena).loadAll();
+        }
+      }
+    }
+    fetchedChains.put(shardId, newest.segments());
+  }
+}

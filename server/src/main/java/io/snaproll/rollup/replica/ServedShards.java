@@ -1,0 +1,69 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.query.ShardSet;
+import io.snaproll.rollup.Shard;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards that this node answers for, each of which has reached {@code snapshotId}. Neither the
+ * record nor its array and bit set change after publication.
+ *
+ * @param combinedTotals the totals over all shards of the lake, or null unless this node has them
+ */
+public record ServedShards(
+    @Nullable Shard[] shardsById,
+    BitSet shardIds,
+    @Nullable Shard combinedTotals,
+    long snapshotId,
+    long commitTimeMillis) {
+  static final ServedShards NONE = new ServedShards(new Shard[0], new BitSet(), null, -1, 0);
+
+  private static final int RECENT_SNAPSHOT_COUNT = 16;
+
+  /** Returns whether {@code readId} is applied, and costs little more to read than the newest. */
+  public boolean isRecent(long readId) {
+    return readId <= snapshotId && snapshotId - readId < RECENT_SNAPSHOT_COUNT;
+  }
+
+  Shard getShard(int shardId) {
+    return Objects.requireNonNull(shardsById[shardId]);
+  }
+
+  public Collection<Shard> listShards() {
+    return shardIds.stream().mapToObj(this::getShard).toList();
+  }
+
+  public ShardSet toShardSet() {
+    return new ShardSet(shardsById, combinedTotals);
+  }
+
+  /** Returns a set of {@code shards} alone, which are among these or their archived versions. */
+  public ShardSet toShardSet(List<Shard> shards) {
+    @Nullable Shard[] selected = new Shard[shardsById.length];
+    shards.forEach(shard -> selected[shard.shardId()] = shard);
+    return new ShardSet(selected, shards.size() == selected.length ? combinedTotals : null);
+  }
+
+  /** Like {@link #findShards}, but null too unless {@code readId} has been applied. */
+  public @Nullable List<Shard> findAppliedShards(BitSet ids, long readId) {
+    return readId <= snapshotId ? findShards(ids) : null;
+  }
+
+  /** Returns the shards with {@code ids}, or null unless this node serves them all. */
+  public @Nullable List<Shard> findShards(BitSet ids) {
+    Shard[] shards = new Shard[ids.cardinality()];
+    int count = 0;
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      if (!shardIds.get(id)) {
+        return null;
+      }
+      shards[count++] = getShard(id);
+    }
+    return Arrays.asList(shards);
+  }
+}

@@ -1,0 +1,193 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.common.Json;
+import io.snaproll.common.StoredFormat;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.SnapshotKeys;
+import io.snaproll.rollup.LegacyCheckpoint;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link Checkpoint}s in the lake, and what this instance has seen of them. A snapshot is
+ * <em>covered</em> if the first checkpoint at or after it can be read at it. A checkpoint that is
+ * corrupt or has lost a segment is deleted. Thread-safe; methods that throw IOException block.
+ */
+final class ShardCheckpoints {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardCheckpoints.class);
+  private static final String PREFIX = "checkpoints/";
+  private static final StoredFormat FORMAT = new StoredFormat("shard-checkpoint", 3);
+  private static final StoredFormat LEGACY_FORMAT = new StoredFormat("shard-checkpoint", 2);
+
+  /**
+   * @param legacyContent null, or the compressed {@link LegacyCheckpoint} that stands for the
+   *     segments of {@code checkpoint}
+   */
+  record Stored(Checkpoint checkpoint, byte @Nullable [] legacyContent) {}
+
+  private final Lake lake;
+
+  /** By shard, the listed snapshot ids, each with its checkpoint if that has been read. */
+  private final List<ConcurrentNavigableMap<Long, Optional<Checkpoint>>> known = new ArrayList<>();
+
+  ShardCheckpoints(Lake lake) {
+    this.lake = lake;
+    for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
+      known.add(
+          new ConcurrentSkipListMap<>(Map.of(0L, Optional.of(Checkpoint.createInitial(shardId)))));
+    }
+  }
+
+  void listAllShards() throws IOException {
+    Map<String, List<String>> keysByPrefix =
+        SnapshotKeys.list(lake.store(), PREFIX).stream()
+            .collect(Collectors.groupingBy(key -> key.substring(0, key.lastIndexOf('/') + 1)));
+    for (int shardId = 0; shardId < known.size(); shardId++) {
+      recordListing(shardId, keysByPrefix.getOrDefault(getPrefix(shardId), List.of()));
+    }
+  }
+
+  void listShard(int shardId) throws IOException {
+    recordListing(shardId, SnapshotKeys.list(lake.store(), getPrefix(shardId)));
+  }
+
+  /** Returns a live view of the snapshot ids that have a checkpoint, which include 0. */
+  NavigableSet<Long> getIds(int shardId) {
+    return known.get(shardId).navigableKeySet();
+  }
+
+  long findFloorId(int shardId, long snapshotId) {
+    return getIds(shardId).headSet(snapshotId, true).last();
+  }
+
+  /** Returns a checkpoint as it was last read or written, or null. */
+  @Nullable Checkpoint findKnown(int shardId, long snapshotId) {
+    return known.get(shardId).getOrDefault(snapshotId, Optional.empty()).orElse(null);
+  }
+
+  /** Like {@link #findKnown}, but reads a checkpoint that has not been read. */
+  @Nullable Checkpoint findOrRead(int shardId, long snapshotId) throws IOException {
+    if (findKnown(shardId, snapshotId) == null) {
+      var _ = read(shardId, snapshotId);
+    }
+    return findKnown(shardId, snapshotId);
+  }
+
+  /** A checkpoint that has not been read is taken to cover all snapshots since the previous one. */
+  boolean seemsCovered(int shardId, long snapshotId) {
+    Map.Entry<Long, Optional<Checkpoint>> ceiling = known.get(shardId).ceilingEntry(snapshotId);
+    return ceiling != null
+        && ceiling.getValue().map(Checkpoint::firstSnapshotId).orElse(0L) <= snapshotId;
+  }
+
+  /** Like {@link #seemsCovered}, but reads the checkpoint unless it is known to cover it. */
+  boolean isCovered(int shardId, long snapshotId) throws IOException {
+    for (long id : getIds(shardId).tailSet(snapshotId, true)) {
+      Checkpoint checkpoint = findKnown(shardId, id);
+      if (checkpoint != null && checkpoint.firstSnapshotId() <= snapshotId) {
+        return true;
+      }
+      Stored stored = read(shardId, id);
+      if (stored != null) {
+        return stored.checkpoint.firstSnapshotId() <= snapshotId;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns null if it is missing or corrupt. The read is durable, because deletions follow from
+   * it.
+   */
+  @Nullable Stored read(int shardId, long snapshotId) throws IOException {
+    if (snapshotId == 0) {
+      return new Stored(Checkpoint.createInitial(shardId), null);
+    }
+    byte[] object = lake.store().getDurable(getKey(shardId, snapshotId));
+    if (object == null) {
+      known.get(shardId).remove(snapshotId);
+      return null;
+    }
+    try {
+      Stored stored = decode(shardId, snapshotId, object);
+      known.get(shardId).put(snapshotId, Optional.of(stored.checkpoint));
+      return stored;
+    } catch (CorruptDataException e) {
+      deleteCorrupt(shardId, snapshotId, e);
+      return null;
+    }
+  }
+
+  void write(Checkpoint checkpoint) throws IOException {
+    lake.store()
+        .put(
+            getKey(checkpoint.shardId(), checkpoint.snapshotId()), Json.encode(FORMAT, checkpoint));
+    known.get(checkpoint.shardId()).put(checkpoint.snapshotId(), Optional.of(checkpoint));
+  }
+
+  /** Deletes the checkpoints that have been read and still have a lost segment. */
+  void deleteWithSegment(int shardId, String segmentKey, CorruptDataException cause)
+      throws IOException {
+    for (long id : getIds(shardId)) {
+      Checkpoint checkpoint = findKnown(shardId, id);
+      Stored stored =
+          checkpoint != null && checkpoint.hasSegment(segmentKey) ? read(shardId, id) : null;
+      if (stored != null && stored.checkpoint.hasSegment(segmentKey)) {
+        deleteCorrupt(shardId, id, cause);
+      }
+    }
+  }
+
+  void deleteCorrupt(int shardId, long snapshotId, CorruptDataException cause) throws IOException {
+    String key = getKey(shardId, snapshotId);
+    LOG.atWarn()
+        .addKeyValue("key", key)
+        .addKeyValue("error", cause.getMessage())
+        .log("Deleting a corrupt shard checkpoint");
+    lake.store().delete(key);
+    known.get(shardId).remove(snapshotId);
+  }
+
+  static String getKey(int shardId, long snapshotId) {
+    return getPrefix(shardId) + SnapshotKeys.format(snapshotId);
+  }
+
+  private static Stored decode(int shardId, long snapshotId, byte[] object)
+      throws CorruptDataException {
+    String key = getKey(shardId, snapshotId);
+    if (StoredFormat.detect(FORMAT.name(), key, object).equals(LEGACY_FORMAT)) {
+      return new Stored(
+          new Checkpoint(shardId, snapshotId, snapshotId, 0, List.of()),
+          LEGACY_FORMAT.unwrap(key, object));
+    }
+    Checkpoint checkpoint = Json.decode(FORMAT, key, object, Checkpoint.class);
+    if (checkpoint.shardId() != shardId || checkpoint.snapshotId() != snapshotId) {
+      throw new CorruptDataException(
+          "%s is of shard_id=%d at snapshot=%d"
+              .formatted(key, checkpoint.shardId(), checkpoint.snapshotId()));
+    }
+    return new Stored(checkpoint, null);
+  }
+
+  private void recordListing(int shardId, List<String> keys) {
+    Set<Long> ids = keys.stream().map(SnapshotKeys::parse).collect(Collectors.toSet());
+    ids.forEach(id -> known.get(shardId).putIfAbsent(id, Optional.empty()));
+    getIds(shardId).removeIf(id -> id != 0 && !ids.contains(id));
+  }
+
+  private static String getPrefix(int shardId) {
+    return PREFIX + shardId + "/";
+  }
+}

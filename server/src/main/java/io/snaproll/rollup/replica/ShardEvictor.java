@@ -1,0 +1,224 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.lake.Hold;
+import io.snaproll.lake.Retention;
+import io.snaproll.rollup.CombinedTotals;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardEviction;
+import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.MemoryAccount;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds the heap of a replay's shards. It releases their expired snapshots, but none after the
+ * last checkpoint, from which the next is written. When the {@link RollupMemory} runs short, it
+ * checkpoints the largest shards and evicts what the checkpoints hold. The replay's executor owns
+ * it.
+ */
+final class ShardEvictor {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardEvictor.class);
+  private static final long RELEASE_INTERVAL_MILLIS = 500;
+  private static final long MEASUREMENT_INTERVAL_MILLIS = 5_000;
+  private static final long RETRY_DELAY_MILLIS = 1_000;
+
+  /** A complete local copy of a checkpoint, or a failure if {@code snapshotId} is negative. */
+  private record Prepared(int shardIndex, long snapshotId, List<Segment> segments) {}
+
+  private final Environment environment;
+  private final Supplier<Retention> retentions;
+  private final CheckpointCatalog catalog;
+  private final RollupMemory memory;
+  private final List<Shard> shards;
+  private final Runnable wakeReplay;
+  private final MemoryAccount.Reservation reservation;
+  private final Queue<Prepared> preparedQueue = new ConcurrentLinkedQueue<>();
+
+  // By index in shards.
+  private final long[] sizesBytes;
+  private final long[] evictedIds;
+  private final BitSet preparing = new BitSet();
+
+  private long unmeasuredBytes;
+  private long nextMeasurementMillis = Long.MIN_VALUE;
+  private long nextReleaseTurn = Long.MIN_VALUE;
+  private boolean full;
+
+  ShardEvictor(ShardReplay.Context context, List<Shard> shards, Runnable wakeReplay) {
+    environment = context.cluster().environment();
+    retentions = () -> context.cluster().state().getRetention();
+    catalog = context.catalog();
+    memory = context.memory();
+    this.shards = shards;
+    this.wakeReplay = wakeReplay;
+    reservation = memory.openReservation();
+    sizesBytes = new long[shards.size()];
+    evictedIds = new long[shards.size()];
+    memory.addShards(shards.size());
+  }
+
+  /** Returns whether the replay has to wait for an eviction before it starts another snapshot. */
+  boolean isFull() {
+    return full;
+  }
+
+  void recordChanges(long byteCount) {
+    unmeasuredBytes += byteCount;
+  }
+
+  /** Called between snapshots. */
+  void freeMemory(@Nullable Shard combinedTotals) {
+    releaseDueShards(combinedTotals);
+    boolean changed = false;
+    for (Prepared prepared = preparedQueue.poll();
+        prepared != null;
+        prepared = preparedQueue.poll()) {
+      evictShard(prepared);
+      changed = true;
+    }
+    long nowMillis = environment.monotonicMillis();
+    if (changed
+        || unmeasuredBytes > memory.getMeasurementIntervalBytes()
+        || nowMillis >= nextMeasurementMillis) {
+      unmeasuredBytes = 0;
+      nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
+      measureShards(combinedTotals);
+      startEvictions();
+      boolean wasFull = full;
+      full = !preparing.isEmpty() && memory.isFull();
+      if (wasFull && !full) {
+        wakeReplay.run();
+      }
+    }
+  }
+
+  void close() {
+    reservation.close();
+    memory.addShards(-shards.size());
+  }
+
+  /** Releases each shard once in an interval, in turn, so that no snapshot waits for them all. */
+  private void releaseDueShards(@Nullable Shard combinedTotals) {
+    long turnCount = shards.size() + 1L;
+    long dueTurn =
+        Math.floorDiv(environment.monotonicMillis() * turnCount, RELEASE_INTERVAL_MILLIS);
+    nextReleaseTurn = Math.max(nextReleaseTurn, dueTurn - turnCount + 1);
+    for (; nextReleaseTurn <= dueTurn; nextReleaseTurn++) {
+      int index = (int) Math.floorMod(nextReleaseTurn, turnCount);
+      Retention retention = retentions.get();
+      if (index < shards.size()) {
+        Shard shard = shards.get(index);
+        long checkpointId =
+            catalog.getCheckpoints().findFloorId(shard.shardId(), shard.snapshotId());
+        shard.release(
+            Math.min(retention.oldestSnapshotId(), checkpointId), listKeptIds(shard, retention));
+      } else if (combinedTotals != null) {
+        combinedTotals.release(retention.oldestSnapshotId(), listHeldIds(retention, _ -> false));
+      }
+    }
+  }
+
+  /** A pin stays in memory; a tag, which may last for years, only until it is covered. */
+  private long[] listKeptIds(Shard shard, Retention retention) {
+    return listHeldIds(
+        retention, id -> !catalog.getCheckpoints().seemsCovered(shard.shardId(), id));
+  }
+
+  private static long[] listHeldIds(Retention retention, LongPredicate needsTag) {
+    LongStream pinnedIds = retention.pins().stream().mapToLong(Hold::snapshotId);
+    LongStream taggedIds = retention.tags().stream().mapToLong(Hold::snapshotId).filter(needsTag);
+    return LongStream.concat(pinnedIds, taggedIds).toArray();
+  }
+
+  private void measureShards(@Nullable Shard combinedTotals) {
+    long combinedBytes = 0;
+    if (combinedTotals != null) {
+      CombinedTotals.limitSize(combinedTotals, memory.getCombinedTotalsBytes());
+      combinedBytes = combinedTotals.estimateSizeBytes();
+    }
+    Arrays.setAll(sizesBytes, index -> shards.get(index).estimateSizeBytes());
+    reservation.setSizeBytes(combinedBytes + Arrays.stream(sizesBytes).sum());
+  }
+
+  private void startEvictions() {
+    while (preparing.cardinality() < RollupMemory.EVICTION_THREAD_COUNT && memory.needsEviction()) {
+      int index = findLargestEvictable();
+      if (index < 0) {
+        return;
+      }
+      preparing.set(index);
+      memory.getEvictionExecutor().execute(() -> prepareEviction(index));
+    }
+  }
+
+  private int findLargestEvictable() {
+    int largest = -1;
+    long largestBytes = memory.computeShardShareBytes(0);
+    for (int index = 0; index < sizesBytes.length; index++) {
+      if (sizesBytes[index] > largestBytes
+          && !preparing.get(index)
+          && shards.get(index).snapshotId() > evictedIds[index]) {
+        largest = index;
+        largestBytes = sizesBytes[index];
+      }
+    }
+    return largest;
+  }
+
+  private void evictShard(Prepared prepared) {
+    preparing.clear(prepared.shardIndex);
+    Shard shard = shards.get(prepared.shardIndex);
+    if (prepared.snapshotId >= shard.oldestSnapshotId()) {
+      evictedIds[prepared.shardIndex] = prepared.snapshotId;
+      ShardEviction.evictCells(
+          shard,
+          prepared.snapshotId,
+          prepared.segments,
+          listKeptIds(shard, retentions.get()),
+          memory.computeShardShareBytes(0));
+    }
+  }
+
+  /** Runs on the eviction executor. */
+  private void prepareEviction(int index) {
+    Shard shard = shards.get(index);
+    try {
+      catalog.getCheckpoints().listShard(shard.shardId());
+      Retention retention = retentions.get();
+      Checkpoint checkpoint =
+          catalog.getWriter().writeChanges(shard, shard.snapshotId(), retention);
+      var _ = catalog.getWriter().coverHolds(shard, retention);
+      List<Segment> segments = catalog.getSegments().openShared(checkpoint);
+      for (Segment segment : segments) {
+        segment.loadAll();
+      }
+      finishPreparation(new Prepared(index, checkpoint.snapshotId(), segments));
+    } catch (IOException | SnapshotUnavailableException e) {
+      LOG.atWarn()
+          .addKeyValue("shard_id", shard.shardId())
+          .addKeyValue("error", e)
+          .log("Cannot evict a shard from the heap");
+      environment.schedule(
+          RETRY_DELAY_MILLIS,
+          memory.getEvictionExecutor(),
+          () -> finishPreparation(new Prepared(index, -1, List.of())));
+    }
+  }
+
+  private void finishPreparation(Prepared prepared) {
+    preparedQueue.add(prepared);
+    wakeReplay.run();
+  }
+}

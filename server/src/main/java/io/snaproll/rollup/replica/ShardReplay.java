@@ -1,0 +1,238 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.merge.ChangeFeed;
+import io.snaproll.rollup.CombinedTotals;
+import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.Trigger;
+import io.snaproll.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the change feed to a fixed set of shards, one snapshot after the other, within the heap
+ * that its {@link ShardEvictor} allows. Shards that start ahead of the others skip snapshots until
+ * they are level. One single-threaded executor owns the shards until {@link #close}, except while a
+ * {@link ParallelApplier} has them.
+ */
+public final class ShardReplay {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardReplay.class);
+  private static final int MAX_PARALLEL_BATCH_SIZE = 64;
+  private static final long MAX_BATCH_BYTES = 4L << 20;
+  private static final long GAP_CHECK_INTERVAL_MILLIS = 1_000;
+
+  /** Called on the replay's executor; it may close the replay. */
+  interface Listener {
+    void onProgress(ShardReplay replay);
+
+    /** The next changes have expired, and every shard has a newer checkpoint. */
+    void onSuperseded(ShardReplay replay);
+  }
+
+  /** What all replays of a node share. */
+  public record Context(
+      Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) {}
+
+  private final Cluster cluster;
+  private final CheckpointCatalog catalog;
+  private final List<Shard> shards;
+  private final @Nullable Shard[] shardsById;
+  private final BitSet shardIds = new BitSet();
+  private final Executor executor;
+  private final @Nullable ParallelApplier parallelApplier;
+  private final List<ChunkApplier> appliers;
+  private final Listener listener;
+  private final Trigger trigger;
+  private final ShardEvictor evictor;
+  private final long maxCombinedBytes;
+  private final ChangeFeed.Subscription subscription;
+  private @Nullable Shard combinedTotals;
+  private long snapshotId;
+  private int schemaVersion;
+  private long nextGapCheckMillis = Long.MIN_VALUE;
+  private volatile boolean hasChanges;
+  private boolean applying;
+  private boolean closed;
+
+  /** Chunks of the next snapshot are staged, so no shard may be released. */
+  private boolean hasStagedChanges;
+
+  /** Without {@code parallelApplier}, {@code executor} applies and reports each snapshot. */
+  ShardReplay(
+      Context context,
+      Collection<Shard> shards,
+      Executor executor,
+      @Nullable ParallelApplier parallelApplier,
+      Listener listener) {
+    cluster = context.cluster();
+    catalog = context.catalog();
+    this.shards = List.copyOf(shards);
+    this.executor = executor;
+    this.parallelApplier = parallelApplier;
+    this.listener = listener;
+    shardsById = new Shard[cluster.lake().config().shardCount()];
+    for (Shard shard : shards) {
+      shardsById[shard.shardId()] = shard;
+      shardIds.set(shard.shardId());
+    }
+    snapshotId = shards.stream().mapToLong(Shard::snapshotId).min().orElseThrow();
+    appliers =
+        parallelApplier == null
+            ? List.of(new ChunkApplier(shardsById, snapshotId + 1))
+            : parallelApplier.createGroups(this.shards, shardsById.length, snapshotId + 1);
+    trigger = new Trigger(executor, this::advance);
+    evictor = new ShardEvictor(context, this.shards, trigger::fire);
+    maxCombinedBytes = context.memory().getCombinedTotalsBytes();
+    subscription = context.feed().subscribe(shardIds, snapshotId + 1, executor, trigger::fire);
+  }
+
+  List<Shard> getShards() {
+    return shards;
+  }
+
+  /** Returns the last snapshot that every shard has applied. */
+  long getSnapshotId() {
+    return snapshotId;
+  }
+
+  /** The first call at which all shards of the lake are level creates their combined totals. */
+  ServedShards toServedShards(long commitTimeMillis) {
+    if (combinedTotals == null
+        && shards.size() == shardsById.length
+        && shards.stream().allMatch(shard -> shard.snapshotId() == snapshotId)) {
+      combinedTotals = CombinedTotals.create(updateSchema(), shards, maxCombinedBytes);
+    }
+    return new ServedShards(shardsById, shardIds, combinedTotals, snapshotId, commitTimeMillis);
+  }
+
+  /** Schedules an attempt to advance, from any thread. */
+  void wake() {
+    trigger.fire();
+  }
+
+  /** An entry nearly always precedes its changes, whose arrival then wakes the replay. */
+  void wakeIfWaitingForLog() {
+    if (hasChanges) {
+      trigger.fire();
+    }
+  }
+
+  void close() {
+    closed = true;
+    subscription.close();
+    evictor.close();
+  }
+
+  private void advance() {
+    if (closed || applying) {
+      return;
+    }
+    List<ChangeFeed.Chunks> batch =
+        pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
+    updateSchema();
+    if (batch.isEmpty()) {
+      finishBatch(batch);
+    } else if (parallelApplier == null) {
+      appliers.getFirst().applyChunks(batch.getFirst(), combinedTotals);
+      finishBatch(batch);
+    } else {
+      applying = true;
+      parallelApplier.applyBatch(appliers, batch, () -> executor.execute(() -> finishBatch(batch)));
+    }
+  }
+
+  private Schema updateSchema() {
+    Schema schema = cluster.lake().schema();
+    if (schema.version() > schemaVersion) {
+      schemaVersion = schema.version();
+      shards.forEach(shard -> shard.updateSchema(schema));
+      if (combinedTotals != null) {
+        combinedTotals.updateSchema(schema);
+      }
+    }
+    return schema;
+  }
+
+  private List<ChangeFeed.Chunks> pollBatch(int maxSize) {
+    List<ChangeFeed.Chunks> batch = new ArrayList<>();
+    hasChanges = subscription.canPoll();
+    // The local log tells which snapshots are held, so the shards never run ahead of it.
+    long snapshotCount = cluster.state().getLatest().id() - snapshotId;
+    long byteCount = 0;
+    while (!evictor.isFull()
+        && snapshotCount > 0
+        && batch.size() < maxSize
+        && byteCount < MAX_BATCH_BYTES) {
+      ChangeFeed.Chunks chunks = subscription.poll();
+      if (chunks == null) {
+        checkGap();
+        break;
+      }
+      batch.add(chunks);
+      byteCount += chunks.countBytes();
+      if (chunks.endsSnapshot()) {
+        // Memory is freed only after a batch that ends with a snapshot.
+        snapshotCount = hasStagedChanges ? 0 : snapshotCount - 1;
+      }
+    }
+    evictor.recordChanges(byteCount);
+    return batch;
+  }
+
+  private void finishBatch(List<ChangeFeed.Chunks> batch) {
+    applying = false;
+    for (ChangeFeed.Chunks chunks : batch) {
+      hasStagedChanges = !chunks.endsSnapshot();
+      snapshotId += chunks.endsSnapshot() ? 1 : 0;
+    }
+    listener.onProgress(this);
+    if (!closed && !hasStagedChanges) {
+      evictor.freeMemory(combinedTotals);
+    }
+    if (!closed && !batch.isEmpty()) {
+      trigger.fire();
+    }
+  }
+
+  private void checkGap() {
+    if (!subscription.hasGap() || cluster.environment().monotonicMillis() < nextGapCheckMillis) {
+      return;
+    }
+    nextGapCheckMillis = Long.MAX_VALUE;
+    long gapSnapshotId = snapshotId;
+    catalog.executeIo(
+        () -> {
+          try {
+            catalog.getCheckpoints().listAllShards();
+            executor.execute(() -> resolveGap(gapSnapshotId));
+          } catch (IOException e) {
+            LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
+          }
+          executor.execute(
+              () ->
+                  nextGapCheckMillis =
+                      cluster.environment().monotonicMillis() + GAP_CHECK_INTERVAL_MILLIS);
+        });
+  }
+
+  private void resolveGap(long gapSnapshotId) {
+    if (closed || applying || snapshotId != gapSnapshotId) {
+      return;
+    }
+    if (shardIds.stream().allMatch(id -> catalog.chooseRestorePoint(id) > snapshotId)) {
+      LOG.atInfo()
+          .addKeyValue("snapshot_id", snapshotId)
+          .log("The next changes have expired; restoring checkpoints");
+      listener.onSuperseded(this);
+    } else {
+      subscription.requestRegeneration();
+    }
+  }
+}

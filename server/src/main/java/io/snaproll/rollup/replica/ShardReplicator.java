@@ -1,0 +1,214 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers.ServeProgress;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
+import io.snaproll.lake.Snapshot;
+import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.Environment;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the shards that the placement assigns to this node at the end of the log, and publishes
+ * them for readers. A new shard is published only once it has caught up, and an unassigned one is
+ * kept until its new owners serve it. A drained node keeps all of its shards, so that the clients
+ * that still reach it cost the other nodes nothing. State belongs to the apply executor.
+ */
+public final class ShardReplicator implements ShardReplay.Listener {
+  private static final long RECONCILE_INTERVAL_MILLIS = 100;
+  private static final long CAUGHT_UP_STALENESS_MILLIS = 1_000;
+  private static final long MIN_ANNOUNCE_INTERVAL_MILLIS = 10;
+
+  private final ShardReplay.Context context;
+  private final Cluster cluster;
+  private final Executor executor;
+  private final DiskReserve diskReserve;
+  private final ShardRestorer backgroundRestorer;
+
+  /** Used while the node serves nothing, so that there is no query to yield to. */
+  private final ShardRestorer foregroundRestorer;
+
+  private final SnapshotWaiters waiters;
+  private final BitSet repairShardIds = new BitSet();
+  private volatile @Nullable ShardReplay replay;
+  private volatile ServedShards served = ServedShards.NONE;
+  private boolean replayPublished;
+  private boolean restoring;
+  private boolean peersReadShardsHere;
+  private long nextAnnounceMillis = Long.MIN_VALUE;
+
+  public ShardReplicator(ShardReplay.Context context, DiskReserve diskReserve) {
+    this.diskReserve = diskReserve;
+    this.context = context;
+    cluster = context.cluster();
+    Environment environment = cluster.environment();
+    executor = environment.createExecutor("apply", 1);
+    backgroundRestorer =
+        new ShardRestorer(context, this::isCaughtUp, environment::createBackgroundExecutor);
+    foregroundRestorer = new ShardRestorer(context, this::isCaughtUp, environment::createExecutor);
+    waiters = new SnapshotWaiters();
+  }
+
+  public void start() {
+    cluster.log().addListener(this::handleLogEntry);
+    cluster.environment().repeat(RECONCILE_INTERVAL_MILLIS, executor, this::reconcile);
+  }
+
+  public ServedShards getServed() {
+    return served;
+  }
+
+  public SnapshotWaiters getWaiters() {
+    return waiters;
+  }
+
+  /** Restores a served shard again, because it lacks a held snapshot. Any thread may call. */
+  void requestRepair(int shardId) {
+    executor.execute(
+        () -> {
+          if (!restoring) {
+            repairShardIds.set(shardId);
+          }
+        });
+  }
+
+  @Override
+  public void onProgress(ShardReplay current) {
+    long snapshotId = current.getSnapshotId();
+    if (snapshotId >= served.snapshotId() + (replayPublished ? 1 : 0)) {
+      Snapshot snapshot = cluster.state().findSnapshot(snapshotId);
+      if (snapshot != null) {
+        replayPublished = true;
+        publish(current.toServedShards(snapshot.commitTimeMillis()));
+      }
+    }
+  }
+
+  @Override
+  public void onSuperseded(ShardReplay current) {
+    replaceShards(List.of());
+  }
+
+  private boolean isCaughtUp(long snapshotId) {
+    long servedId = served.snapshotId();
+    return servedId >= 0
+        ? snapshotId >= servedId
+        : cluster.log().wasNewestWithin(snapshotId, CAUGHT_UP_STALENESS_MILLIS);
+  }
+
+  private void handleLogEntry() {
+    ShardReplay current = replay;
+    if (current != null) {
+      current.wakeIfWaitingForLog();
+    }
+    wakeRestorers();
+  }
+
+  private void wake() {
+    ShardReplay current = replay;
+    if (current != null) {
+      current.wake();
+    }
+    wakeRestorers();
+  }
+
+  private void wakeRestorers() {
+    backgroundRestorer.wake();
+    foregroundRestorer.wake();
+  }
+
+  private void reconcile() {
+    Membership membership = cluster.state().getMembership();
+    peersReadShardsHere =
+        cluster.lake().config().replicaCount() < membership.listMembers(Member.Role.SERVE).size();
+    BitSet assignedIds = membership.getShardIds(cluster.self().nodeId());
+    Map<Integer, Shard> shards = getShardsById();
+    if (cluster.isMember()
+        && !cluster.isDrained()
+        && shards.keySet().removeIf(id -> !assignedIds.get(id) && isHandedOver(id, membership))) {
+      replaceShards(shards.values());
+    }
+    BitSet missingIds = membership.getShardIds(cluster.self().nodeId());
+    shards.keySet().forEach(missingIds::clear);
+    missingIds.or(repairShardIds);
+    if (!restoring && !missingIds.isEmpty()) {
+      restoring = true;
+      repairShardIds.clear();
+      ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
+      restorer.restore(missingIds, restored -> executor.execute(() -> adopt(restored)));
+    }
+    reportProgress();
+    waiters.expire(cluster.environment().monotonicMillis());
+    wake();
+  }
+
+  private boolean isHandedOver(int shardId, Membership membership) {
+    List<String> ownerIds = membership.shardOwners().get(shardId);
+    return membership.members().stream()
+        .filter(member -> ownerIds.contains(member.nodeId()))
+        .allMatch(member -> cluster.peers().getServeProgress(member).hasShard(shardId));
+  }
+
+  private void adopt(List<Shard> restored) {
+    restoring = false;
+    if (!restored.isEmpty()) {
+      Map<Integer, Shard> shards = getShardsById();
+      restored.forEach(shard -> shards.put(shard.shardId(), shard));
+      replaceShards(shards.values());
+    }
+  }
+
+  private Map<Integer, Shard> getShardsById() {
+    Map<Integer, Shard> shards = new TreeMap<>();
+    ShardReplay current = replay;
+    if (current != null) {
+      current.getShards().forEach(shard -> shards.put(shard.shardId(), shard));
+    }
+    return shards;
+  }
+
+  private void replaceShards(Collection<Shard> shards) {
+    ShardReplay previous = replay;
+    if (previous != null) {
+      previous.close();
+    }
+    replayPublished = false;
+    if (shards.isEmpty()) {
+      replay = null;
+      publish(ServedShards.NONE);
+    } else {
+      replay = new ShardReplay(context, shards, executor, null, this);
+      wake();
+    }
+  }
+
+  private void reportProgress() {
+    cluster
+        .peers()
+        .setServeProgress(
+            new ServeProgress(
+                served.shardIds().toLongArray(),
+                served.snapshotId(),
+                diskReserve.getMissingBytes()));
+  }
+
+  private void publish(ServedShards updated) {
+    served = updated;
+    reportProgress();
+    waiters.advance(updated.snapshotId());
+    long nowMillis = cluster.environment().monotonicMillis();
+    if (peersReadShardsHere && nowMillis >= nextAnnounceMillis) {
+      // An announcement is a message to every member, so this allows 1,000 a second.
+      int memberCount = cluster.state().getMembership().members().size();
+      nextAnnounceMillis = nowMillis + Math.max(MIN_ANNOUNCE_INTERVAL_MILLIS, memberCount);
+      cluster.peers().announce();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.rollup.Shard;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds shards from their checkpoints and the change log, on threads of its own so that the
+ * shards in service are not delayed. One restore runs at a time.
+ */
+final class ShardRestorer {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardRestorer.class);
+
+  private final ShardReplay.Context context;
+  private final Cluster cluster;
+  private final LongPredicate isCaughtUp;
+  private final Executor executor;
+  private final ParallelApplier parallelApplier;
+  private volatile @Nullable ShardReplay replay;
+
+  ShardRestorer(
+      ShardReplay.Context context,
+      LongPredicate isCaughtUp,
+      BiFunction<String, Integer, Executor> executorFactory) {
+    this.context = context;
+    this.isCaughtUp = isCaughtUp;
+    cluster = context.cluster();
+    executor = executorFactory.apply("restore", 1);
+    parallelApplier = new ParallelApplier(cluster.environment().processorCount(), executorFactory);
+  }
+
+  /** Hands over the caught-up shards, or none if the restore failed and should be repeated. */
+  void restore(BitSet shardIds, Consumer<List<Shard>> callback) {
+    CheckpointCatalog catalog = context.catalog();
+    catalog.executeIo(
+        () -> {
+          try {
+            catalog.getCheckpoints().listAllShards();
+            catalog.loadAll(
+                shardIds,
+                context.memory().computeShardShareBytes(shardIds.cardinality()),
+                shards -> executor.execute(() -> replay(shards, callback)));
+          } catch (IOException e) {
+            LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
+            callback.accept(List.of());
+          }
+        });
+  }
+
+  void wake() {
+    ShardReplay current = replay;
+    if (current != null) {
+      current.wake();
+    }
+  }
+
+  private void replay(List<Shard> shards, Consumer<List<Shard>> callback) {
+    if (shards.isEmpty()) {
+      callback.accept(shards);
+      return;
+    }
+    ShardReplay.Listener listener =
+        new ShardReplay.Listener() {
+          @Override
+          public void onProgress(ShardReplay current) {
+            if (isCaughtUp.test(current.getSnapshotId())) {
+              LOG.atInfo()
+                  .addKeyValue("shard_count", shards.size())
+                  .addKeyValue("snapshot_id", current.getSnapshotId())
+                  .log("Restored shards");
+              finish(current, shards);
+            }
+          }
+
+          @Override
+          public void onSuperseded(ShardReplay current) {
+            finish(current, List.of());
+          }
+
+          private void finish(ShardReplay current, List<Shard> restored) {
+            current.close();
+            replay = null;
+            callback.accept(restored);
+          }
+        };
+    replay = new ShardReplay(context, shards, executor, parallelApplier, listener);
+    wake();
+  }
+}

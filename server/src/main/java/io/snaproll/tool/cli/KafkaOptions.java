@@ -1,0 +1,84 @@
+package io.snaproll.tool.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import io.snaproll.ingest.kafka.KafkaSettings;
+import io.snaproll.ingest.parse.Utf8Input;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The options of Kafka ingest. */
+final class KafkaOptions {
+  private static final Pattern MAPPING = Pattern.compile("([\\w.-]+)=(\\w+)");
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "Kafka client properties, with at least bootstrap.servers.")
+  private @Nullable Path configFile;
+
+  @Option(
+      names = "--kafka-json",
+      paramLabel = "TOPIC=TABLE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Consumes a topic of JSON rows.")
+  private List<String> jsonMappings = new ArrayList<>();
+
+  @Option(
+      names = "--kafka-debezium",
+      paramLabel = "TOPIC=TABLE",
+      showDefaultValue = Visibility.NEVER,
+      description = "Consumes a topic of Debezium envelopes.")
+  private List<String> debeziumMappings = new ArrayList<>();
+
+  @Option(
+      names = "--kafka-dead-letter-topic",
+      paramLabel = "TOPIC",
+      description = "Takes invalid records, which otherwise stop their partition.")
+  private @Nullable String deadLetterTopic;
+
+  /** Returns null if no option is given. */
+  @Nullable KafkaSettings loadSettings() throws IOException {
+    Map<String, KafkaSettings.Source> sources = new HashMap<>();
+    jsonMappings.forEach(mapping -> addSource(sources, "--kafka-json", mapping, false));
+    debeziumMappings.forEach(mapping -> addSource(sources, "--kafka-debezium", mapping, true));
+    if (configFile == null && sources.isEmpty() && deadLetterTopic == null) {
+      return null;
+    }
+    if (configFile == null || sources.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Kafka ingest needs --kafka-config, and --kafka-json or --kafka-debezium");
+    }
+    Properties properties = new Properties();
+    try (InputStream input = Files.newInputStream(configFile)) {
+      properties.load(new InputStreamReader(Utf8Input.open(input), UTF_8));
+    }
+    return new KafkaSettings(Maps.fromProperties(properties), sources, deadLetterTopic);
+  }
+
+  private static void addSource(
+      Map<String, KafkaSettings.Source> sources, String option, String mapping, boolean debezium) {
+    Matcher matcher = MAPPING.matcher(mapping);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(option + " '" + mapping + "' is not TOPIC=TABLE");
+    }
+    if (sources.put(matcher.group(1), new KafkaSettings.Source(matcher.group(2), debezium))
+        != null) {
+      throw new IllegalArgumentException(option + " " + mapping + " repeats a topic");
+    }
+  }
+}

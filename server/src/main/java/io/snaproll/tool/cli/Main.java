@@ -1,0 +1,122 @@
+package io.snaproll.tool.cli;
+
+import io.snaproll.lake.UnsupportedFeatureLevelException;
+import io.snaproll.schema.SchemaException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.Locale;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every command but {@code bench} and {@code demo}, which have another jar. */
+@Command(
+    name = "snaproll",
+    description = "A streaming lakehouse whose rollups equal a full recompute at a named snapshot.",
+    subcommands = {
+      InitCommand.class,
+      NodeCommand.class,
+      ClusterCommand.class,
+      TokenCommand.class,
+      LoadCommand.class,
+      StatusCommand.class,
+      SchemaCommand.class,
+      DrainCommand.class,
+      VerifyCommand.class,
+      DuckDbViewCommand.class
+    },
+    footer = {
+      "  bench        Measures a cluster under a marketplace workload.",
+      "  demo         Starts a local cluster, streams events into it and verifies it.",
+      "",
+      "`snaproll COMMAND --help` lists a command's options."
+    })
+public final class Main {
+  /** The exit code of every error, so that 1 can only mean that {@code verify} found a mismatch. */
+  static final int ERROR_EXIT_CODE = 2;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      order = Integer.MAX_VALUE,
+      description = "Prints this help.")
+  boolean helpRequested;
+
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Prints the version.")
+  boolean versionRequested;
+
+  private Main() {}
+
+  public static void main(String[] args) {
+    Locale.setDefault(Locale.ROOT);
+    // Paths in generated SQL and values in a report must not depend on the terminal's locale.
+    var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    var err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+    System.exit(executeCommand(out, err, args));
+  }
+
+  /** Runs one command and returns its exit code. */
+  static int executeCommand(PrintWriter out, PrintWriter err, String... args) {
+    CommandLine commandLine = createCommandLine().setOut(out).setErr(err);
+    try {
+      return commandLine.execute(args.length == 0 ? new String[] {"--help"} : args);
+    } catch (Error e) {
+      return reportFailure(e, err);
+    }
+  }
+
+  static CommandLine createCommandLine() {
+    CommandLine commandLine =
+        new CommandLine(new Main())
+            .registerConverter(Duration.class, Durations::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+            .setExecutionExceptionHandler(
+                (failure, command, _) -> reportFailure(failure, command.getErr()));
+    commandLine
+        .getCommandSpec()
+        .version("snaproll " + Main.class.getPackage().getImplementationVersion());
+    for (CommandLine command : commandLine.getSubcommands().values()) {
+      command.getCommandSpec().usageMessage().sortOptions(false).sortSynopsis(false);
+      command.getCommandSpec().usageMessage().showDefaultValues(true).longOptionsMaxWidth(32);
+    }
+    return commandLine;
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    command
+        .getErr()
+        .printf(
+            "error: %s; see `%s --help`%n",
+            String.valueOf(failure.getMessage()).replaceFirst("^Error: ", ""),
+            command.getCommandSpec().qualifiedName());
+    return ERROR_EXIT_CODE;
+  }
+
+  /** Prints one line for bad input or a failed environment, and a stack trace for a bug. */
+  private static int reportFailure(Throwable failure, PrintWriter err) {
+    switch (failure) {
+      // The message of such an exception may be just a path.
+      case FileSystemException _ ->
+          err.printf("error: %s (%s)%n", failure.getMessage(), failure.getClass().getSimpleName());
+      case IOException _,
+          IllegalArgumentException _,
+          SchemaException _,
+          UnsupportedFeatureLevelException _ ->
+          err.println("error: " + failure.getMessage());
+      default -> failure.printStackTrace(err);
+    }
+    return ERROR_EXIT_CODE;
+  }
+}

@@ -1,0 +1,83 @@
+package io.snaproll.tool.cli;
+
+import io.snaproll.ingest.kafka.KafkaSettings;
+import io.snaproll.lake.Member.Role;
+import io.snaproll.node.process.NodeOptions;
+import io.snaproll.node.process.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Runs one node in the foreground.")
+@SuppressWarnings("NullAway.Init")
+final class NodeCommand extends BaseCommand {
+  private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  @Mixin private final LakeOption lakeOption = new LakeOption();
+
+  @Option(
+      names = "--node-id",
+      paramLabel = "ID",
+      required = true,
+      description = "Name of this node, unique in the cluster.")
+  private String nodeId;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "Local directory for data that can be rebuilt from the lake.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      required = true,
+      description = "HTTP port. Cluster traffic uses P+1, and the PostgreSQL protocol P+2.")
+  private Integer port;
+
+  @Option(
+      names = "--roles",
+      paramLabel = "ROLE",
+      split = ",",
+      defaultValue = "ingest,merge,serve",
+      description = "Stages of the data flow to run.")
+  private List<Role> roles;
+
+  @Mixin private final ListenerOptions listenerOptions = new ListenerOptions();
+  @Mixin private final KafkaOptions kafkaOptions = new KafkaOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!NODE_ID.matcher(nodeId).matches()) {
+      throw new IllegalArgumentException(
+          "--node-id '%s' must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
+              .formatted(nodeId));
+    }
+    if (roles.isEmpty()) {
+      throw new IllegalArgumentException("--roles must name ingest, merge or serve");
+    }
+    if (dataDirectory.toString().isBlank()) {
+      throw new IllegalArgumentException("--data-dir must not be empty");
+    }
+    KafkaSettings kafka = kafkaOptions.loadSettings();
+    if (kafka != null && !roles.contains(Role.INGEST)) {
+      throw new IllegalArgumentException("--kafka-config needs the ingest role in --roles");
+    }
+
+    NodeProcess.run(
+        new NodeOptions(
+            lakeOption.getUri(),
+            nodeId,
+            dataDirectory,
+            listenerOptions.loadSettings(),
+            checkRange("--port", port, 1, LocalCluster.computeMaxFirstPort(1)),
+            roles.stream().distinct().sorted().toList(),
+            kafka));
+    return 0;
+  }
+}

@@ -1,0 +1,113 @@
+package io.snaproll.tool.cli;
+
+import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.client.NodeClient.SchemaState;
+import io.snaproll.tool.client.NodeClient.SchemaState.ViewState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "schema",
+    description =
+        "Prints the schema of a running cluster, or changes it and waits for its new views.")
+final class SchemaCommand extends BaseCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int PRINTED_PERCENT_STEP = 10;
+
+  @Mixin private final UrlOption urlOption = new UrlOption();
+
+  @Option(
+      names = "--apply",
+      paramLabel = "FILE",
+      description = "Statements to apply as one change.")
+  private @Nullable Path changeFile;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeClient client = urlOption.createClient();
+    if (changeFile == null) {
+      printSchema(client.fetchSchema());
+      return 0;
+    }
+    String ddl = LakeSettings.readSchemaFile("--apply", changeFile);
+    int baseVersion = client.fetchSchema().version();
+    SchemaState changed = client.changeSchema(baseVersion, ddl);
+    changed.warnings().forEach(warning -> getErr().println("warning: " + warning));
+    int version = baseVersion + 1;
+    getOut()
+        .printf(
+            "schema version %d is in effect from snapshot %d%n",
+            version, changed.changes().get(version).snapshotId());
+    printGrants("", changed);
+    for (ViewState view : changed.views()) {
+      if (view.schemaVersion() == version) {
+        waitForBackfill(client, view);
+      }
+    }
+    return 0;
+  }
+
+  private void printSchema(SchemaState schema) {
+    for (SchemaState.Change change : schema.changes()) {
+      getOut()
+          .printf(
+              "-- version %d, from snapshot %d%n%s%n%n",
+              change.version(), change.snapshotId(), change.ddl().strip());
+    }
+    schema.views().forEach(view -> getOut().println("-- " + describeView(view)));
+    printGrants("-- ", schema);
+  }
+
+  private void printGrants(String prefix, SchemaState schema) {
+    // A node of release 1 omits the field.
+    if (schema.sellerViews() != null) {
+      getOut().println(prefix + "views granted to sellers: " + schema.sellerViews());
+    }
+  }
+
+  private void waitForBackfill(NodeClient client, ViewState created)
+      throws IOException, InterruptedException {
+    int nextPrintedPercent = 0;
+    ViewState view = created;
+    while (view.firstSnapshotId() == null) {
+      if (view.failure() != null) {
+        throw new IOException(describeView(view));
+      }
+      if (view.backfillPercent() >= nextPrintedPercent) {
+        getOut().println(describeView(view));
+        nextPrintedPercent = view.backfillPercent() + PRINTED_PERCENT_STEP;
+      }
+      Thread.sleep(POLL_INTERVAL);
+      SchemaState schema = client.fetchSchema();
+      // Behind a load balancer, the next node may not have the change yet.
+      if (schema.version() >= created.schemaVersion()) {
+        view =
+            schema.views().stream()
+                .filter(
+                    other ->
+                        other.name().equals(created.name())
+                            && other.schemaVersion() == created.schemaVersion())
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        new IOException(
+                            "view " + created.name() + " was dropped during its backfill"));
+      }
+    }
+    getOut().println(describeView(view));
+  }
+
+  private static String describeView(ViewState view) {
+    if (view.failure() != null) {
+      return "view %s failed and was dropped: %s".formatted(view.name(), view.failure());
+    }
+    return view.firstSnapshotId() == null
+        ? "view %s is being backfilled: %d%%".formatted(view.name(), view.backfillPercent())
+        : "view %s is ready from snapshot %d".formatted(view.name(), view.firstSnapshotId());
+  }
+}

@@ -1,0 +1,152 @@
+package io.snaproll.tool.load;
+
+import io.snaproll.tool.client.NodeClient;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends chunks with several requests in flight. Each names the position before it, so the lake
+ * commits them in order and at most once, however they are delayed or repeated. After a failure the
+ * load's cursor tells which of them are committed. One thread uses it.
+ */
+final class ChunkSender {
+  private static final int MAX_IN_FLIGHT_COUNT = 3;
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final Pattern ROW_ERROR = Pattern.compile("line (\\d+): (.*)");
+
+  /** The reply to {@code GET /v1/loads/ID}. */
+  private record Cursor(@Nullable String position) {}
+
+  private final class Request {
+    final Chunk chunk;
+    final String position;
+    final Map<String, String> headers = new HashMap<>();
+    CompletableFuture<HttpResponse<String>> response;
+
+    Request(Chunk chunk, @Nullable String previousPosition, String position) {
+      this.chunk = chunk;
+      this.position = position;
+      headers.put("Content-Type", chunk.contentType());
+      headers.put("Load-Id", loadId);
+      headers.put("Load-Position", position);
+      if (previousPosition != null) {
+        headers.put("Load-Previous-Position", previousPosition);
+      }
+      response = client.startPost(path, headers, chunk.body());
+    }
+  }
+
+  private final NodeClient client;
+  private final String path;
+  private final String loadId;
+  private final Consumer<Chunk> commitListener;
+  private final Deque<Request> requests = new ArrayDeque<>();
+  private @Nullable String sentPosition;
+
+  ChunkSender(NodeClient client, String path, String loadId, Consumer<Chunk> commitListener)
+      throws IOException, InterruptedException {
+    this.client = client;
+    this.loadId = loadId;
+    this.commitListener = commitListener;
+    this.path = path;
+    sentPosition = fetchPosition();
+  }
+
+  /** Returns the position that the next chunk follows; at first, that of an earlier run. */
+  @Nullable String getSentPosition() {
+    return sentPosition;
+  }
+
+  void send(Chunk chunk, String position) throws IOException, InterruptedException {
+    if (requests.size() == MAX_IN_FLIGHT_COUNT) {
+      awaitFirst();
+    }
+    requests.add(new Request(chunk, sentPosition, position));
+    sentPosition = position;
+  }
+
+  void awaitAll() throws IOException, InterruptedException {
+    while (!requests.isEmpty()) {
+      awaitFirst();
+    }
+  }
+
+  private void awaitFirst() throws IOException, InterruptedException {
+    Request first = requests.getFirst();
+    long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+    while (first.equals(requests.peekFirst())) {
+      String failure = awaitResponse(first);
+      if (failure == null) {
+        commitListener.accept(requests.remove().chunk);
+      } else if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(failure);
+      } else {
+        Thread.sleep(RETRY_INTERVAL);
+        resendUncommitted();
+      }
+    }
+  }
+
+  /** Returns null after a commit, or a failure that another attempt may overcome. */
+  private @Nullable String awaitResponse(Request request) throws IOException, InterruptedException {
+    HttpResponse<String> response;
+    try {
+      response = request.response.get();
+    } catch (ExecutionException e) {
+      return "POST %s%s failed: %s"
+          .formatted(client, path, NodeClient.describeFailure(e.getCause()));
+    }
+    int status = response.statusCode();
+    if (status == 200) {
+      return null;
+    }
+    String detail = NodeClient.describeError(response);
+    Matcher rowError = ROW_ERROR.matcher(detail);
+    if (status == 400 && rowError.matches()) {
+      String location = request.chunk.locator().apply(Long.parseLong(rowError.group(1)));
+      throw new IOException(location + ": " + rowError.group(2));
+    }
+    String failure = "POST %s%s returned %d: %s".formatted(client, path, status, detail);
+    if (status == 409) {
+      return failure + "; another process is loading the same files";
+    }
+    if (status == 429 || status >= 500) {
+      return failure;
+    }
+    throw new IOException(failure);
+  }
+
+  private void resendUncommitted() throws InterruptedException {
+    String position;
+    try {
+      position = fetchPosition();
+    } catch (IOException _) {
+      // The request's own failure is reported at the timeout.
+      return;
+    }
+    while (requests.stream().anyMatch(request -> request.position.equals(position))) {
+      commitListener.accept(requests.remove().chunk);
+    }
+    for (Request request : requests) {
+      if (request.response.isDone()) {
+        request.response = client.startPost(path, request.headers, request.chunk.body());
+      }
+    }
+  }
+
+  private @Nullable String fetchPosition() throws IOException, InterruptedException {
+    return client.callJson("GET", "/v1/loads/" + loadId, Map.of(), Cursor.class).position();
+  }
+}

@@ -1,0 +1,174 @@
+package io.snaproll.tool.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.snaproll.common.ByteWriter;
+import io.snaproll.common.Json;
+import io.snaproll.ingest.parse.CsvHeader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Splits UTF-8 text between rows, and repeats a CSV header in each chunk. It parses no value: the
+ * node does, so a file and a request accept the same input.
+ */
+final class TextChunkReader implements ChunkReader {
+  private final Path file;
+  private final PushbackInputStream text;
+  private final @Nullable CsvHeader header;
+  private final LongSupplier storedBytes;
+  private final byte[] buffer = new byte[Chunk.MAX_BYTES];
+  private final PartitionValues partition;
+  private final IntArrayList rowEndOffsets = new IntArrayList();
+  private boolean started;
+  private int size;
+  private long lineNumber;
+
+  TextChunkReader(
+      Path file,
+      InputStream utf8,
+      boolean json,
+      PartitionValues partition,
+      LongSupplier storedBytes)
+      throws IOException {
+    this.file = file;
+    this.storedBytes = storedBytes;
+    text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET);
+    header = json ? null : CsvHeader.read(text);
+    this.partition = header == null ? partition : partition.excludeColumns(header.listNames());
+    lineNumber = header == null ? 1 : header.lineNumber() + 1;
+  }
+
+  @Override
+  public @Nullable Chunk readChunk() throws IOException {
+    size += text.readNBytes(buffer, size, buffer.length - size);
+    // A header without rows is sent too, in case it is a row without a header.
+    if (size == 0 && started) {
+      return null;
+    }
+    started = true;
+    long firstLineNumber = lineNumber;
+    rowEndOffsets.clear();
+    int end = skipRows();
+    rowEndOffsets.add(end);
+    long lineCount = lineNumber - firstLineNumber;
+    byte[] rows = formatRows();
+    size -= end;
+    System.arraycopy(buffer, end, buffer, 0, size);
+    long fileOffset = Math.max(0, storedBytes.getAsLong() - size);
+    if (header == null) {
+      return new Chunk(
+          rows,
+          Chunk.JSON_LINES,
+          line -> formatLine(firstLineNumber + line - 1),
+          lineCount,
+          fileOffset);
+    }
+    long headerLineNumber = header.lineNumber();
+    return new Chunk(
+        rows,
+        Chunk.CSV,
+        line -> formatLine(line == 1 ? headerLineNumber : firstLineNumber + line - 2),
+        lineCount + 1,
+        fileOffset);
+  }
+
+  private byte[] formatRows() {
+    ByteWriter body = new ByteWriter(size + CsvHeader.MAX_END_OFFSET);
+    if (header != null) {
+      partition.writeCsvNames(header.delimiter(), body);
+      body.writeRaw(header.line(), 0, header.line().length);
+    }
+    int start = 0;
+    for (int end : rowEndOffsets) {
+      if (!partition.values().isEmpty()) {
+        start = writePartitionValues(start, end, body);
+      }
+      body.writeRaw(buffer, start, end - start);
+      start = end;
+    }
+    return body.toByteArray();
+  }
+
+  /** Returns the offset of the rest of the row. A blank or invalid row is left to the node. */
+  private int writePartitionValues(int start, int end, ByteWriter body) {
+    String row = new String(buffer, start, end - start, ISO_8859_1);
+    if (header != null) {
+      if (!row.replace(header.delimiter(), ' ').isBlank()) {
+        partition.writeCsvValues(header.delimiter(), body);
+      }
+      return start;
+    }
+    Collection<String> names;
+    try {
+      names = Json.MAPPER.readTree(buffer, start, end - start).propertyNames();
+    } catch (JacksonException _) {
+      return start;
+    }
+    if (names.isEmpty()) {
+      return start;
+    }
+    body.writeByte('{');
+    partition.excludeColumns(names).writeJsonFields(body);
+    return start + row.indexOf('{') + 1;
+  }
+
+  /** Returns the end of the chunk's last row, and advances the line number to the next row. */
+  private int skipRows() {
+    int end = 0;
+    int rowCount = 0;
+    int lineCount = 0;
+    boolean quoted = false;
+    int closingQuoteIndex = -1;
+    // The last byte is left for the next chunk, since a line feed may follow a carriage return.
+    for (int i = 0; i < size - 1 && rowCount < Chunk.MAX_ROW_COUNT; i++) {
+      byte character = buffer[i];
+      if (character <= '\r') {
+        if (Chunk.endsLine(buffer, i)) {
+          lineCount++;
+          if (!quoted) {
+            end = i + 1;
+            rowEndOffsets.add(end);
+            rowCount++;
+            lineNumber += lineCount;
+            lineCount = 0;
+          }
+        }
+      } else if (header != null && character == '"') {
+        if (quoted) {
+          quoted = false;
+          closingQuoteIndex = i;
+        } else {
+          // A quote within an unquoted field is text.
+          quoted = i == end || i == closingQuoteIndex + 1 || buffer[i - 1] == header.delimiter();
+        }
+      }
+    }
+    if (size < buffer.length && rowCount < Chunk.MAX_ROW_COUNT) {
+      lineNumber += size == 0 ? 0 : lineCount + 1;
+      return size;
+    }
+    if (end == 0) {
+      throw new IllegalArgumentException(
+          "line %d: the row is longer than %d bytes; a closing quote or a line break is missing"
+              .formatted(lineNumber, buffer.length));
+    }
+    return end;
+  }
+
+  private String formatLine(long number) {
+    return file + ": line " + number;
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+}

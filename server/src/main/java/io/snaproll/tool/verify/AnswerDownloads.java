@@ -1,0 +1,110 @@
+package io.snaproll.tool.verify;
+
+import com.google.common.base.Throwables;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
+import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.client.NodeClient.UnprocessableException;
+import io.snaproll.tool.verify.AnswerParts.Exporter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+
+/**
+ * Downloads the cluster's answers. Those that a node can send in one response are prefetched, one
+ * at a time, while the recompute runs; the others are downloaded in {@link AnswerParts} after it.
+ * No file is written after {@link #close}.
+ */
+final class AnswerDownloads implements AutoCloseable {
+  /** Fits a node with a 200 MiB heap, which a part of 1,000,000 groups does not. */
+  static final long MAX_PART_GROUP_COUNT = 250_000;
+
+  /** A view summed to {@code dimensions}. {@code prefetch} gives whether it wrote {@code file}. */
+  record Answer(
+      View view, List<Column> dimensions, Exporter exporter, Path file, Future<Boolean> prefetch) {
+    /** {@code database} must have the view's recomputed groups. */
+    Path awaitFile(DuckDb database) throws IOException, InterruptedException {
+      try {
+        return prefetch.get()
+            ? file
+            : new AnswerParts(database, view, dimensions, MAX_PART_GROUP_COUNT, exporter, file)
+                .downloadAnswer();
+      } catch (ExecutionException e) {
+        Throwables.throwIfInstanceOf(Objects.requireNonNull(e.getCause()), IOException.class);
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  private final ExecutorService executor = Executors.newSingleThreadExecutor();
+  private final List<Answer> answers = new ArrayList<>();
+
+  AnswerDownloads(
+      NodeClient client,
+      List<View> views,
+      Predicate<View> isPrefetched,
+      long snapshotId,
+      Path directory) {
+    for (View view : views) {
+      for (List<Column> dimensions : listGroupings(view)) {
+        Path file = directory.resolve("answer-" + answers.size() + ".csv");
+        List<String> names = dimensions.stream().map(Column::name).toList();
+        Exporter exporter =
+            (filters, target) ->
+                client.downloadRollup(view.name(), names, snapshotId, filters, target);
+        Future<Boolean> prefetch =
+            isPrefetched.test(view)
+                ? executor.submit(() -> tryExport(exporter, file))
+                : CompletableFuture.completedFuture(false);
+        answers.add(new Answer(view, dimensions, exporter, file, prefetch));
+      }
+    }
+  }
+
+  private static boolean tryExport(Exporter exporter, Path file)
+      throws IOException, InterruptedException {
+    try {
+      exporter.exportGroups("", file);
+      return true;
+    } catch (UnprocessableException e) {
+      return false;
+    }
+  }
+
+  /** A cluster keeps the totals over the shard column apart from the groups, so both are read. */
+  private static List<List<Column>> listGroupings(View view) {
+    if (view.shardDimensionIndex() == view.unitDimensionIndex()) {
+      return List.of(view.dimensions());
+    }
+    List<Column> totalDimensions = new ArrayList<>(view.dimensions());
+    totalDimensions.remove(view.shardDimensionIndex());
+    return List.of(view.dimensions(), totalDimensions);
+  }
+
+  List<View> listViews(Table table) {
+    return answers.stream()
+        .map(Answer::view)
+        .filter(view -> view.table().id() == table.id())
+        .distinct()
+        .toList();
+  }
+
+  List<Answer> listAnswers(View view) {
+    return answers.stream().filter(answer -> answer.view.id() == view.id()).toList();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    executor.close();
+  }
+}

@@ -1,0 +1,117 @@
+package io.snaproll.tool.verify;
+
+import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.EventFile;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Manifest;
+import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
+import io.snaproll.lake.PackIndex.Segment;
+import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
+import io.snaproll.store.ConcurrentRequests;
+import io.snaproll.tool.verify.TableSql.Source;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the event files of one snapshot, past or present, for {@link TableSql}. Immutable. */
+public final class SnapshotSql {
+  private static final int MAX_CONCURRENT_READ_COUNT = 16;
+
+  private final Lake lake;
+  private final Manifest manifest;
+  private final long snapshotId;
+  private final List<Segment> segments = new ArrayList<>();
+
+  private SnapshotSql(Lake lake, Manifest manifest, long snapshotId) throws IOException {
+    this.lake = lake;
+    this.manifest = manifest;
+    this.snapshotId = snapshotId;
+    try (var reads = new ConcurrentRequests<PackIndex>(MAX_CONCURRENT_READ_COUNT)) {
+      for (Pack pack : PackIndex.listRecursively(lake.store(), manifest.packs(), snapshotId)) {
+        if (pack.level() <= Pack.MAX_FILE_LEVEL) {
+          reads.submit(() -> PackIndex.read(lake.store(), pack));
+        }
+      }
+      reads.awaitResults().forEach(index -> segments.addAll(index.segments()));
+    }
+  }
+
+  /** Loads snapshot {@code requestedId}, or the newest one if it is null. */
+  public static SnapshotSql load(Lake lake, @Nullable Long requestedId) throws IOException {
+    Manifest manifest = new CommitLog(lake).loadLatestState().toManifest();
+    long snapshotId = requestedId == null ? manifest.snapshotId() : requestedId;
+    if (snapshotId > manifest.snapshotId()) {
+      throw new IllegalArgumentException(
+          "snapshot %d does not exist in %s; the newest is %d"
+              .formatted(snapshotId, lake.store().locate(""), manifest.snapshotId()));
+    }
+    return new SnapshotSql(lake, manifest, snapshotId);
+  }
+
+  /** Returns the schema at the snapshot. */
+  public Schema getSchema() {
+    return lake.catalog().getVersions().findSchema(snapshotId);
+  }
+
+  /** Returns the views that a cluster answers for at the snapshot. */
+  List<View> listReadableViews() {
+    return lake.catalog().getVersions().listReadableViews(snapshotId);
+  }
+
+  /** Returns one statement that defines a view with the table's name, columns and live rows. */
+  public String formatCreateView(Table table) {
+    return selectTable(table, lake.store()::locate).formatCreateView();
+  }
+
+  /** Returns the rows of the table's event files, an upper bound of the groups of its views. */
+  long countStoredRows(Table table) {
+    return selectTable(table, key -> key).sources().stream().mapToLong(Source::rowCount).sum();
+  }
+
+  /** {@code locator} turns the key of a file into the path that DuckDB reads. */
+  TableSql selectTable(Table table, UnaryOperator<String> locator) {
+    List<Source> sources = new ArrayList<>();
+    for (Segment segment : segments) {
+      for (PackIndex.Slice slice : segment.slices()) {
+        if (slice.file().tableId() == table.id() && segment.firstSnapshotId() <= snapshotId) {
+          long lastId = Math.min(segment.lastSnapshotId(), snapshotId);
+          sources.add(
+              new Source(
+                  locator.apply(slice.file().key()),
+                  true,
+                  slice.file().rowCount(),
+                  slice.file().columnCount(),
+                  segment.firstSnapshotId(),
+                  lastId,
+                  List.of()));
+        }
+      }
+    }
+    long commit = snapshotId;
+    for (Snapshot snapshot : manifest.listUnpackedSnapshots()) {
+      for (CommittedFile committed : snapshot.files()) {
+        EventFile file = committed.file();
+        if (file.tableId() == table.id() && snapshot.id() <= snapshotId) {
+          commit++;
+          sources.add(
+              new Source(
+                  locator.apply(file.key()),
+                  false,
+                  file.rowCount(),
+                  file.columnCount(),
+                  commit,
+                  commit,
+                  committed.rejectedRequestIndexes()));
+        }
+      }
+    }
+    return new TableSql(table, sources);
+  }
+}

@@ -1,0 +1,29 @@
+package io.snaproll.tool.verify;
+
+import java.util.Collection;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Quoting for DuckDB's dialect. */
+public final class Sql {
+  private Sql() {}
+
+  public static String quoteName(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  public static String quoteText(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** Quotes a path for a table function, which would expand it as a glob pattern. */
+  public static String quotePath(String path) {
+    String pattern = path.replaceAll("[*?\\[]", "[$0]");
+    // In a pattern DuckDB takes a backslash for a directory separator, and cannot escape it.
+    return quoteText(pattern.equals(path) ? path : pattern.replace('\\', '?'));
+  }
+
+  static <T> String joinList(Collection<T> items, Function<T, String> format) {
+    return items.stream().map(format).collect(Collectors.joining(", "));
+  }
+}

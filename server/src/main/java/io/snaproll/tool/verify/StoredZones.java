@@ -1,0 +1,105 @@
+package io.snaproll.tool.verify;
+
+import io.snaproll.schema.ZoneDefinition;
+import io.snaproll.schema.ZoneOffsets;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Makes {@code AT TIME ZONE} in DuckDB follow the rules that the lake stores. They define the
+ * views, and DuckDB's own time zone data differs from them whenever a government has changed a zone
+ * between the two releases.
+ */
+final class StoredZones {
+  /** Planning time grows with the binary search, so later instants scan a list instead. */
+  private static final long SEARCHED_CYCLE_MICROS = ZoneOffsets.CYCLE_MICROS / 8;
+
+  private StoredZones() {}
+
+  /** Shadows DuckDB's {@code timezone} function, which implements {@code AT TIME ZONE}. */
+  static void install(DuckDb database, Map<String, ZoneDefinition> zones) throws IOException {
+    if (zones.isEmpty()) {
+      return;
+    }
+    StringBuilder offset = new StringBuilder("CASE zone_name");
+    new TreeMap<>(zones)
+        .forEach(
+            (name, zone) ->
+                offset.append(
+                    " WHEN %s THEN %s".formatted(Sql.quoteText(name), formatOffset(zone))));
+    database.execute(
+        "CREATE MACRO timezone(zone_name, instant) AS make_timestamp(epoch_us(instant) + %s END)"
+            .formatted(offset));
+  }
+
+  /** Describes each installed zone whose offset differs from DuckDB's within ten years of now. */
+  static List<String> listDisagreements(DuckDb database, Map<String, ZoneDefinition> zones)
+      throws IOException {
+    List<String> descriptions = new ArrayList<>();
+    for (String name : new TreeMap<>(zones).keySet()) {
+      descriptions.addAll(
+          database.queryStrings(
+              """
+              SELECT 'this JDK and DuckDB have different rules for time zone ' || %1$s || ' from '
+                     || CAST(min(range) AS DATE) || '; the lake keeps those of the JDK forever'
+              FROM range(now() - INTERVAL 10 YEAR, now() + INTERVAL 10 YEAR, INTERVAL 1 DAY)
+              WHERE timezone(%1$s, range) <> system.main.timezone(%1$s, range)
+              HAVING count(*) > 0
+              """
+                  .formatted(Sql.quoteText(name))));
+    }
+    return descriptions;
+  }
+
+  private static String formatOffset(ZoneDefinition zone) {
+    ZoneOffsets offsets = new ZoneOffsets(zone);
+    String micros = "epoch_us(instant)";
+    long cycleStart = offsets.getCycleStartMicros();
+    if (cycleStart == Long.MAX_VALUE) {
+      return formatSearch(offsets, micros, 0, offsets.getPeriodCount());
+    }
+    long searchEnd = cycleStart + SEARCHED_CYCLE_MICROS;
+    int searchedCount =
+        (int)
+            IntStream.range(0, offsets.getPeriodCount())
+                .filter(index -> offsets.getStartMicros(index) < searchEnd)
+                .count();
+    String folded =
+        "(%1$d + (%2$s - %1$d) %% %3$d)".formatted(cycleStart, micros, ZoneOffsets.CYCLE_MICROS);
+    return "CASE WHEN %s < %d THEN %s ELSE %s[len(list_filter(%s, lambda _start: _start <= %s))] END"
+        .formatted(
+            micros,
+            searchEnd,
+            formatSearch(offsets, micros, 0, searchedCount),
+            formatList(offsets, offsets::getOffsetMicros),
+            formatList(offsets, offsets::getStartMicros),
+            folded);
+  }
+
+  /** Returns one value for each period as a single constant, which is cheap to plan. */
+  private static String formatList(ZoneOffsets offsets, IntToLongFunction valueByIndex) {
+    long[] values = IntStream.range(0, offsets.getPeriodCount()).mapToLong(valueByIndex).toArray();
+    return "CAST('" + Arrays.toString(values) + "' AS BIGINT[])";
+  }
+
+  /** Returns a binary search over the periods from {@code fromIndex} up to {@code toIndex}. */
+  private static String formatSearch(
+      ZoneOffsets offsets, String micros, int fromIndex, int toIndex) {
+    if (toIndex - fromIndex == 1) {
+      return Long.toString(offsets.getOffsetMicros(fromIndex));
+    }
+    int middle = (fromIndex + toIndex) >>> 1;
+    return "CASE WHEN %s < %d THEN %s ELSE %s END"
+        .formatted(
+            micros,
+            offsets.getStartMicros(middle),
+            formatSearch(offsets, micros, fromIndex, middle),
+            formatSearch(offsets, micros, middle, toIndex));
+  }
+}

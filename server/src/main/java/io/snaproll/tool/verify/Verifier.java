@@ -1,0 +1,158 @@
+package io.snaproll.tool.verify;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.snaproll.lake.Lake;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
+import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.verify.AnswerComparator.Comparison;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a cluster's answers with a recompute from the lake's event files at one pinned snapshot.
+ * It shares no merge or rollup code with the cluster and reads nothing derived, so a bug cannot
+ * cancel itself out. Whatever prevents a comparison is an exception, never a difference.
+ */
+public final class Verifier {
+  private static final int MAX_LISTED_DIFFERENCE_COUNT = 100;
+
+  /**
+   * Allows 128 bytes a row, so a batch stays small even if every row is superseded or a new group.
+   */
+  private static final long BATCH_ROWS_PER_MIB = 8192;
+
+  /** {@code differences} describes the first of the {@code differenceCount} differing groups. */
+  public record Report(
+      long snapshotId,
+      long eventCount,
+      long groupCount,
+      long differenceCount,
+      List<String> differences) {}
+
+  private final Lake lake;
+  private final NodeClient client;
+  private final Path temporaryRoot;
+  private final int memoryLimitMib;
+  private final PrintWriter log;
+
+  public Verifier(
+      Lake lake, NodeClient client, Path temporaryRoot, int memoryLimitMib, PrintWriter log) {
+    this.lake = lake;
+    this.client = client;
+    this.temporaryRoot = temporaryRoot;
+    this.memoryLimitMib = memoryLimitMib;
+    this.log = log;
+  }
+
+  /** Verifies snapshot {@code requestedId}, or the newest one if it is null. */
+  public Report verifySnapshot(@Nullable Long requestedId)
+      throws IOException, InterruptedException {
+    DuckDb.startLoading();
+    NodeClient.Status status = client.fetchStatus();
+    String servedLakeId = status.lakeId();
+    if (!lake.config().lakeId().equals(servedLakeId)) {
+      throw new IOException(
+          "%s serves lake_id %s, but %s has lake_id %s"
+              .formatted(client, servedLakeId, lake.store().locate(""), lake.config().lakeId()));
+    }
+    Path directory = Files.createTempDirectory(temporaryRoot, "snaproll-verify-");
+    // Spilled data can take gigabytes, so it must not survive Ctrl-C.
+    Thread cleanup = new Thread(() -> deleteDirectory(directory), "verify-cleanup");
+    Runtime.getRuntime().addShutdownHook(cleanup);
+    // The pin comes first: it keeps the files that are listed afterwards from deletion.
+    try (SnapshotPin pin = new SnapshotPin(client, requestedId, log)) {
+      long snapshotId = pin.getSnapshotId();
+      SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
+      // A node that lacks a shard cannot stream an export: it first collects the other nodes' rows.
+      boolean hasEveryShard = status.countOwnShards() == lake.config().shardCount();
+      Predicate<View> isPrefetched =
+          view ->
+              hasEveryShard
+                  || snapshot.countStoredRows(view.table()) <= AnswerDownloads.MAX_PART_GROUP_COUNT;
+      try (var downloads =
+              new AnswerDownloads(
+                  client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory);
+          DuckDb database = new DuckDb()) {
+        database.limitMemory(memoryLimitMib, directory.resolve("spill"));
+        StoredZones.install(database, snapshot.getSchema().zones());
+        var files = new LocalFiles(lake.store(), directory);
+        return compareViews(database, snapshot, snapshotId, files, downloads);
+      }
+    } finally {
+      deleteDirectory(directory);
+      Runtime.getRuntime().removeShutdownHook(cleanup);
+    }
+  }
+
+  /** A view that became ready after the snapshot has no answer at it. */
+  private List<View> selectViews(SnapshotSql snapshot, long snapshotId) throws IOException {
+    List<View> views = snapshot.listReadableViews();
+    for (View view : lake.schema().views()) {
+      if (views.stream().noneMatch(readable -> readable.id() == view.id())) {
+        log.printf("%s: skipped, because it was not ready at snapshot %d%n", view, snapshotId);
+      }
+    }
+    if (views.isEmpty()) {
+      throw new IOException("no view can be compared at snapshot " + snapshotId);
+    }
+    return views;
+  }
+
+  private Report compareViews(
+      DuckDb database,
+      SnapshotSql snapshot,
+      long snapshotId,
+      LocalFiles files,
+      AnswerDownloads downloads)
+      throws IOException, InterruptedException {
+    AnswerComparator comparator = new AnswerComparator(database);
+    long eventCount = 0;
+    long groupCount = 0;
+    long differenceCount = 0;
+    List<String> differences = new ArrayList<>();
+    for (Table table : snapshot.getSchema().tables()) {
+      TableSql tableSql = snapshot.selectTable(table, files::requestFile);
+      files.downloadFiles();
+      long tableEventCount = database.countRows(tableSql.formatEventQuery());
+      eventCount += tableEventCount;
+      log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);
+      Recompute recompute =
+          new Recompute(
+              database, tableSql, memoryLimitMib * BATCH_ROWS_PER_MIB / database.getThreadCount());
+      for (View view : downloads.listViews(table)) {
+        log.printf("%s: recomputing%n", view);
+        recompute.evaluateView(view);
+        for (AnswerDownloads.Answer answer : downloads.listAnswers(view)) {
+          List<Column> dimensions = answer.dimensions();
+          List<String> names = dimensions.stream().map(Column::name).toList();
+          log.printf("%s: comparing by %s%n", view, names);
+          int maxListedCount = MAX_LISTED_DIFFERENCE_COUNT - differences.size();
+          Comparison result =
+              comparator.compareAnswer(
+                  view, dimensions, answer.awaitFile(database), maxListedCount);
+          groupCount += dimensions.equals(view.dimensions()) ? result.groupCount() : 0;
+          differenceCount += result.differenceCount();
+          differences.addAll(result.differences());
+        }
+      }
+    }
+    return new Report(snapshotId, eventCount, groupCount, differenceCount, differences);
+  }
+
+  private void deleteDirectory(Path directory) {
+    try {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException e) {
+      log.printf("warning: %s was not deleted: %s%n", directory, e);
+    }
+  }
+}

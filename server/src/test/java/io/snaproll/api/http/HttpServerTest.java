@@ -1,0 +1,291 @@
+package io.snaproll.api.http;
+
+import static io.snaproll.api.http.RawHttpClient.formatGet;
+import static io.snaproll.api.http.RawHttpClient.formatPost;
+import static io.snaproll.api.http.RawHttpClient.formatPostHead;
+import static io.snaproll.cluster.LocalCluster.TIMEOUT;
+import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.snaproll.cluster.StoreGate;
+import io.snaproll.common.Json;
+import io.snaproll.node.TestNode;
+import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.runtime.MemoryPool;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpServerTest {
+  private static final String EVENTS = "/v1/tables/sales/events";
+  private static final String ALL_GROUPS = "/v1/rollups/totals";
+
+  private static final Duration SHORT_STALL_TIMEOUT = Duration.ofMillis(700);
+  private static final Duration LONG_STALL_TIMEOUT = Duration.ofMinutes(5);
+
+  private final List<RawHttpClient> clients = new ArrayList<>();
+  private TestNode node;
+  private HttpServer server;
+  private int port;
+
+  @BeforeEach
+  void startNode(@TempDir Path directory) throws Exception {
+    node = new TestNode(directory, 60_000);
+  }
+
+  /** However a connection ends, it releases its memory. */
+  @AfterEach
+  void checkMemoryAndStop() throws Exception {
+    try {
+      for (RawHttpClient client : clients) {
+        client.close();
+      }
+      waitUntil(this::isIdle, TIMEOUT);
+    } finally {
+      node.close();
+      server.close();
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrder() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    String requests =
+        formatPost(EVENTS, node.formatRows(3, 1)) + formatGet("/unknown") + formatGet("/v1/tags");
+
+    RawHttpClient client = send(requests.repeat(5));
+
+    for (int i = 0; i < 5; i++) {
+      assertThat(client.readResponse().body()).contains("\"row_count\":3");
+      assertThat(client.readResponse().status()).isEqualTo(404);
+      assertThat(client.readResponse().body()).isEqualTo("{\"tags\":[]}");
+    }
+  }
+
+  @Test
+  void responsesWithoutABodyKeepThePipelineAligned() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    String rows = node.formatRows(3, 1);
+
+    RawHttpClient client =
+        send(
+            "HEAD %s HTTP/1.1\r\n\r\nHEAD /unknown HTTP/1.1\r\n\r\n".formatted(ALL_GROUPS)
+                + "POST %s HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+                    .formatted(EVENTS, rows.length()));
+
+    assertThat(client.readHead().contentLength()).isPositive();
+    assertThat(client.readHead().status()).isEqualTo(404);
+    assertThat(client.readHead().status()).isEqualTo(100);
+    client.send(rows);
+    assertThat(client.readResponse().body()).contains("\"row_count\":3");
+  }
+
+  @Test
+  void refusesAnExportOverHttp10WhichHasNoChunkedEncoding() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    node.waitUntilVisible(node.commitRows(1, 1));
+
+    RawHttpClient client =
+        send(
+            "GET %s HTTP/1.0\r\nConnection: keep-alive\r\n\r\n".formatted(ALL_GROUPS)
+                + "GET %s?format=csv HTTP/1.0\r\n\r\n".formatted(ALL_GROUPS));
+
+    assertThat(client.readResponse().body()).endsWith("\"rows\":[[0,\"x\",1]]}");
+    assertThat(client.read(Integer.MAX_VALUE))
+        .startsWith("HTTP/1.1 400")
+        .contains("format=csv needs HTTP/1.1");
+  }
+
+  @Test
+  void bodyOfARefusedEventRequestIsDiscardedAndItsConnectionStaysOpen() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    node.getNode().beginShutdown();
+    // With the pool exhausted, a body that was kept would get 429 and end the connection.
+    MemoryAccount.Reservation filler = node.fillPool(MemoryPool.WRITES);
+
+    RawHttpClient client = send(formatPost(EVENTS, node.formatRows(100, 1_000)));
+
+    assertThat(client.readResponse().body()).contains("shutting down");
+    filler.close();
+    client.send(formatGet("/health/live"));
+    assertThat(client.readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void stopsReadingFromAClientThatPipelinesWithoutReading() throws Exception {
+    startServer(SHORT_STALL_TIMEOUT);
+    RawHttpClient client = send("");
+    String requests = formatGet("/" + "x".repeat(1_000)).repeat(1_000);
+
+    // The writes block when the socket buffers are full, and fail at the stall timeout.
+    assertThatIOException()
+        .isThrownBy(
+            () -> {
+              for (int megabytes = 0; megabytes < 200; megabytes++) {
+                client.send(requests);
+              }
+            });
+  }
+
+  @Test
+  void closesAConnectionWhoseRequestStalls() throws Exception {
+    startServer(SHORT_STALL_TIMEOUT);
+    RawHttpClient idle = send("");
+
+    RawHttpClient stalled = send(formatPostHead(EVENTS, 1_000) + node.formatRows(1, 1));
+
+    assertThat(stalled.read(1)).isEmpty();
+    idle.send(formatGet("/health/live"));
+    assertThat(idle.readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void abortedRequestCommitsNothingAndReleasesItsMemory() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    RawHttpClient client = send(formatPostHead(EVENTS, 100_000) + node.formatRows(10, 1));
+    waitUntil(() -> !isIdle(), TIMEOUT);
+
+    client.close();
+
+    waitUntil(this::isIdle, TIMEOUT);
+    node.commitRows(1, 1);
+    assertThat(node.getNode().getCluster().state().getLatest().totalRowCount()).isEqualTo(1);
+  }
+
+  @Test
+  void requestOfADisconnectedClientHoldsItsMemoryUntilItHasCommitted() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    StoreGate gate = new StoreGate("put", "/small/");
+    node.setInterceptor(gate);
+    RawHttpClient client = send(formatPost(EVENTS, node.formatRows(10, 1)));
+    waitUntil(gate::isReached, TIMEOUT);
+
+    client.close();
+
+    assertThat(send(formatGet("/health/live")).readResponse().status()).isEqualTo(200);
+    assertThat(isIdle()).isFalse();
+    gate.open();
+    waitUntil(this::isIdle, TIMEOUT);
+    assertThat(node.getNode().getCluster().state().getLatest().totalRowCount()).isEqualTo(10);
+  }
+
+  @Test
+  void refusesARequestBodyWhileOthersFillItsPool() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    MemoryAccount.Reservation filler = node.fillPool(MemoryPool.WRITES);
+    String request = formatPost(EVENTS, node.formatRows(100, 1_000));
+    assertThat(send(request).readResponse().status()).isEqualTo(429);
+
+    filler.close();
+    assertThat(send(request).readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void refusesALargeResponseWhileOthersFillItsPool() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    commitLargeView();
+    MemoryAccount.Reservation filler = node.fillPool(MemoryPool.QUERIES);
+
+    assertThat(send(formatGet(ALL_GROUPS)).readResponse().status()).isEqualTo(429);
+    assertThat(send(formatGet(ALL_GROUPS + "?id=1")).readResponse().status()).isEqualTo(200);
+
+    filler.close();
+    waitUntil(this::isIdle, TIMEOUT);
+    assertThat(send(formatGet(ALL_GROUPS)).readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void abortsAnExportThatIsNotRead() throws Exception {
+    startServer(SHORT_STALL_TIMEOUT);
+    commitLargeView();
+    RawHttpClient idle = send("");
+    RawHttpClient export = send(formatGet(ALL_GROUPS + "?format=csv"));
+    assertThat(export.readHead().status()).isEqualTo(200);
+
+    waitUntil(this::isIdle, TIMEOUT);
+
+    idle.send(formatGet("/health/live"));
+    assertThat(idle.readResponse().status())
+        .as("status on an older idle connection")
+        .isEqualTo(200);
+    assertThat(export.read(Integer.MAX_VALUE).endsWith("\r\n0\r\n\r\n"))
+        .as("the truncated export has a final chunk")
+        .isFalse();
+  }
+
+  @Test
+  void sendsAWholeResponseToAClientThatReadsForLongerThanTheStallTimeout() throws Exception {
+    startServer(SHORT_STALL_TIMEOUT);
+    commitLargeView();
+    RawHttpClient client = send("GET " + ALL_GROUPS + " HTTP/1.0\r\n\r\n");
+    assertThat(client.readHead().status()).isEqualTo(200);
+
+    StringBuilder body = new StringBuilder();
+    for (String part = client.read(1); !part.isEmpty(); part = client.read(700_000)) {
+      Thread.sleep(SHORT_STALL_TIMEOUT.dividedBy(10));
+      body.append(part);
+    }
+    assertThat(Json.MAPPER.readTree(body.toString()).path("rows").size()).isEqualTo(20_000);
+  }
+
+  @Test
+  void readThatStillWaitsAtShutdownDoesNotFailTheNode() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    StoreGate gate = new StoreGate("get", "/small/");
+    node.setInterceptor(gate);
+    long snapshotId = node.commitRows(1, 1);
+    send(formatGet(ALL_GROUPS + "?min_snapshot=" + snapshotId));
+    waitUntil(() -> !server.isIdle(), TIMEOUT);
+
+    server.close();
+    gate.open();
+
+    node.waitUntilVisible(snapshotId);
+  }
+
+  /** The whole view has 20 MB, several times what the socket buffers hold. */
+  private void commitLargeView() throws Exception {
+    node.waitUntilVisible(node.commitRows(20_000, 1_000));
+  }
+
+  private boolean isIdle() {
+    return server.isIdle() && node.getReservedBytes() == 0;
+  }
+
+  private void startServer(Duration stallTimeout) throws IOException {
+    InetAddress address = InetAddress.getLoopbackAddress();
+    try (ServerSocket probe = new ServerSocket(0, 1, address)) {
+      port = probe.getLocalPort();
+    }
+
+    server =
+        new HttpServer(
+            new ApiRouter(
+                node.getNode(),
+                new NodeMetrics(node.getNode(), Path.of(""), new PrometheusRegistry()),
+                new SameOriginAuthenticator("localhost")),
+            new InetSocketAddress(address, port),
+            null,
+            node.getNode().getCluster().environment(),
+            stallTimeout);
+  }
+
+  private RawHttpClient send(String text) throws IOException {
+    clients.add(new RawHttpClient(port));
+    clients.getLast().send(text);
+    return clients.getLast();
+  }
+}

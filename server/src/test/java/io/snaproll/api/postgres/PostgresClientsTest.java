@@ -1,0 +1,261 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.api.postgres.SqlNode.query;
+import static io.snaproll.api.postgres.SqlNode.readRows;
+import static io.snaproll.cluster.LocalCluster.TIMEOUT;
+import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.snaproll.access.AccessRole;
+import io.snaproll.access.Caller;
+import io.snaproll.access.Secrets;
+import io.snaproll.access.ServerCertificate;
+import io.snaproll.access.TestCredentials;
+import io.snaproll.access.TokenAuthenticator;
+import io.snaproll.access.Tokens;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPairGenerator;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** pgJDBC, psql and psycopg, with a token and TLS. The last two are skipped unless installed. */
+class PostgresClientsTest {
+  private static final long EXPIRY_MILLIS = 1_000_000;
+  private static final Caller ANALYST = new Caller(AccessRole.ANALYST, "ana", null);
+
+  @TempDir private static Path directory;
+  private static SqlNode node;
+  private static Secrets secrets;
+  private static Path certificateFile;
+  private static int port;
+
+  @BeforeAll
+  static void startNode() throws Exception {
+    node = new SqlNode(directory.resolve("lake"), 60_000, 3_000);
+    secrets = TestCredentials.createSecrets(directory, "sql");
+    var files =
+        TestCredentials.writeCertificate(
+            directory, "localhost", KeyPairGenerator.getInstance("RSA").generateKeyPair());
+    certificateFile = files.certificateFile();
+    port =
+        node.listen(
+            new TokenAuthenticator(secrets, "lake", () -> 0),
+            new ServerCertificate(files).getContext());
+  }
+
+  @AfterAll
+  static void stopNode() {
+    node.close();
+  }
+
+  @Test
+  void theTokenIsThePasswordAndNeedsTls() {
+    assertConnectionRefused("sslmode=disable&password=" + issueToken(ANALYST), "28000");
+    assertConnectionRefused("sslmode=require&password=guess", "28P01");
+    assertConnectionRefused(
+        "password=" + issueToken(new Caller(AccessRole.WRITER, "w", null)), "42501");
+    assertConnectionRefused("options=-c%20work_mem=1&password=" + issueToken(ANALYST), "0A000");
+  }
+
+  @Test
+  void theTokensExpiryEndsTheSession() throws Exception {
+    AtomicLong timeMillis = new AtomicLong();
+    int plainPort = node.listen(new TokenAuthenticator(secrets, "lake", timeMillis::get), null);
+    try (Connection active = SqlNode.connect(plainPort, "password=" + issueToken(ANALYST));
+        RawPostgresClient idle = new RawPostgresClient(plainPort)) {
+      idle.sendStartup(3 << 16);
+      idle.send('p', issueToken(ANALYST));
+      assertThat(idle.readUntilReady()).endsWith("Z");
+      assertThat(query(active, "SELECT current_user")).containsExactly("analyst/ana");
+      timeMillis.set(EXPIRY_MILLIS);
+      assertThat(active.isValid(30)).isFalse();
+      assertThat(idle.readUntilReady()).isEqualTo("E28P01 closed");
+    }
+  }
+
+  @Test
+  void jdbcGivesTheSameRowsBeforeAndAfterItPreparesOnTheServer() throws SQLException {
+    try (Connection connection = connect();
+        var statement =
+            connection.prepareStatement(
+                """
+                SELECT * FROM shipments WHERE seller_id = ANY(?) AND ship_time >= ? AND ship_time < ?
+                AND tier <= ? AND note = ANY(?) AND gift = ? AND (? IS NULL OR size = 1) LIMIT ?\
+                """)) {
+      statement.setArray(1, connection.createArrayOf("int8", new Long[] {1L, 2L}));
+      statement.setDate(2, java.sql.Date.valueOf(SqlNode.FIRST_DAY.minusDays(1)));
+      statement.setObject(3, OffsetDateTime.parse("2027-01-27T00:00+02:00"));
+      statement.setBigDecimal(4, new BigDecimal("1.25"));
+      statement.setArray(5, connection.createArrayOf("varchar", SqlNode.NOTES.toArray()));
+      statement.setBoolean(6, true);
+      statement.setNull(7, Types.INTEGER);
+      statement.setInt(8, 1_000);
+      List<String> expected =
+          query(
+              connection,
+              """
+              SELECT * FROM shipments WHERE seller_id IN (1, 2) AND ship_time < '2027-01-26 22:00'
+              AND tier <= 1 AND note IS NOT NULL AND gift\
+              """);
+      assertThat(expected).hasSizeGreaterThan(20);
+      for (int i = 0; i < 8; i++) {
+        assertThat(readRows(statement.executeQuery())).isEqualTo(expected);
+      }
+      assertThat(statement.getParameterMetaData().getParameterTypeName(8)).isEqualTo("int4");
+      assertThat(statement.getMetaData().getColumnTypeName(2)).isEqualTo("timestamptz");
+    }
+  }
+
+  @Test
+  void jdbcFetchesInterleavedResultsInParts() throws SQLException {
+    try (Connection connection = connect();
+        var first = connection.prepareStatement("SELECT * FROM shipments");
+        var second = connection.prepareStatement("SELECT * FROM revenue")) {
+      List<String> shipments = readRows(first.executeQuery());
+      List<String> revenue = readRows(second.executeQuery());
+      connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE);
+      connection.setReadOnly(true);
+      connection.setAutoCommit(false);
+      first.setFetchSize(1_000);
+      second.setFetchSize(7);
+      ResultSet suspended = first.executeQuery();
+      assertThat(readRows(second.executeQuery())).isEqualTo(revenue);
+      first.cancel();
+      assertThat(readRows(suspended)).isEqualTo(shipments);
+      connection.commit();
+      assertThat(connection.isValid(30)).isTrue();
+      assertThat(connection.getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_REPEATABLE_READ);
+    }
+  }
+
+  @Test
+  void jdbcListsViewsAndColumns() throws SQLException {
+    try (Connection connection = connect()) {
+      DatabaseMetaData metadata = connection.getMetaData();
+      assertThat(connection.getSchema()).isEqualTo("public");
+      assertThat(readRows(metadata.getCatalogs())).containsExactly(connection.getCatalog());
+      assertThat(readRows(metadata.getSchemas())).containsExactly("public|snaproll");
+      assertThat(readRows(metadata.getSchemas(null, "x%"))).isEmpty();
+      assertThat(readRows(metadata.getTables(null, null, null, null), "TABLE_NAME", "TABLE_TYPE"))
+          .containsExactly("revenue|VIEW", "shipments|VIEW");
+      assertThat(
+              readRows(
+                  metadata.getTables("snaproll", "public", "s%", new String[] {"TABLE", "VIEW"}),
+                  "TABLE_NAME"))
+          .containsExactly("shipments");
+      assertThat(readRows(metadata.getTables(null, null, "%", new String[] {"TABLE"}))).isEmpty();
+      assertThat(readRows(metadata.getColumns(null, null, null, null))).hasSize(16);
+      assertThat(
+              readRows(
+                  metadata.getColumns(null, "public", "shipments", "s%e"),
+                  "COLUMN_NAME",
+                  "TYPE_NAME",
+                  "ORDINAL_POSITION",
+                  "IS_NULLABLE"))
+          .containsExactly("ship_time|timestamptz|2|YES", "size|int2|7|NO");
+    }
+  }
+
+  @Test
+  void psqlDescribesViewsAndRunsAScript() throws Exception {
+    assumeTrue(canRun("psql", "--version"), "psql is not on the PATH");
+    assertThat(runPsql("\\d"))
+        .isEqualTo("public|revenue|view|snaproll\npublic|shipments|view|snaproll\n");
+    assertThat(runPsql("\\dv s*")).isEqualTo("public|shipments|view|snaproll\n");
+    assertThat(runPsql("\\dv public.r*")).isEqualTo("public|revenue|view|snaproll\n");
+    assertThat(runPsql("\\dn")).isEqualTo("public|snaproll\n");
+    assertThat(runPsql("\\dt")).doesNotContain("ERROR", "revenue");
+    assertThat(runPsql("\\d revenue"))
+        .startsWith("seller_id|bigint||not null|\nday|date|")
+        .hasLineCount(6);
+    assertThat(runPsql("\\d public.shipments")).hasLineCount(10);
+    assertThat(runPsql("\\df")).contains("pg_catalog is not supported");
+    assertThat(
+            runPsql("BEGIN; SELECT COUNT(DISTINCT currency), true FROM revenue; SELECT ';'; END"))
+        .isEqualTo("BEGIN\n3|t\n;\nCOMMIT\n");
+  }
+
+  @Test
+  void psycopgPassesItsChecks() throws Exception {
+    assumeTrue(canRun("python3", "-c", "import psycopg"), "python3 on the PATH lacks psycopg");
+    assertThat(run("python3", "src/test/python/check_psycopg.py")).isEqualTo("passed\n");
+  }
+
+  private static Connection connect() throws SQLException {
+    return SqlNode.connect(
+        port,
+        "sslmode=verify-ca&sslrootcert=" + certificateFile + "&password=" + issueToken(ANALYST));
+  }
+
+  private static String issueToken(Caller caller) {
+    return new Tokens(secrets).issue(caller, null, Instant.ofEpochMilli(EXPIRY_MILLIS));
+  }
+
+  private static void assertConnectionRefused(String parameters, String sqlState) {
+    assertThatThrownBy(() -> SqlNode.connect(port, parameters).close())
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(sqlState));
+  }
+
+  private static boolean canRun(String... command) throws InterruptedException {
+    try {
+      return new ProcessBuilder(command).start().waitFor() == 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static String runPsql(String command) throws Exception {
+    return run("psql", "--no-psqlrc", "--no-align", "--tuples-only", "--command", command);
+  }
+
+  private static String run(String... command) throws Exception {
+    Path output = Files.createTempFile(directory, "output", "");
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(output.toFile());
+    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "PGHOST",
+                "localhost",
+                "PGHOSTADDR",
+                "127.0.0.1",
+                "PGPORT",
+                Integer.toString(port),
+                "PGSSLMODE",
+                "verify-full",
+                "PGGSSENCMODE",
+                "disable",
+                "PGSSLROOTCERT",
+                certificateFile.toString(),
+                "PGPASSWORD",
+                issueToken(ANALYST)));
+    Process process = builder.start();
+    try {
+      waitUntil(() -> !process.isAlive(), TIMEOUT.multipliedBy(4));
+    } finally {
+      process.destroyForcibly();
+    }
+    return Files.readString(output);
+  }
+}

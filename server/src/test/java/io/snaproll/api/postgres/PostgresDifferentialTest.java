@@ -1,0 +1,189 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.api.postgres.SqlNode.query;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.snaproll.common.Json;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares column names, column types and the text of every value with those of PostgreSQL. */
+class PostgresDifferentialTest {
+  private static final long SEED = Long.getLong("snaproll.sql.seed", 1);
+  private static final int QUERY_COUNT = Integer.getInteger("snaproll.sql.queries", 1_500);
+  private static final String TEXT_FORMAT = "binaryTransfer=false";
+  private static final List<String> DATA_EXCEPTION = List.of("SQLSTATE class 22");
+
+  /** Of equal numbers with different scales any may represent a group, so groups use ROUND. */
+  private static final List<String> VIEW_TEMPLATES =
+      List.of(
+          "SELECT <v>, <x> FROM shipments WHERE <b>",
+          "SELECT SUM(<n>), AVG(<n>), COUNT(<v>) FROM shipments WHERE currency = 'USD' AND (<b>)",
+          "SELECT currency, 100 * SUM(<n>) / COUNT(*), COUNT(DISTINCT <v>) FROM shipments GROUP BY"
+              + " 1",
+          "SELECT <b>, <t>, currency, MIN(ROUND(<n>, 2)), MAX(<t>), MIN(<s>), MAX(size) / 2 FROM"
+              + " shipments GROUP BY 1, 2, 3 HAVING SUM(<n>) > 0",
+          "SELECT DISTINCT <s>, ROUND(<n>, 0) FROM shipments");
+
+  @TempDir private static Path lakeDirectory;
+  @TempDir private static Path postgresDirectory;
+  @AutoClose private static SqlNode node;
+  @AutoClose private static Connection connection;
+  @AutoClose private static Connection reference;
+  private static ReferencePostgres postgres;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    assumeTrue(ReferencePostgres.isInstalled(), "PostgreSQL 18 is not first on the PATH");
+    node = new SqlNode(lakeDirectory.resolve("lake"), 60_000, 120);
+    connection = SqlNode.connect(node.port, TEXT_FORMAT);
+    postgres = new ReferencePostgres(postgresDirectory);
+    reference = postgres.connect(TEXT_FORMAT);
+    query(
+        reference,
+        "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS.replace("VARCHAR", "TEXT")));
+    query(
+        reference,
+        "INSERT INTO sales SELECT * FROM json_populate_recordset(NULL::sales, ?::json)",
+        Json.MAPPER.writeValueAsString(node.getSales()));
+    for (var view : SqlNode.SELECTS_BY_VIEW.entrySet()) {
+      // The catalog declares every measure as numeric.
+      query(
+          reference,
+          "CREATE TABLE %s AS %s"
+              .formatted(view.getKey(), view.getValue().replace("COUNT(*)", "COUNT(*)::numeric")));
+    }
+  }
+
+  @AfterAll
+  static void stopPostgres() throws Exception {
+    if (postgres != null) {
+      postgres.stopServer();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ABS(-7) / 2, 1 / 3.0, 100000 / 3.0, 0.0001 / 3, 1 / 0.3333333333333333333333, 5 %"
+            + " 0.30",
+        "SELECT 100 * SUM(CASE WHEN gift THEN 1 ELSE 0 END) / COUNT(*) FROM shipments",
+        "SELECT CASE WHEN seller_id = 1 THEN 9 ELSE seller_id END FROM revenue ORDER BY seller_id",
+        "SELECT (CASE WHEN gift THEN 9 ELSE size END)::text FROM shipments ORDER BY size",
+        "SELECT -seller_id AS \"Seller_Id\" FROM revenue ORDER BY seller_id",
+        "SELECT -seller_id AS \"Key\", seller_id AS key FROM revenue ORDER BY key",
+        "SELECT current_timestamp, now(), current_date, 1::varchar::int WHERE false",
+        "SELECT 1 FROM revenue HAVING true",
+        "SELECT COUNT(*) FROM revenue WHERE false GROUP BY 1 + 1"
+      })
+  void matchesOnChosenStatements(String sql) throws SQLException {
+    assertThat(readResult(connection, sql, List.of(), true))
+        .isEqualTo(readResult(reference, sql, List.of(), true))
+        .isNotEqualTo(DATA_EXCEPTION);
+  }
+
+  @Test
+  void matchesOnRandomClauses() throws SQLException {
+    SplittableRandom random = new SplittableRandom(SEED);
+    for (int i = 0; i < QUERY_COUNT; i++) {
+      RandomSelect select = new RandomSelect(random);
+      // Either of 1 and 1.0 could represent their group.
+      String sql = select.sql.replace("(tier, size)", "(tier, size * 1.0)");
+      assertThat(readResult(connection, sql, select.parameters, select.isOrdered))
+          .as("seed=%d %s %s", SEED, sql, select.parameters)
+          .isEqualTo(readResult(reference, sql, select.parameters, select.isOrdered));
+    }
+  }
+
+  /**
+   * SQL leaves the order of evaluation open, so one server may skip the overflow or the division by
+   * zero that the other reports. That must be rare, and wherever both answer they must agree.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void matchesOnRandomExpressions(boolean usesColumns) throws SQLException {
+    RandomExpressions expressions = new RandomExpressions(new SplittableRandom(SEED), usesColumns);
+    int answeredCount = 0;
+    int oneSidedErrorCount = 0;
+    for (int i = 0; i < QUERY_COUNT; i++) {
+      String sql = expressions.expandAny(usesColumns ? VIEW_TEMPLATES : List.of("SELECT <v>"));
+      List<String> expected = readResult(reference, sql, List.of(), false);
+      List<String> actual = readResult(connection, sql, List.of(), false);
+      if (expected.equals(DATA_EXCEPTION) != actual.equals(DATA_EXCEPTION)) {
+        oneSidedErrorCount++;
+      } else if (!expected.equals(DATA_EXCEPTION)) {
+        assertThat(actual).as("seed=%d %s", SEED, sql).isEqualTo(expected);
+        answeredCount++;
+      }
+    }
+    assertThat(answeredCount).isGreaterThan(QUERY_COUNT / 2);
+    assertThat(oneSidedErrorCount).isLessThan(QUERY_COUNT / 25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2147483647 + 1",
+        "ABS(-2147483648)",
+        "32767::int2 * 2::int2",
+        "-2147483648 / -1",
+        "1 % 0"
+      })
+  void reportsTheSameDataExceptions(String expression) throws SQLException {
+    assertThat(readResult(connection, "SELECT " + expression, List.of(), true))
+        .isEqualTo(readResult(reference, "SELECT " + expression, List.of(), true))
+        .isEqualTo(DATA_EXCEPTION);
+  }
+
+  /** Returns a line of names and types, and then the rows. */
+  private static List<String> readResult(
+      Connection server, String sql, List<Object> parameters, boolean isOrdered)
+      throws SQLException {
+    try (PreparedStatement statement = server.prepareStatement(sql)) {
+      for (int i = 0; i < parameters.size(); i++) {
+        statement.setObject(i + 1, parameters.get(i));
+      }
+      ResultSet results = statement.executeQuery();
+      ResultSetMetaData columns = results.getMetaData();
+      List<String> lines = new ArrayList<>();
+      while (results.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int i = 1; i <= columns.getColumnCount(); i++) {
+          row.add(results.getString(i));
+        }
+        lines.add(row.toString());
+      }
+      if (!isOrdered) {
+        Collections.sort(lines);
+      }
+      StringJoiner header = new StringJoiner("|");
+      for (int i = 1; i <= columns.getColumnCount(); i++) {
+        header.add(columns.getColumnLabel(i) + " " + columns.getColumnTypeName(i));
+      }
+      lines.addFirst(header.toString());
+      return lines;
+    } catch (SQLException e) {
+      if (e.getSQLState().startsWith("22")) {
+        return DATA_EXCEPTION;
+      }
+      throw new SQLException("seed=%d %s: %s".formatted(SEED, sql, e.getMessage()), e);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.cluster.LocalCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.StringJoiner;
+
+/** One connection with a small receive buffer, which reads only when it is told to. */
+final class RawPostgresClient implements AutoCloseable {
+  private final Socket socket = new Socket();
+  private final DataInputStream input;
+
+  RawPostgresClient(int port) throws IOException {
+    socket.setReceiveBufferSize(16 * 1024);
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.setTcpNoDelay(true);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+  }
+
+  static RawPostgresClient logIn(int port) throws IOException {
+    RawPostgresClient client = new RawPostgresClient(port);
+    client.sendStartup(3 << 16);
+    assertThat(client.readUntilReady()).isEqualTo("R K Z");
+    return client;
+  }
+
+  /** A String is zero-terminated, and a Character is one byte. */
+  static byte[] encode(Object... fields) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream output = new DataOutputStream(bytes);
+    for (Object field : fields) {
+      switch (field) {
+        case String text -> output.write((text + "\0").getBytes(UTF_8));
+        case Character character -> output.writeByte(character);
+        case Short number -> output.writeShort(number);
+        case Integer number -> output.writeInt(number);
+        default -> output.write((byte[]) field);
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  void sendBytes(Object... fields) throws IOException {
+    socket.getOutputStream().write(encode(fields));
+  }
+
+  void sendStartup(int version) throws IOException {
+    byte[] content = encode(version, "user", "u", "");
+    sendBytes(Integer.BYTES + content.length, content);
+  }
+
+  void send(char type, Object... fields) throws IOException {
+    byte[] content = encode(fields);
+    sendBytes(type, Integer.BYTES + content.length, content);
+  }
+
+  void sendParse(String name, String sql) throws IOException {
+    send('P', name, sql, (short) 0);
+  }
+
+  void sendBind(String portal, String statement) throws IOException {
+    send('B', portal, statement, (short) 0, (short) 0, (short) 0);
+  }
+
+  String sync() throws IOException {
+    send('S');
+    return readUntilReady();
+  }
+
+  /** Returns the type of each message but ParameterStatus, and the SQLSTATE of an error. */
+  String readUntilReady() throws IOException {
+    StringJoiner types = new StringJoiner(" ");
+    try {
+      for (char type = ' '; type != 'Z'; ) {
+        type = (char) input.readByte();
+        String content = new String(input.readNBytes(input.readInt() - Integer.BYTES), UTF_8);
+        if (type != 'S') {
+          types.add(
+              type == 'E'
+                  ? "E" + content.substring(content.indexOf("\0C") + 2).substring(0, 5)
+                  : "" + type);
+        }
+      }
+    } catch (EOFException | SocketException e) {
+      types.add("closed");
+    }
+    return types.toString();
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+}

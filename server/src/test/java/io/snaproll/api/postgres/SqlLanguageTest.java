@@ -1,0 +1,245 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.api.postgres.SqlNode.assertRefused;
+import static io.snaproll.api.postgres.SqlNode.query;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.common.Json;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** What DuckDB cannot be the reference for: division, refusals, the catalog and the HTTP form. */
+class SqlLanguageTest {
+  @TempDir private static Path directory;
+  private static SqlNode node;
+
+  @BeforeAll
+  static void startNode() throws Exception {
+    node = new SqlNode(directory, 60_000, 2_000);
+  }
+
+  @AfterAll
+  static void stopNode() {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          -7 / 2 => -3
+          -7 % 2 => -1
+          2 / 3.0 => 0.66666666666666666667
+          1 / 30000.0 => 0.000033333333333333333333
+          -100000000::numeric => -100000000
+          10000.00010 => 10000.00010
+          0.00 => 0.00
+          ROUND(-2.5) => -3
+          ROUND(1250, -2) => 1300
+          9223372036854775807 * 2.0 + 1e2 => 18446744073709551714.0
+          DATE '2024-03-31' - INTERVAL '1 month' => 2024-02-29 00:00:00
+          date_trunc('quarter', TIMESTAMPTZ '2027-01-01 00:30+01') => 2026-10-01 00:00:00+00
+          CURRENT_DATE - (CURRENT_DATE - 30) => 30
+          CURRENT_DATE = now()::date => true
+          'a\\' /* nested /* comment */ */ -- comment => a\\
+          E'it\\'s' => it's
+          'a_c' LIKE 'a\\_%' AND 'abc' NOT LIKE 'a\\_%' => true
+          2 = ANY(ARRAY[1, 2]) AND NULLIF(1, 1) IS NULL => true
+          AVG(3) => 3.0000000000000000
+          """)
+  void evaluatesExactlyInTextAndBinary(String expression, String expected) throws SQLException {
+    for (String mode : List.of("binaryTransfer=false", "prepareThreshold=-1")) {
+      try (Connection connection = SqlNode.connect(node.port, mode);
+          ResultSet results =
+              connection
+                  .prepareStatement("SELECT " + expression + "\n, (" + expression + "\n)::text")
+                  .executeQuery()) {
+        results.next();
+        assertThat(results.getString(2)).isEqualTo(expected);
+        if (results.getObject(1) instanceof BigDecimal number) {
+          assertThat(number.toPlainString()).isEqualTo(expected);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT * FROM revenue JOIN shipments USING (seller_id) => 0A000 => JOIN
+          SELECT * FROM revenue r LEFT JOIN shipments ON true => 0A000 => LEFT JOIN
+          SELECT * FROM revenue, shipments => 0A000 => JOIN
+          SELECT * FROM (SELECT 1) t => 0A000 => subquery
+          SELECT * FROM revenue WHERE seller_id IN (SELECT 1) => 0A000 => subquery
+          WITH t AS (SELECT 1) SELECT * FROM t => 0A000 => WITH
+          SELECT 1 UNION SELECT 2 => 0A000 => UNION
+          SELECT SUM(sale_count) OVER () FROM revenue => 0A000 => OVER
+          SELECT COUNT(*) FILTER (WHERE false) FROM revenue => 0A000 => FILTER
+          SELECT SUM(DISTINCT sale_count) FROM revenue => 0A000 => DISTINCT
+          SELECT DISTINCT ON (day) day FROM revenue => 0A000 => DISTINCT ON
+          SELECT * FROM revenue FOR UPDATE => 0A000 => FOR
+          SELECT * FROM revenue TABLESAMPLE SYSTEM (1) => 0A000 => TABLESAMPLE
+          SELECT * FROM revenue ORDER BY currency COLLATE "C" => 0A000 => COLLATE
+          SELECT now() AT TIME ZONE 'Asia/Tokyo' => 0A000 => AT
+          SELECT CURRENT_DATE - INTERVAL '1 day' hour => 0A000 => INTERVAL
+          SELECT gross_cents::float8 FROM revenue => 0A000 => float8
+          SELECT 1.234::numeric(3, 1) => 0A000 => modifier
+          SELECT * FROM pg_catalog.pg_proc => 0A000 => pg_catalog
+          DELETE FROM revenue => 0A000 => DELETE
+          SAVEPOINT s => 0A000 => SAVEPOINT
+          SET work_mem = 5 => 0A000 => work_mem
+          SET statement_timeout = soon => 22023 => statement_timeout
+          SET TIME ZONE 'Asia/Tokyo' => 22023 => always UTC
+          SELECT day FROM revenue GROUP BY ROLLUP (day) => 42883 => rollup
+          SELECT * FROM sales => 42P01 => [revenue, shipments]
+          SELECT cents FROM revenue => 42703 => 'cents'
+          SELECT day, SUM(sale_count) FROM revenue GROUP BY currency => 42803 => day
+          SELECT 1 FROM revenue WHERE SUM(sale_count) > 1 => 42803 => WHERE
+          SELECT SUM(SUM(sale_count)) FROM revenue GROUP BY currency => 42803 => aggregate
+          SELECT SUM(gross_cents) FROM revenue => 42803 => different units
+          SELECT MAX(gross_cents) FROM revenue WHERE currency <> 'USD' => 42803 => different units
+          SELECT SUM(gross_cents + 1) FROM revenue WHERE currency IN ('USD', 'EUR') => 42803 => different units
+          SELECT SUM(gross_cents) FROM revenue GROUP BY currency > 'F' => 42803 => different units
+          SELECT day FROM revenue ORDER BY 2 => 42P10 => position 2
+          SELECT * FROM revenue WHERE day = 5 => 42804 => date and integer
+          SELECT * FROM revenue WHERE seller_id = '1,2' => 22P02 => '1,2'
+          SELECT * FROM revenue WHERE day = '2027-02-30' => 22007 => does not exist
+          SELECT * FROM revenue LIMIT -1 => 22023 => negative
+          SELECT gross_cents / 0 FROM revenue => 22012 => zero
+          SELECT 9223372036854775807 + 1 => 22003 => 9223372036854775808
+          SELECT 1e99 * 1e99 => 22003 => 100 digits
+          SELECT DATE '9999-12-31' + 1 => 22008 => 9999
+          SELECT 0x10 => 22P02 => 0x10
+          SELECT 1 1 => 42601 => syntax error at '1'
+          """)
+  void refusesByName(String sql, String sqlState, String fragment) throws SQLException {
+    try (Connection connection = node.connect()) {
+      assertRefused(connection, sql, sqlState, fragment);
+      assertThat(query(connection, "SELECT 1")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void boundsTheSizeOfAStatement() throws SQLException {
+    try (Connection connection = node.connect()) {
+      for (String expression :
+          List.of(
+              "(".repeat(20_000) + "1" + ")".repeat(20_000),
+              "NOT ".repeat(10_000) + "true",
+              "1" + "+1".repeat(20_000),
+              "(".repeat(40) + "true" + " BETWEEN false AND true)".repeat(40))) {
+        assertRefused(connection, "SELECT " + expression, "54001", "nesting");
+      }
+      assertRefused(connection, "SELECT *" + ", *".repeat(50) + " FROM revenue", "54001", "256");
+      assertRefused(connection, "SELECT '" + "x".repeat(70_000) + "'", "54001", "65536");
+      String sellers =
+          IntStream.range(5, 9_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+      assertThat(
+              query(
+                  connection,
+                  "SELECT DISTINCT seller_id FROM revenue WHERE seller_id IN (" + sellers + ")"))
+          .containsExactly("5");
+    }
+  }
+
+  @Test
+  void infersTypesFromTheWholeCondition() throws SQLException {
+    try (Connection connection = node.connect()) {
+      String sql = "SELECT DISTINCT day FROM revenue WHERE ";
+      assertThat(query(connection, sql + "day IN ('2027-01-26 10:00', TIMESTAMP '2027-01-27')"))
+          .containsExactly("2027-01-27");
+      assertThat(
+              query(connection, sql + "? IS NULL OR day = '2027-01-27'", (Object) new long[] {1}))
+          .containsExactly("2027-01-27");
+    }
+  }
+
+  @Test
+  void listsViewsAndColumns() throws SQLException {
+    try (Connection connection = node.connect()) {
+      assertThat(
+              query(
+                  connection,
+                  "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'"
+                      + " ORDER BY 1 DESC"))
+          .containsExactly("shipments", "revenue");
+      assertThat(
+              query(
+                  connection,
+                  """
+                  SELECT c.column_name, data_type, is_nullable, column_role FROM information_schema.columns c
+                  WHERE table_name = ? ORDER BY ordinal_position OFFSET 1 FETCH FIRST 3 ROWS ONLY\
+                  """,
+                  "revenue"))
+          .containsExactly(
+              "day|date|NO|dimension", "currency|text|NO|unit", "sale_count|numeric|NO|measure");
+    }
+  }
+
+  @Test
+  void httpAnswersLikeARollup() throws Exception {
+    try (var client = HttpClient.newHttpClient()) {
+      // The second body is larger than a chunk.
+      for (String view : List.of("revenue", "shipments")) {
+        JsonNode expected = parseBody(send(client, "/v1/rollups/" + view, null));
+        JsonNode actual =
+            parseBody(send(client, "/v1/sql", "{\"query\":\"SELECT * FROM " + view + "\"}"));
+        for (String field : List.of("snapshot_id", "committed_at", "columns", "rows")) {
+          assertThat(actual.get(field)).isEqualTo(expected.required(field));
+        }
+      }
+      String query =
+          "{\"query\":\"SELECT COUNT(DISTINCT seller_id) n FROM revenue WHERE seller_id = ANY($1)"
+              + " AND day > $2\",";
+      assertThat(
+              send(client, "/v1/sql", query + "\"parameters\":[[1,\"2\",null],\"2027-01-01\"]}")
+                  .body())
+          .endsWith("\"columns\":[\"n\"],\"rows\":[[2]]}");
+      assertThat(send(client, "/v1/sql", query + "\"parameters\":[[1.5],null]}").body())
+          .contains("send a fraction as a string");
+      assertThat(
+              send(client, "/v1/sql", query + "\"parameters\":[[],null],\"tag\":\"none\"}")
+                  .statusCode())
+          .isEqualTo(404);
+      var refusal = send(client, "/v1/sql", "{\"query\":\"BEGIN\"}");
+      assertThat(refusal.statusCode()).isEqualTo(400);
+      assertThat(refusal.headers().firstValue("Sql-State")).contains("0A000");
+    }
+  }
+
+  private static JsonNode parseBody(HttpResponse<String> response) {
+    return Json.MAPPER.readTree(response.body());
+  }
+
+  private static HttpResponse<String> send(HttpClient client, String path, String body)
+      throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + node.httpPort + path));
+    if (body != null) {
+      request.POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+}

@@ -1,0 +1,112 @@
+package io.snaproll.ingest.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.ValueText;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class PartitionReaderTest {
+  private static final Schema SCHEMA =
+      SchemaDefinition.capture(
+              """
+              CREATE TABLE t (v BIGINT NOT NULL, id INTEGER NOT NULL PRIMARY KEY, price DECIMAL(12,2) NOT NULL CHECK (price <> 0),
+                free DECIMAL(9,3), due DATE, placed TIMESTAMPTZ, "local" TIMESTAMPTZ, paid BOOLEAN, note VARCHAR)
+              WITH (version_column = 'v');
+              CREATE MATERIALIZED VIEW c AS SELECT due, COUNT(*) AS n FROM t GROUP BY 1;
+              """)
+          .compile();
+
+  private final List<String> rows = new ArrayList<>();
+
+  /** The keys and values are the output of Debezium 3.7.1 on PostgreSQL 15. */
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres-with-schemas.tsv", "postgres-without-schemas.tsv"})
+  void readsRecordedChangesUpToATruncate(String resource) throws IOException {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    for (String line :
+        Resources.readLines(Resources.getResource(PartitionReaderTest.class, resource), UTF_8)) {
+      List<String> fields = Splitter.on('\t').splitToList(line);
+      records.add(
+          new ConsumerRecord<>(
+              "topic", 0, records.size(), encode(fields.get(0)), encode(fields.get(1))));
+    }
+    PartitionReader reader = createReader(true);
+
+    assertThatThrownBy(() -> reader.readRecords(records, SCHEMA, this::addRows))
+        .hasMessageContaining("truncated");
+    assertThat(reader.getPosition().getOffset()).isEqualTo(8);
+    String rest = " 1.500 2027-01-05 2027-01-05T09:15:00.000001Z 2027-01-05T10:15:00.500Z true é";
+    assertThat(rows)
+        .containsExactly(
+            "1 -19.99" + rest, "1 1000.00" + rest, "2 0.05 ", "deleted 2", "3 0.05 ", "deleted 1");
+  }
+
+  @Test
+  void validatesEachRecordByItself() {
+    String row = "{\"v\":1,\"id\":1,\"price\":1}";
+    for (List<String> values :
+        List.of(
+            List.of(row + "\n" + row, ""),
+            List.of("{\"v\":1,", "\"id\":1,\"price\":1}"),
+            List.of(row.replace("}", ",\"note\":\"\n\"}"), row),
+            List.of("null", row))) {
+      PartitionReader reader = createReader(false);
+      List<ConsumerRecord<byte[], byte[]>> records =
+          List.of(
+              new ConsumerRecord<>("topic", 0, 5, null, encode(values.get(0))),
+              new ConsumerRecord<>("topic", 0, 6, null, encode(values.get(1))));
+
+      assertThatThrownBy(() -> reader.readRecords(records, SCHEMA, this::addRows))
+          .isInstanceOf(PartitionStoppedException.class);
+      assertThat(reader.getPosition().getOffset()).isEqualTo(5);
+      assertThat(rows).isEmpty();
+    }
+  }
+
+  private static PartitionReader createReader(boolean debezium) {
+    return new PartitionReader(
+        "cursor",
+        new KafkaSettings.Source("t", debezium),
+        1,
+        null,
+        null,
+        KafkaPosition.createInitial("id", 0));
+  }
+
+  /** Formats the values after the version that are not NULL. */
+  private void addRows(RowBatch batch) {
+    for (int rowIndex = 0; rowIndex < batch.rowCount(); rowIndex++) {
+      StringJoiner row = new StringJoiner(" ", batch.isDeleted(rowIndex) ? "deleted " : "", "");
+      for (int i = 1; i < batch.table().columns().size(); i++) {
+        ColumnType type = batch.table().columns().get(i).type();
+        if (!batch.isNull(i, rowIndex)) {
+          row.add(
+              type.isVarchar()
+                  ? new String(batch.getBytes(i, rowIndex), UTF_8)
+                  : ValueText.format(type, batch.getLong(i, rowIndex)));
+        }
+      }
+      rows.add(row.toString());
+    }
+  }
+
+  private static byte @Nullable [] encode(String text) {
+    return text.equals("null") ? null : text.getBytes(UTF_8);
+  }
+}

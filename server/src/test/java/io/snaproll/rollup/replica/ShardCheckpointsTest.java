@@ -1,0 +1,308 @@
+package io.snaproll.rollup.replica;
+
+import static io.snaproll.rollup.replica.CheckpointFixture.createRetention;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.Retention;
+import io.snaproll.query.RollupFixture;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.TableReader;
+import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.tool.verify.LakeBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardCheckpointsTest {
+  private static final String TOTAL = "daily?group_by=currency&seller_id.gte=0";
+  private static final int SELLER_COUNT = 500;
+  private static final int DAY_COUNT = 384;
+
+  private final RollupFixture rollups = new RollupFixture(RollupFixture.SALES_DDL, 1);
+  private final List<String> totalsBySnapshot = new ArrayList<>(List.of("[]"));
+  private final Random random = new Random(1);
+  @TempDir private Path directory;
+  private CheckpointFixture fixture;
+
+  @BeforeEach
+  void createLake() throws IOException {
+    fixture = new CheckpointFixture(rollups, directory);
+  }
+
+  @Test
+  void checkpointsAndPinsCostWhatChanged() throws IOException {
+    fixture.writeCheckpoints(commitHistory(), 1);
+    long fullBytes = fixture.takeTraffic().writtenBytes();
+    long[] pinnedIds = LongStream.rangeClosed(2, 151).toArray();
+    for (int i = 0; i < 8; i++) {
+      long id = commitAmendments(30);
+      fixture.writeCheckpoints(id, id, pinnedIds);
+      fixture.separateHolds(id, pinnedIds);
+    }
+
+    assertThat(fixture.takeTraffic().writtenBytes()).isLessThan(fullBytes / 10);
+    deleteGarbage(createRetention(rollups.shards[0].snapshotId(), pinnedIds));
+    fixture.replaceDisk();
+    for (long id : pinnedIds) {
+      assertArchivedTotal(id);
+    }
+  }
+
+  @Test
+  void queryAtATagFetchesOnlyItsPages() throws IOException {
+    long id = commitHistory();
+    fixture.writeCheckpoints(id, id);
+    long fullBytes = fixture.takeTraffic().writtenBytes();
+    fixture.replaceDisk();
+
+    String text = "daily?seller_id=7&day.gte=1970-02-02&day.lte=1970-03-03";
+    assertThat(fixture.readArchived(text, id)).isEqualTo(rollups.readRows(text, id));
+    CheckpointFixture.Traffic traffic = fixture.takeTraffic();
+    assertThat(traffic.readBytes()).isLessThan(fullBytes / 6);
+    assertThat(traffic.requestCount()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void keepsTheWindowItsSpareAndWhatCoversAHeldSnapshot() throws IOException {
+    writeEveryTenthCheckpoint(60);
+
+    deleteGarbage(createRetention(55, 10, 15));
+    assertThat(listIds()).containsExactly(0L, 10L, 20L, 40L, 50L, 60L);
+
+    fixture.separateHolds(55, 10, 15);
+    deleteGarbage(createRetention(55, 10, 15));
+    assertThat(listIds()).containsExactly(0L, 10L, 15L, 40L, 50L, 60L);
+    List<String> usedKeys = new ArrayList<>();
+    for (long id : listIds()) {
+      fixture
+          .checkpoints
+          .findOrRead(0, id)
+          .segments()
+          .forEach(segment -> usedKeys.add(segment.key()));
+    }
+    assertThat(fixture.lake.store().list("rollups/")).hasSameElementsAs(usedKeys);
+    fixture.replaceDisk();
+    for (long id : List.of(10L, 15L, 55L, 60L)) {
+      assertArchivedTotal(id);
+    }
+  }
+
+  @Test
+  void keepsTheCheckpointsBeforeALostPinUntilItIsWrittenAgain() throws IOException {
+    writeEveryTenthCheckpoint(70);
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, 40));
+    Retention retention = createRetention(70, 35);
+
+    deleteGarbage(retention);
+    assertThat(listIds()).containsExactly(0L, 20L, 30L, 50L, 60L, 70L);
+
+    rollups.release(70, 35);
+    assertThat(fixture.writer.coverHolds(rollups.shards[0], createRetention(70, 35, 36)))
+        .containsExactly(36L);
+    deleteGarbage(retention);
+    assertThat(listIds()).containsExactly(0L, 35L, 60L, 70L);
+    assertArchivedTotal(35);
+  }
+
+  @Test
+  void keepsTheSegmentsOfASecondWriterOfOneCheckpoint() throws IOException {
+    CheckpointWriter firstWriter = fixture.writer;
+    fixture.replaceDisk();
+    CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
+    firstWriter.writeChanges(rollups.shards[0], commitAmendments(10), createRetention(0));
+    assertThat(garbage.listExpiredKeys(createRetention(0))).isEmpty();
+    String replacedKey = fixture.lake.store().list("rollups/").getFirst();
+    fixture.writeCheckpoints(10, 0);
+    writeEveryTenthCheckpoint(60);
+
+    assertThat(garbage.listExpiredKeys(createRetention(60, 10)))
+        .filteredOn(key -> key.startsWith("rollups/"))
+        .containsExactly(replacedKey);
+  }
+
+  @Test
+  void startsANewChainAfterASegmentIsLostFromTheLake() throws IOException {
+    writeEveryTenthCheckpoint(20);
+    fixture.evictShards(20, 0);
+    fixture.lake.store().delete(fixture.lake.store().list("rollups/").getFirst());
+
+    deleteGarbage(createRetention(20));
+    assertThat(listIds()).containsExactly(0L);
+    fixture.writeCheckpoints(commitAmendments(1), 20);
+    fixture.replaceDisk();
+    assertArchivedTotal(21);
+  }
+
+  /** Each byte of a file is flipped in turn while the file is mapped and has passed its checks. */
+  @Test
+  void corruptLocalSegmentIsFetchedAgainInsteadOfRead() throws IOException {
+    writeEveryTenthCheckpoint(10);
+    String expected = rollups.readRows("daily", 5);
+    RollupFixture archived = fixture.openArchived(5);
+    SeriesFilter filter = rollups.parser.parse("daily").createSeriesFilter();
+    archived.shards[0].loadPages(filter, 5);
+    Path file;
+    try (Stream<Path> files = Files.list(fixture.localDirectory)) {
+      file = files.findFirst().orElseThrow();
+    }
+    byte[] intact = Files.readAllBytes(file);
+    int detectedCount = 0;
+    for (int offset = 0; offset < intact.length; offset++) {
+      byte[] corrupt = intact.clone();
+      corrupt[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      Files.write(file, corrupt, WRITE);
+      try {
+        assertThat(archived.readRows("daily", 5)).isEqualTo(expected);
+      } catch (MissingExtentException e) {
+        detectedCount++;
+        assertThat(archived.shards[0].isLoaded(filter)).isFalse();
+        archived.shards[0].loadPages(filter, 5);
+        assertThat(archived.readRows("daily", 5)).isEqualTo(expected);
+      }
+    }
+    assertThat(detectedCount).isGreaterThan(intact.length / 3);
+  }
+
+  @Test
+  void deletesACheckpointWhoseSegmentIsCorruptInTheLake() throws IOException {
+    writeEveryTenthCheckpoint(10);
+    String key = fixture.lake.store().list("rollups/").getFirst();
+    byte[] content = fixture.lake.store().get(key);
+    content[0] ^= 1;
+    fixture.lake.store().put(key, content);
+    fixture.replaceDisk();
+
+    assertThatThrownBy(() -> fixture.readArchived("daily", 10))
+        .isInstanceOf(CorruptDataException.class);
+    assertThat(listIds()).containsExactly(0L);
+  }
+
+  @Test
+  void deletesACorruptOrMisplacedCheckpointInsteadOfLoadingIt() throws IOException {
+    writeEveryTenthCheckpoint(10);
+    String key = ShardCheckpoints.getKey(0, 10);
+    byte[] content = fixture.lake.store().get(key);
+    fixture.lake.store().put(ShardCheckpoints.getKey(0, 9), content);
+    content[content.length - 6] ^= 1;
+    fixture.lake.store().put(key, content);
+
+    assertThat(fixture.writer.readAndMigrate(0, 9)).isNull();
+    assertThat(fixture.writer.readAndMigrate(0, 10)).isNull();
+    assertThat(fixture.lake.store().list("checkpoints/")).isEmpty();
+  }
+
+  @Test
+  void evictionFreesTheHeapAndSparesAnOpenReaderOfAPin() throws IOException {
+    long pinnedId = commitHistory();
+    long lastId = commitAmendments(10);
+    SeriesFilter filter = rollups.parser.parse(TOTAL).createSeriesFilter();
+    TableReader reader = TableReader.openAll(List.of(rollups.shards), filter, pinnedId)[0];
+    long heapBytes = rollups.estimateSizeBytes();
+    fixture.writeCheckpoints(commitAmendments(10), lastId, pinnedId);
+
+    fixture.evictShards(lastId + 10, heapBytes / 10, pinnedId);
+    rollups.release(commitAmendments(1), pinnedId);
+
+    assertThat(rollups.estimateSizeBytes()).isLessThan(heapBytes / 50);
+    assertThat(rollups.readRows(TOTAL, lastId + 11)).isEqualTo(totalsBySnapshot.getLast());
+    AtomicLong rowCount = new AtomicLong();
+    reader.scan(
+        reader.selectSeries(filter),
+        false,
+        (_, _, _, addends, _) -> rowCount.addAndGet(addends[0]));
+    assertThat(rowCount).hasValue(SELLER_COUNT * DAY_COUNT);
+    assertThat(rollups.shards[0].canRead(pinnedId)).isFalse();
+    assertArchivedTotal(pinnedId);
+  }
+
+  @Test
+  void loadsACheckpointOfALaterSchemaOnlyAfterReadingThatSchema() throws IOException {
+    LakeBuilder builder =
+        new LakeBuilder(
+            directory.resolve("changed"),
+"""
+CREATE TABLE t (id INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v');
+CREATE MATERIALIZED VIEW counts AS SELECT id, COUNT(*) AS n FROM t GROUP BY 1;
+""");
+    Shard shard = new Shard(builder.lake.schema(), 0);
+    Shard.apply(new Shard[] {shard}, 1, List.of());
+    builder.commit(List.of());
+    builder.commitChange("DROP MATERIALIZED VIEW counts");
+    shard.updateSchema(builder.lake.schema());
+    CheckpointFixture.writeCheckpoint(builder.lake, shard, fixture.localDirectory);
+
+    Lake lagging = Lake.open(builder.lake.store());
+    CheckpointWriter reader = CheckpointFixture.createWriter(lagging, fixture.localDirectory);
+    assertThatThrownBy(() -> reader.readAndMigrate(0, 1)).isInstanceOf(IOException.class);
+    new CommitLog(lagging).loadLatestState();
+    assertThat(reader.readAndMigrate(0, 1).snapshotId()).isEqualTo(1);
+  }
+
+  private long commitHistory() {
+    for (int group = 0; group < SELLER_COUNT * DAY_COUNT; group++) {
+      rollups.addRow(group % SELLER_COUNT, group / SELLER_COUNT, "USD", random.nextInt(10_000));
+    }
+    return commitSnapshot();
+  }
+
+  /** Each snapshot changes three groups of any day. */
+  private long commitAmendments(int snapshotCount) {
+    long id = 0;
+    for (int i = 0; i < snapshotCount; i++) {
+      for (int row = 0; row < 3; row++) {
+        rollups.addRow(
+            random.nextInt(SELLER_COUNT), random.nextInt(DAY_COUNT), "USD", random.nextInt(10_000));
+      }
+      id = commitSnapshot();
+    }
+    return id;
+  }
+
+  private long commitSnapshot() {
+    long id = rollups.commitSnapshot();
+    totalsBySnapshot.add(rollups.readRows(TOTAL, id));
+    return id;
+  }
+
+  private void writeEveryTenthCheckpoint(long lastId) throws IOException {
+    while (rollups.shards[0].snapshotId() < lastId) {
+      fixture.writeCheckpoints(commitAmendments(10), 0);
+    }
+  }
+
+  /** A segment expires in the round after its last checkpoint. */
+  private void deleteGarbage(Retention retention) throws IOException {
+    CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
+    for (int round = 0; round < 2; round++) {
+      for (String key : garbage.listExpiredKeys(retention)) {
+        fixture.lake.store().delete(key);
+      }
+    }
+  }
+
+  private List<Long> listIds() throws IOException {
+    fixture.checkpoints.listShard(0);
+    return List.copyOf(fixture.checkpoints.getIds(0));
+  }
+
+  private void assertArchivedTotal(long snapshotId) throws IOException {
+    assertThat(fixture.readArchived(TOTAL, snapshotId))
+        .as("snapshot %d", snapshotId)
+        .isEqualTo(totalsBySnapshot.get((int) snapshotId));
+  }
+}

@@ -1,0 +1,131 @@
+package io.snaproll.tool.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.snaproll.schema.ColumnType.Kind;
+import io.snaproll.schema.TableDescription;
+import io.snaproll.schema.TableDescription.Field;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Properties;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class ChunkReaderTest {
+  private static final TableDescription TABLE =
+      new TableDescription(
+          "items",
+          Stream.of("a b c d e f g h i k l m n o p placed".split(" "))
+              .map(
+                  name ->
+                      new Field(
+                          name,
+                          name.equals("d") ? Kind.DECIMAL : Kind.VARCHAR,
+                          name.equals("d") ? 2 : 0,
+                          true,
+                          false))
+              .toList());
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r"})
+  void splitsCsvOnlyBetweenRows(String lineBreak) throws IOException {
+    List<String> notes =
+        List.of("5\" disk", "\"a\"\";%s\"\"b\"", "\"%s\"", "\"\"", "x".repeat(2_000));
+    Random random = new Random(1);
+    StringBuilder rows = new StringBuilder();
+    for (int i = 0; i < 50_000; i++) {
+      rows.append("row;")
+          .append(notes.get(random.nextInt(notes.size())).formatted(lineBreak))
+          .append(lineBreak);
+    }
+    Path file = directory.resolve("a.csv");
+    Files.writeString(file, "Title" + lineBreak + "id;note" + lineBreak + rows);
+
+    StringBuilder sent = new StringBuilder();
+    int chunkCount = 0;
+    try (ChunkReader reader = ChunkReader.open(file, TABLE, null)) {
+      for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+        String body = new String(chunk.body(), UTF_8);
+        assertThat(body.startsWith("id;note\nrow;")).isTrue();
+        assertThat(chunk.locator().apply(1)).isEqualTo(file + ": line 2");
+        assertThat(chunk.locator().apply(2))
+            .isEqualTo(file + ": line " + (sent.toString().lines().count() + 3));
+        sent.append(body, "id;note\n".length(), body.length());
+        assertThat(chunk.locateLastRow())
+            .isEqualTo(file + ": line " + (sent.toString().lines().count() + 2));
+        chunkCount++;
+      }
+    }
+    assertThat(chunkCount).isEqualTo(3);
+    assertThat(sent.compareTo(rows)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4", "brotli"})
+  void convertsParquetValuesExactly(String codec) throws Exception {
+    Path file =
+        writeParquet(
+            """
+            SELECT 9223372036854775807 AS a, 4294967295::UINTEGER AS b, -0.05::DECIMAL(38,2) AS c, 19.99::DOUBLE AS d, true AS e,
+              DATE '2027-01-05' AS f, TIMESTAMPTZ '2027-01-05 10:15:00.000001+01' AS g, TIMESTAMP '2027-07-05 10:15:00' AS h,
+              TIMESTAMP_NS '2027-01-05 10:15:00.000000001' AS i, NULL::TIMESTAMPTZ AS k,
+              '' AS l, NULL::VARCHAR AS m, 'é"' || chr(10) AS n, 'ab'::BLOB AS o, '00000000-0000-0000-0000-000000000001'::UUID AS p
+            FROM range(2)\
+            """,
+            codec);
+    Chunk chunk = readFirstChunk(file, "Europe/Berlin");
+    String row =
+        "9223372036854775807,4294967295,-0.05,19.99,true,2027-01-05,2027-01-05"
+            + " 09:15:00.000001Z,2027-07-05 08:15:00Z,2027-01-05"
+            + " 09:15:00.000000001Z,,\"\",,\"é\"\"\n"
+            + "\",\"ab\",00000000-0000-0000-0000-000000000001\n";
+    assertThat(new String(chunk.body(), UTF_8)).endsWith("\"p\"\n" + row + row);
+    assertThat(chunk.locator().apply(4)).isEqualTo(file + ": row 2");
+  }
+
+  @Test
+  void refusesAmbiguousAndNestedParquetColumns() throws Exception {
+    Path local = writeParquet("SELECT TIMESTAMP '2027-01-05 10:15:00' AS placed", "zstd");
+    assertThatThrownBy(() -> readFirstChunk(local, null))
+        .hasMessageContainingAll("'placed'", "--parquet-time-zone");
+    Path nested = writeParquet("SELECT [1] AS items", "zstd");
+    assertThatThrownBy(() -> readFirstChunk(nested, null))
+        .hasMessageContainingAll("'items'", "nested");
+  }
+
+  private static Chunk readFirstChunk(Path file, @Nullable String timeZone) throws IOException {
+    try (ChunkReader reader =
+        ChunkReader.open(file, TABLE, timeZone == null ? null : ZoneId.of(timeZone))) {
+      return requireNonNull(reader.readChunk());
+    }
+  }
+
+  private Path writeParquet(String query, String codec) throws SQLException {
+    Path file = directory.resolve("a[1].parquet");
+    Properties properties = new Properties();
+    properties.put("autoinstall_known_extensions", "false");
+    properties.put("autoload_known_extensions", "false");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", properties);
+        Statement statement = connection.createStatement()) {
+      statement.execute("COPY (%s) TO '%s' (COMPRESSION %s)".formatted(query, file, codec));
+    }
+    return file;
+  }
+}

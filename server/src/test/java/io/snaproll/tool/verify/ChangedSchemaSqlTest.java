@@ -1,0 +1,83 @@
+package io.snaproll.tool.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Lake;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The recompute over files from before and after a schema change. */
+class ChangedSchemaSqlTest {
+  private static final String DDL =
+      """
+      CREATE TABLE t (id INTEGER PRIMARY KEY, v INTEGER NOT NULL, x INTEGER) WITH (version_column = 'v');
+      CREATE MATERIALIZED VIEW by_alias AS SELECT x + 1 AS file_index, COUNT(*) AS n FROM t GROUP BY file_index;
+      """;
+
+  @Test
+  void readsEachSnapshotWithItsOwnColumnsFromSmallFilesAndPacks(@TempDir Path directory)
+      throws IOException {
+    LakeBuilder builder = new LakeBuilder(directory, DDL);
+    builder.commitEvents("{\"id\":1,\"v\":1,\"x\":5}");
+    builder.commitPack();
+    long beforeId = builder.commitEvents("{\"id\":2,\"v\":1,\"x\":5}");
+    Command parsedEarlier = builder.writeFile(List.of("{\"id\":3,\"v\":1,\"x\":6}"), Set.of());
+    builder.commitChange("ALTER TABLE t ADD COLUMN file_index VARCHAR");
+    builder.commitEvents("{\"id\":2,\"v\":1,\"x\":5,\"file_index\":\"a\"}");
+    long afterId = builder.commit(List.of(parsedEarlier));
+    for (int stage = 0; stage < 3; stage++) {
+      assertThat(listRows(builder.lake, beforeId)).containsExactly("1,1,5", "2,1,5");
+      assertThat(listRows(builder.lake, afterId)).containsExactly("1,1,5,-", "2,1,5,a", "3,1,6,-");
+      assertThat(listGroups(builder.lake, "by_alias")).containsExactly("6,2", "7,1");
+      if (stage == 0) {
+        builder.commitPack();
+      } else if (stage == 1) {
+        builder.commitMerge();
+      }
+    }
+  }
+
+  @Test
+  void evaluatesANewViewOnlyOnLiveRows(@TempDir Path directory) throws IOException {
+    LakeBuilder builder = new LakeBuilder(directory, DDL);
+    builder.commitEvents("{\"id\":1,\"v\":1,\"x\":2000000000}\n{\"id\":2,\"v\":1,\"x\":3}");
+    builder.commitEvents("{\"id\":1,\"v\":2,\"x\":3}");
+    builder.commitChange(
+        "CREATE MATERIALIZED VIEW squares AS SELECT x, SUM(x * x) AS n FROM t WHERE x * x > 0 GROUP"
+            + " BY 1");
+    assertThat(listGroups(builder.lake, "squares")).containsExactly("3,18");
+  }
+
+  private static List<String> listRows(Lake lake, long snapshotId) throws IOException {
+    SnapshotSql sql = SnapshotSql.load(Lake.open(lake.store()), snapshotId);
+    try (DuckDb database = new DuckDb()) {
+      database.execute(sql.formatCreateView(sql.getSchema().tables().getFirst()));
+      return selectRows(database, "t");
+    }
+  }
+
+  private static List<String> listGroups(Lake lake, String viewName) throws IOException {
+    SnapshotSql sql = SnapshotSql.load(lake, null);
+    try (DuckDb database = new DuckDb()) {
+      new Recompute(
+              database,
+              sql.selectTable(sql.getSchema().tables().getFirst(), lake.store()::locate),
+              1_000)
+          .evaluateView(sql.getSchema().findView(viewName).orElseThrow());
+      return selectRows(database, "_groups");
+    }
+  }
+
+  private static List<String> selectRows(DuckDb database, String relation) throws IOException {
+    return database.queryStrings(
+        "SELECT concat_ws(',', *COLUMNS(*)) FROM (SELECT coalesce(CAST(COLUMNS(*) AS VARCHAR), '-')"
+            + " FROM "
+            + relation
+            + ") ORDER BY 1");
+  }
+}
