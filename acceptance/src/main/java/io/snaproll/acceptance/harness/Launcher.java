@@ -115,7 +115,7 @@ public final class Launcher {
     }
   }
 
-  static void sendSignal(Process process, String signalName) {
+  public static void sendSignal(Process process, String signalName) {
     Process sender =
         startProcess(
             new ProcessBuilder("bash", "-c", "kill -%s %d".formatted(signalName, process.pid())));
