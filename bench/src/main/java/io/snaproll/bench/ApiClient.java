@@ -26,7 +26,7 @@ final class ApiClient implements AutoCloseable {
       JsonMapper.builder().enable(DeserializationFeature.USE_LONG_FOR_INTS).build();
 
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
+  static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
   private static final long MAX_BACKOFF_MILLIS = 500;
 
   /**

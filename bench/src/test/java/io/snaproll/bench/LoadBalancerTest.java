@@ -10,6 +10,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,6 +31,7 @@ class LoadBalancerTest {
   private final Map<String, List<Integer>> portsByTarget = new ConcurrentHashMap<>();
   private final List<HttpsServer> servers = new ArrayList<>();
   private final AtomicInteger failedCheckCount = new AtomicInteger();
+  private final CompletableFuture<?> testEnd = new CompletableFuture<>();
   private volatile int readinessStatus = 200;
 
   @Test
@@ -44,6 +47,21 @@ class LoadBalancerTest {
           Duration.ofMinutes(1), "the checks fail", () -> failedCheckCount.get() >= 20);
       assertOnlyReadsAreRepeated(client, "unready");
     } finally {
+      servers.forEach(server -> server.stop(0));
+    }
+  }
+
+  @Test
+  void abortsAKeyedUploadWhenItsNodeFailsTheChecks() throws Exception {
+    assumeTrue(ProcessGroup.isOnPath("haproxy"), "haproxy is not on the PATH");
+    try (ProcessGroup processes = new ProcessGroup(new RunMonitor());
+        ApiClient client = startBalancer(processes)) {
+      long startNanos = System.nanoTime();
+      assertThat(client.postEvents(0, "key", new byte[46_000_000]).retryCount()).isPositive();
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(ApiClient.ATTEMPT_TIMEOUT);
+    } finally {
+      testEnd.complete(null);
       servers.forEach(server -> server.stop(0));
     }
   }
@@ -106,11 +124,27 @@ class LoadBalancerTest {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (exchange.getRequestHeaders().containsKey("Idempotency-Key")) {
+        handleKeyedWrite(exchange);
+        return;
+      }
       exchange.getRequestBody().readAllBytes();
       exchange.sendResponseHeaders(
           chooseStatus(exchange.getRequestURI().toString(), exchange.getLocalAddress().getPort()),
           -1);
     }
+  }
+
+  /** The first attempt is never read, and makes the checks fail. */
+  private void handleKeyedWrite(HttpExchange exchange) throws IOException {
+    if (readinessStatus == 200) {
+      readinessStatus = 503;
+      testEnd.join();
+      return;
+    }
+    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    exchange.getResponseHeaders().add("Snapshot-Id", "1");
+    exchange.sendResponseHeaders(200, -1);
   }
 
   private int chooseStatus(String target, int port) {
