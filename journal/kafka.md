@@ -17,6 +17,8 @@ A skip is a mark on the cursor at one offset. A node option would need a restart
 
 ## Versions
 
+This is release 1's rule, which [proved wrong](debezium-order.md).
+
 "The version is the LSN" is wrong in two cases, both found by reasoning:
 
 - A transaction that is open during the snapshot commits changes whose LSN is below the snapshot's. They would lose to its rows.

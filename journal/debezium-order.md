@@ -1,0 +1,45 @@
+# The order of Debezium changes
+
+## Problem
+
+Release 1 used a change's source position as its version. A position is not the commit order: PostgreSQL logs an insert before it waits for the
+unique check, a key change is a delete and a create at one position, and a MySQL replica has its own files. `verify` confirmed the wrong rows.
+Against the sources themselves (`DebeziumDifferentialTest`), release 1 lacks rows of both databases before the first fault.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Version = offset in the partition | Converges, but each replay takes rows back for a while, and partitions are not comparable. |
+| A better position, such as (previous commit, LSN) | Needs 128 bits, and MySQL has none that survives a failover. |
+| Drop everything below the highest position | Loses changes for good: after a restart the previous commit can be out of date, and compaction can remove an original and leave only its replay. |
+| Chosen: the partition's order decides, and positions only prove a repeat | An unproven replay is applied to its end, so a mistake is temporary. |
+
+The first three were rejected by reasoning, not built. Versions stay at least as high as positions, so those of release 1 remain comparable. Its
+cursors lack the last position; guessing it from `highest` cannot tell a replay from a failover, so the reader fetches the last 1,000 offsets again.
+
+A row that moves between partitions still needs a global order. 13 more bits order the last 4 MiB of a transaction before the previous commit.
+Beyond that, and after a failover to lower positions, its delete stops the partition. A handoff through the cursors would cost a commit for each move.
+
+## Doubts
+
+A NULL that the converter replaced by 250 looks like a real 250. But a change's `source.snapshot` is itself a NULL with the default `"false"`, so it
+shows the converter's setting. Snapshot reads have no such field, so the example connectors add a header.
+
+A snapshot does not delete the rows that it lacks, because a filtered one looks the same. One that begins a new connector run stops the partition instead.
+
+## What the tests found in the new rule
+
+| test | finding |
+| --- | --- |
+| Differential, first PostgreSQL run | A replay's last change is at the last position, so it was applied again. As a delete of a moving row, it stopped its partition. |
+| Random replays and compactions | After a dropped delete and a gap, the tombstone of a later delete of that key was ignored. The first 5,000 seeds passed. |
+| The same | With GTIDs, a replay from another server was compared by file position, both with a compacted range and within a transaction. |
+
+After the fixes, 60,000 seeds of each of three kinds of source pass (`DebeziumPartitionTest`, `-Ddebezium.seeds`). Long differential runs, with
+Debezium 3.7.1, Kafka 4.4, PostgreSQL 18 and MySQL 9.6, were equal after every fault:
+
+| seed | encoding | faults for each database | PostgreSQL commits | MySQL commits |
+| --- | --- | --- | --- | --- |
+| 2, before the fix within a transaction | No schemas, compressed binlog | 25 | 25,447 | 15,852 |
+| 3 | Schemas | 17 | 13,551 | 12,418 |
