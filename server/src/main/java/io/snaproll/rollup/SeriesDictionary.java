@@ -76,6 +76,11 @@ final class SeriesDictionary {
     return addSeries(Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
+  /** Returns the total length of the keys. */
+  long countKeyBytes() {
+    return entriesLength;
+  }
+
   long estimateSizeBytes() {
     return (long) buckets.length * Long.BYTES
         + entries.length

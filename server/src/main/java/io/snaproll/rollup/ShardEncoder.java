@@ -54,7 +54,12 @@ public final class ShardEncoder {
 
   /** Writes all cells, as a segment that starts a chain. */
   public static void writeCells(Shard shard, SegmentWriter writer) throws IOException {
-    long snapshotId = writer.lastSnapshotId();
+    writeCells(shard, writer.lastSnapshotId(), writer);
+  }
+
+  /** Writes the cells that {@code shard} has at {@code snapshotId}, whatever the writer's. */
+  public static void writeCells(Shard shard, long snapshotId, SegmentWriter writer)
+      throws IOException {
     for (Table table : shard.listTables()) {
       List<TableSource> sources = new ArrayList<>(openSources(table.listLayers(), snapshotId));
       sources.add(copyCells(shard.openHeapReader(table, TimeRanges.of(null), snapshotId)));

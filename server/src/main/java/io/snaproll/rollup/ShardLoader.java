@@ -43,6 +43,14 @@ public final class ShardLoader {
   }
 
   /**
+   * Returns an empty shard at snapshot 0 for a sum of changes, whose row counts may be negative.
+   */
+  public static Shard createOverlayShard(Schema schema, int shardId) {
+    return new Shard(
+        schema, shardId, 0, 0, layout -> Table.create(layout, 0, new TableBase(List.of())));
+  }
+
+  /**
    * Returns a shard that reads {@code segments} in place, at the snapshots from {@code
    * firstSnapshotId} to {@code snapshotId}. The call reads nothing.
    */

@@ -4,6 +4,8 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -11,12 +13,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sum, by group, of the chunks of a snapshot that precede its last ones. No cell changes until
- * {@link Shard#apply}, so readers do not notice them and they can be discarded. Their size is
- * bounded by the groups that exist before or after the snapshot. They refer to series by index, so
- * {@link Shard#release} invalidates them. Writer only.
+ * {@link Shard#apply}, so readers do not notice them and they can be discarded. They refer to
+ * series by index, so {@link Shard#release} invalidates them. Writer only.
  */
 public final class StagedChanges {
-  private final Long2ObjectMap<TableWriter> writers = new Long2ObjectOpenHashMap<>(0);
+  // What an apply adds to the heap, for the groups, their totals and the combined totals together.
+  private static final int CELL_BYTES = 100;
+  private static final int CELL_BYTES_PER_ACCUMULATOR = 80;
+  private static final int PAGE_BYTES = 1_500;
+  private static final int PAGE_BYTES_PER_ACCUMULATOR = 400;
+  private static final int SERIES_BYTES_PER_DIMENSION = 250;
+  private static final int KEY_COPY_COUNT = 8;
+
+  private record StagedTable(TableWriter writer, LongSet pageStartTimes) {}
+
+  private final Long2ObjectMap<StagedTable> tables = new Long2ObjectOpenHashMap<>(0);
+  private long appliedBytes;
+
+  /** Estimates, on the high side, the heap that these changes and their apply take. */
+  public long estimateAppliedBytes() {
+    return appliedBytes;
+  }
 
   /** Adds {@code changes} for the shards that are not null. */
   void add(@Nullable Shard[] shardsById, List<byte[]> changes) {
@@ -29,18 +46,43 @@ public final class StagedChanges {
     for (Shard shard : shards) {
       for (View view : schema.views()) {
         if (index.hasChanges(shard.shardId(), view.id())) {
-          TableWriter writer =
-              writers.computeIfAbsent(
+          StagedTable table =
+              tables.computeIfAbsent(
                   computeKey(shard.shardId(), view.id()),
-                  _ -> new TableWriter(shard.getTable(view, false)));
-          index.passChanges(shard.shardId(), view.id(), writer);
+                  _ ->
+                      new StagedTable(
+                          new TableWriter(shard.getTable(view, false)), new LongOpenHashSet(1)));
+          addToTable(table, index, shard.shardId());
         }
       }
     }
   }
 
   @Nullable TableWriter findWriter(int shardId, int viewId) {
-    return writers.isEmpty() ? null : writers.get(computeKey(shardId, viewId));
+    StagedTable table = tables.isEmpty() ? null : tables.get(computeKey(shardId, viewId));
+    return table == null ? null : table.writer();
+  }
+
+  private void addToTable(StagedTable table, ChangeIndex changes, int shardId) {
+    TableLayout layout = table.writer().table().layout();
+    SeriesDictionary dictionary = table.writer().table().dictionary();
+    Deltas deltas = table.writer().deltas();
+    int firstNumber = deltas.size();
+    appliedBytes -= estimateSeriesBytes(layout, dictionary);
+    changes.passChanges(shardId, layout.view().id(), table.writer());
+    appliedBytes += estimateSeriesBytes(layout, dictionary);
+    long width = layout.accumulatorCount();
+    for (int number = firstNumber; number < deltas.size(); number++) {
+      appliedBytes += CELL_BYTES + width * CELL_BYTES_PER_ACCUMULATOR;
+      if (table.pageStartTimes().add(layout.computeStartTime(deltas.getTime(number)))) {
+        appliedBytes += PAGE_BYTES + width * PAGE_BYTES_PER_ACCUMULATOR;
+      }
+    }
+  }
+
+  private static long estimateSeriesBytes(TableLayout layout, SeriesDictionary dictionary) {
+    long valueCount = (long) dictionary.catalog().seriesCount() * layout.seriesDimensions().length;
+    return valueCount * SERIES_BYTES_PER_DIMENSION + dictionary.countKeyBytes() * KEY_COPY_COUNT;
   }
 
   private static long computeKey(int shardId, int viewId) {

@@ -31,10 +31,14 @@ record Table(
 
   /** Creates a table whose cells at {@code snapshotId} are the sum of {@code layers}. */
   static Table createOverlay(TableLayout layout, long snapshotId, List<SegmentTable> layers) {
+    return create(layout, snapshotId, layers.isEmpty() ? null : new TableBase(layers));
+  }
+
+  static Table create(TableLayout layout, long snapshotId, @Nullable TableBase base) {
     SeriesDictionary dictionary = new SeriesDictionary(layout);
     return new Table(
         layout,
-        layers.isEmpty() ? null : new TableBase(layers),
+        base,
         dictionary,
         new Cells(layout, snapshotId),
         new Cells(layout, snapshotId),

@@ -31,6 +31,10 @@ final class TableWriter {
     return table;
   }
 
+  Deltas deltas() {
+    return deltas;
+  }
+
   /** Moves to another table of the same layout, once the collected changes are applied. */
   void setTable(Table newTable) {
     table = newTable;

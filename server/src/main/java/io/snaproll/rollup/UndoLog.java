@@ -40,13 +40,21 @@ record UndoLog(
     private final long[] records;
 
     /** Repeats the series index of each record, so that a reader scans them quickly. */
-    private final int[] seriesIndexes = new int[CHUNK_RECORD_COUNT];
+    private final int[] seriesIndexes;
 
     private volatile long @Nullable [] spanRun;
 
-    private Chunk(int number, int stride) {
+    private Chunk(int number, int stride, int capacity) {
       this.number = number;
-      records = new long[CHUNK_RECORD_COUNT * stride];
+      records = new long[capacity * stride];
+      seriesIndexes = new int[capacity];
+    }
+
+    private Chunk copyWithCapacity(int stride, int capacity) {
+      Chunk copy = new Chunk(number, stride, capacity);
+      System.arraycopy(records, 0, copy.records, 0, records.length);
+      System.arraycopy(seriesIndexes, 0, copy.seriesIndexes, 0, seriesIndexes.length);
+      return copy;
     }
   }
 
@@ -73,8 +81,15 @@ record UndoLog(
     int chunkCount = Math.ceilDiv(newEnd, CHUNK_RECORD_COUNT);
     Chunk[] newChunks =
         chunkCount > chunks.length ? Arrays.copyOf(chunks, chunkCount + SPARE_CHUNK_COUNT) : chunks;
+    // A sole chunk grows on demand, because one commit may add a record to thousands of logs.
+    int capacity = (int) Math.min(CHUNK_RECORD_COUNT, 2L * newEnd);
+    if (countChunks() == 1
+        && chunks[0].seriesIndexes.length < Math.min(CHUNK_RECORD_COUNT, newEnd)) {
+      newChunks = newChunks.clone();
+      newChunks[0] = chunks[0].copyWithCapacity(stride, capacity);
+    }
     for (int i = countChunks(); i < chunkCount; i++) {
-      newChunks[i] = new Chunk(i == 0 ? 0 : newChunks[i - 1].number + 1, stride);
+      newChunks[i] = new Chunk(i == 0 ? 0 : newChunks[i - 1].number + 1, stride, capacity);
     }
     return new UndoLog(stride, segments, baseSnapshotId, newChunks, start, newEnd);
   }
@@ -204,9 +219,12 @@ record UndoLog(
   }
 
   long estimateSizeBytes() {
+    long capacity =
+        countChunks() == 1
+            ? chunks[0].seriesIndexes.length
+            : (long) countChunks() * CHUNK_RECORD_COUNT;
     long sizeBytes =
-        (long) countChunks() * CHUNK_RECORD_COUNT * (stride * (long) Long.BYTES + Integer.BYTES)
-            + segments.estimateSizeBytes();
+        capacity * (stride * (long) Long.BYTES + Integer.BYTES) + segments.estimateSizeBytes();
     for (int i = 0; i < countChunks(); i++) {
       long[] spanRun = chunks[i].spanRun;
       sizeBytes += spanRun == null ? 0 : (long) spanRun.length * Long.BYTES;

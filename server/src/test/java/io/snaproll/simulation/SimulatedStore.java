@@ -201,6 +201,8 @@ final class SimulatedStore implements ObjectStore {
         scheduler.count(Coverage.ARCHIVE_LOAD);
       } else if (isCalledFrom("ShardEvictor")) {
         scheduler.count(Coverage.SHARD_EVICTION);
+      } else if (isCalledFrom("SnapshotSpill")) {
+        scheduler.count(Coverage.SNAPSHOT_SPILL);
       } else if (isCalledFrom("CheckpointCatalog")) {
         scheduler.count(Coverage.SHARD_RESTORE);
       }

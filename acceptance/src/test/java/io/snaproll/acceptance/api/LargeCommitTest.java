@@ -3,6 +3,7 @@ package io.snaproll.acceptance.api;
 import static io.snaproll.acceptance.Fixtures.NOON;
 import static io.snaproll.acceptance.Fixtures.assertRows;
 import static io.snaproll.acceptance.Fixtures.commitOrders;
+import static io.snaproll.acceptance.Fixtures.formatDelete;
 import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.formatRefund;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Order(3)
 class LargeCommitTest {
   private static final int VIEW_COUNT = 60;
+  private static final int ORDER_VIEW_COUNT = 15;
   private static final int ORDER_COUNT = 50_000;
   private static final int REFUND_COUNT = 6_000;
   private static final int REFUNDS_PER_REQUEST = 100;
@@ -34,12 +36,7 @@ class LargeCommitTest {
 
   @Test
   void commitsBecomeVisibleAndAreReplayedInASmallHeap() throws IOException {
-    try (Cluster cluster =
-        Cluster.builder("large-commit")
-            .setSchema(writeSchema())
-            .addJavaOptions(List.of("-Xmx320m"))
-            .addNodes(2)
-            .startCluster()) {
+    try (Cluster cluster = startCluster(VIEW_COUNT, "seller_id")) {
       ApiClient client = cluster.getClient(0);
       commitOrdersAndTheirAmendments(client);
       commitRefundsWithALongReason(client);
@@ -54,13 +51,47 @@ class LargeCommitTest {
     }
   }
 
-  private Path writeSchema() throws IOException {
+  @Test
+  void commitsMayTouchMoreGroupsThanFitTheHeap() throws IOException {
+    try (Cluster cluster = startCluster(ORDER_VIEW_COUNT, "order_id")) {
+      ApiClient client = cluster.getClient(0);
+      String prefix = "o".repeat(100);
+      long insertId =
+          commitOrders(client, joinLines(0, ORDER_COUNT, i -> formatOrder(prefix + i, 1, 1, 7)));
+      String pin = formatJson("{'snapshot_id':%d,'ttl_seconds':3600}", insertId);
+      client.sendWithRetries("POST", "/v1/pins", pin).getSnapshotId();
+      long deleteId =
+          commitOrders(client, joinLines(1, ORDER_COUNT, i -> formatDelete(prefix + i, 2)));
+      cluster.getNode(1).killProcess();
+      cluster.getNode(1).startProcess();
+
+      for (Node node : cluster.getNodes()) {
+        for (int i = 0; i < ORDER_VIEW_COUNT; i++) {
+          assertRows(
+              node.getClient().queryRollup("v%d?min_snapshot=%d".formatted(i, deleteId)),
+              "[['%s0','USD',1,%d]]".formatted(prefix, 7 + i));
+          assertRows(
+              node.getClient()
+                  .queryRollup("v%d?group_by=currency&snapshot=%d".formatted(i, insertId)),
+              "[['USD',%d,%d]]".formatted(ORDER_COUNT, ORDER_COUNT * (7 + i)));
+        }
+      }
+    }
+  }
+
+  private Cluster startCluster(int viewCount, String dimension) throws IOException {
     String view =
-        "CREATE MATERIALIZED VIEW v%d AS SELECT seller_id, currency, COUNT(*) AS row_count,"
+        "CREATE MATERIALIZED VIEW v%d AS SELECT "
+            + dimension
+            + ", currency, COUNT(*) AS row_count,"
             + " SUM(amount_cents + %<d) AS cents FROM orders GROUP BY 1, 2;\n";
-    return Files.writeString(
-        directory.resolve("schema.sql"),
-        Files.readString(Launcher.MARKETPLACE_SCHEMA) + joinLines(0, VIEW_COUNT, view::formatted));
+    String ddl =
+        Files.readString(Launcher.MARKETPLACE_SCHEMA) + joinLines(0, viewCount, view::formatted);
+    return Cluster.builder("large-commit")
+        .setSchema(Files.writeString(directory.resolve("schema.sql"), ddl))
+        .addJavaOptions(List.of("-Xmx320m"))
+        .addNodes(2)
+        .startCluster();
   }
 
   private static void commitOrdersAndTheirAmendments(ApiClient client) {

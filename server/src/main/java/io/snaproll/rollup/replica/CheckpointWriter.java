@@ -102,13 +102,43 @@ final class CheckpointWriter {
     // The changes are read first, so that a long merge cannot outlast their retention.
     if (draft.appendSegment(
         writer -> ShardEncoder.writeChanges(shard, parentId, firstId, writer))) {
-      int firstMerged = findFirstMerged(parent.segments());
-      if (firstMerged < parent.segments().size() - 1) {
-        draft.mergeSegments(firstMerged, parent.segments().size(), parentId);
-      }
+      draft.compactInherited(parentId);
     }
     draft.removeDroppedViews(parentId);
     return draft.publish(firstId);
+  }
+
+  /**
+   * Checkpoints {@code shard} before {@code snapshotId}, and then that snapshot, whose {@code
+   * changes} are local.
+   */
+  Checkpoint writeSuccessor(
+      Shard shard, long snapshotId, List<SegmentReference> changes, Retention retention)
+      throws IOException {
+    Checkpoint parent = writeChanges(shard, snapshotId - 1, retention);
+    Draft draft = new Draft(shard.shardId(), snapshotId, parent.segments());
+    if (draft.chain.addAll(changes)) {
+      draft.compactInherited(parent.snapshotId());
+    }
+    return draft.publish(snapshotId);
+  }
+
+  /** Returns the cells of {@code sums} as a local segment of a snapshot, or none if it has none. */
+  List<SegmentReference> writeLocalSegment(Shard sums, long snapshotId) throws IOException {
+    return new Draft(sums.shardId(), snapshotId, List.of())
+        .createSegment(
+            snapshotId, writer -> ShardEncoder.writeCells(sums, sums.snapshotId(), writer));
+  }
+
+  /** Replaces local segments of a snapshot by their sum, or by none if that is empty. */
+  List<SegmentReference> mergeLocalSegments(
+      int shardId, List<SegmentReference> inputs, long snapshotId) throws IOException {
+    Draft draft = new Draft(shardId, snapshotId, inputs);
+    draft.mergeSegments(0, inputs.size(), snapshotId);
+    for (SegmentReference input : inputs) {
+      segments.deleteSegment(input);
+    }
+    return draft.chain;
   }
 
   /**
@@ -288,6 +318,13 @@ final class CheckpointWriter {
             && ShardEncoder.hasDroppedView(lake.schema(), segment)) {
           mergeSegments(i, i + 1, segment.lastSnapshotId());
         }
+      }
+    }
+
+    void compactInherited(long parentId) throws IOException {
+      int firstMerged = findFirstMerged(inherited);
+      if (firstMerged < inherited.size() - 1) {
+        mergeSegments(firstMerged, inherited.size(), parentId);
       }
     }
 

@@ -3,28 +3,58 @@ package io.snaproll.rollup.replica;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.StagedChanges;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stages the chunks of a subscription for some shards, and applies each snapshot with its last
- * ones. The thread that writes those shards uses it.
+ * ones. It stops for good at a snapshot that needs too much heap, which takes a {@link
+ * SnapshotSpill}. The thread that writes those shards uses it.
  */
 final class ChunkApplier {
-  private final @Nullable Shard[] shardsById;
-  private long nextSnapshotId;
-  private StagedChanges staged = new StagedChanges();
+  /** The most that {@link StagedChanges#estimateAppliedBytes} counts for a byte of changes. */
+  private static final long MAX_EXPANSION = 500;
 
-  ChunkApplier(@Nullable Shard[] shardsById, long firstSnapshotId) {
+  private final @Nullable Shard[] shardsById;
+  private final long maxAppliedBytes;
+  private long nextSnapshotId;
+
+  /** Null once it has stopped. */
+  private @Nullable StagedChanges staged = new StagedChanges();
+
+  ChunkApplier(@Nullable Shard[] shardsById, long firstSnapshotId, long maxAppliedBytes) {
     this.shardsById = shardsById;
+    this.maxAppliedBytes = maxAppliedBytes;
     nextSnapshotId = firstSnapshotId;
   }
 
+  boolean hasStopped() {
+    return staged == null;
+  }
+
   void applyChunks(ChangeFeed.Chunks chunks, @Nullable Shard combinedTotals) {
-    if (chunks.endsSnapshot()) {
-      Shard.apply(shardsById, combinedTotals, nextSnapshotId++, staged, chunks.changes());
+    boolean isSmall =
+        chunks.endsSnapshot() && chunks.countBytes() * MAX_EXPANSION <= maxAppliedBytes;
+    if (!isSmall) {
+      chunks.changes().forEach(this::stageChunk);
+    }
+    if (staged != null && chunks.endsSnapshot()) {
+      Shard.apply(
+          shardsById,
+          combinedTotals,
+          nextSnapshotId++,
+          staged,
+          isSmall ? chunks.changes() : List.of());
       staged = new StagedChanges();
-    } else {
-      Shard.stage(shardsById, nextSnapshotId, staged, chunks.changes());
+    }
+  }
+
+  private void stageChunk(byte[] changes) {
+    if (staged != null) {
+      Shard.stage(shardsById, nextSnapshotId, staged, List.of(changes));
+      if (staged.estimateAppliedBytes() > maxAppliedBytes) {
+        staged = null;
+      }
     }
   }
 }

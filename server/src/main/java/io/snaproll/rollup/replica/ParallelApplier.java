@@ -1,13 +1,13 @@
 package io.snaproll.rollup.replica;
 
+import com.google.common.collect.Lists;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a batch of chunks to disjoint groups of shards on threads of its own. The groups pass
@@ -20,32 +20,28 @@ final class ParallelApplier {
   private final int threadCount;
   private final Executor executor;
 
-  ParallelApplier(int processorCount, BiFunction<String, Integer, Executor> executorFactory) {
+  ParallelApplier(
+      String name, int processorCount, BiFunction<String, Integer, Executor> executorFactory) {
     threadCount = Math.min(processorCount, MAX_THREAD_COUNT);
-    executor = executorFactory.apply("restore-apply", threadCount);
+    executor = executorFactory.apply(name, threadCount);
   }
 
   /** Divides {@code shards} into a group for each thread. */
-  List<ChunkApplier> createGroups(List<Shard> shards, int lakeShardCount, long firstSnapshotId) {
-    int groupCount = Math.min(threadCount, shards.size());
-    List<ChunkApplier> groups = new ArrayList<>();
-    for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
-      @Nullable Shard[] shardsById = new Shard[lakeShardCount];
-      for (int i = groupIndex; i < shards.size(); i += groupCount) {
-        shardsById[shards.get(i).shardId()] = shards.get(i);
-      }
-      groups.add(new ChunkApplier(shardsById, firstSnapshotId));
-    }
-    return groups;
+  List<List<Shard>> partitionShards(List<Shard> shards) {
+    return Lists.partition(shards, Math.ceilDiv(shards.size(), threadCount));
   }
 
-  /** Applies {@code batch} to each group, and then runs {@code callback} on any thread. */
-  void applyBatch(List<ChunkApplier> groups, List<ChangeFeed.Chunks> batch, Runnable callback) {
+  /** Passes {@code batch} to each group, and then runs {@code callback} on any thread. */
+  <G> void applyBatch(
+      List<G> groups,
+      BiConsumer<G, ChangeFeed.Chunks> applier,
+      List<ChangeFeed.Chunks> batch,
+      Runnable callback) {
     AtomicInteger remainingCount = new AtomicInteger(groups.size());
-    for (ChunkApplier group : groups) {
+    for (G group : groups) {
       executor.execute(
           () -> {
-            batch.forEach(chunks -> group.applyChunks(chunks, null));
+            batch.forEach(chunks -> applier.accept(group, chunks));
             if (remainingCount.decrementAndGet() == 0) {
               callback.run();
             }

@@ -13,6 +13,7 @@ public final class RollupMemory {
   private static final int EVICTION_START_PERCENT = 85;
   private static final int SHARDS_PERCENT = 70;
   private static final int COMBINED_TOTALS_PERCENT = 10;
+  private static final int SNAPSHOT_PERCENT = 35;
 
   /** A byte of changes adds at most about 50 to the heap, so this allows a tenth of the budget. */
   private static final int CHANGE_BYTES_DIVISOR = 512;
@@ -20,12 +21,16 @@ public final class RollupMemory {
   private final MemoryAccount account;
   private final long maxBytes;
   private final Executor evictionExecutor;
+  private final ParallelApplier spillApplier;
   private final AtomicInteger shardCount = new AtomicInteger();
 
   public RollupMemory(Environment environment, MemoryAccount account, long maxBytes) {
     this.account = account;
     this.maxBytes = maxBytes;
     evictionExecutor = environment.createExecutor("shard-evict", EVICTION_THREAD_COUNT);
+    spillApplier =
+        new ParallelApplier(
+            "snapshot-spill", environment.processorCount(), environment::createExecutor);
   }
 
   MemoryAccount.Reservation openReservation() {
@@ -52,6 +57,15 @@ public final class RollupMemory {
   /** Returns the size down to which a shard is evicted, once {@code addedCount} more exist. */
   long computeShardShareBytes(int addedCount) {
     return maxBytes / 100 * SHARDS_PERCENT / Math.max(1, shardCount.get() + addedCount);
+  }
+
+  ParallelApplier getSpillApplier() {
+    return spillApplier;
+  }
+
+  /** Returns the heap that applying one snapshot may take, beyond the budget. */
+  long getSnapshotBytes() {
+    return maxBytes / 100 * SNAPSHOT_PERCENT;
   }
 
   long getCombinedTotalsBytes() {

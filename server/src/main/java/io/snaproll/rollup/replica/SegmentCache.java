@@ -96,6 +96,12 @@ final class SegmentCache {
     return Segment.open(reference, getPath(reference.key()), origin, arena);
   }
 
+  /** Deletes a segment that was never shared. */
+  void deleteSegment(SegmentReference reference) throws IOException {
+    Files.deleteIfExists(getPath(reference.key()));
+    lastUseMillis.remove(getPath(reference.key()));
+  }
+
   void recordUse(SegmentReference reference) {
     lastUseMillis.put(getPath(reference.key()), clockMillis.getAsLong());
   }

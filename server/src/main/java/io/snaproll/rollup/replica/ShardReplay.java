@@ -26,6 +26,7 @@ public final class ShardReplay {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplay.class);
   private static final int MAX_PARALLEL_BATCH_SIZE = 64;
   private static final long MAX_BATCH_BYTES = 4L << 20;
+  private static final long SPILL_RETRY_DELAY_MILLIS = 1_000;
   private static final long GAP_CHECK_INTERVAL_MILLIS = 1_000;
 
   /** Called on the replay's executor; it may close the replay. */
@@ -34,12 +35,16 @@ public final class ShardReplay {
 
     /** The next changes have expired, and every shard has a newer checkpoint. */
     void onSuperseded(ShardReplay replay);
+
+    /** A {@link SnapshotSpill} has ended the replay; a new one continues with {@code shards}. */
+    void onReplaced(ShardReplay replay, List<Shard> shards);
   }
 
   /** What all replays of a node share. */
   public record Context(
       Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) {}
 
+  private final Context context;
   private final Cluster cluster;
   private final CheckpointCatalog catalog;
   private final List<Shard> shards;
@@ -52,7 +57,11 @@ public final class ShardReplay {
   private final Trigger trigger;
   private final ShardEvictor evictor;
   private final long maxCombinedBytes;
-  private final ChangeFeed.Subscription subscription;
+  private ChangeFeed.Subscription subscription;
+
+  /** Empty unless the next snapshot has proved too large for the heap. */
+  private List<SnapshotSpill> spills = List.of();
+
   private @Nullable Shard combinedTotals;
   private long snapshotId;
   private int schemaVersion;
@@ -71,22 +80,25 @@ public final class ShardReplay {
       Executor executor,
       @Nullable ParallelApplier parallelApplier,
       Listener listener) {
+    this.context = context;
     cluster = context.cluster();
     catalog = context.catalog();
     this.shards = List.copyOf(shards);
     this.executor = executor;
     this.parallelApplier = parallelApplier;
     this.listener = listener;
-    shardsById = new Shard[cluster.lake().config().shardCount()];
-    for (Shard shard : shards) {
-      shardsById[shard.shardId()] = shard;
-      shardIds.set(shard.shardId());
-    }
+    shardsById = indexShards(this.shards);
+    shards.forEach(shard -> shardIds.set(shard.shardId()));
     snapshotId = shards.stream().mapToLong(Shard::snapshotId).min().orElseThrow();
-    appliers =
+    List<List<Shard>> groups =
         parallelApplier == null
-            ? List.of(new ChunkApplier(shardsById, snapshotId + 1))
-            : parallelApplier.createGroups(this.shards, shardsById.length, snapshotId + 1);
+            ? List.of(this.shards)
+            : parallelApplier.partitionShards(this.shards);
+    long groupBytes = context.memory().getSnapshotBytes() / groups.size();
+    appliers =
+        groups.stream()
+            .map(group -> new ChunkApplier(indexShards(group), snapshotId + 1, groupBytes))
+            .toList();
     trigger = new Trigger(executor, this::advance);
     evictor = new ShardEvictor(context, this.shards, trigger::fire);
     maxCombinedBytes = context.memory().getCombinedTotalsBytes();
@@ -139,13 +151,34 @@ public final class ShardReplay {
     updateSchema();
     if (batch.isEmpty()) {
       finishBatch(batch);
+    } else if (!spills.isEmpty()) {
+      applying = true;
+      boolean endsSnapshot = batch.getLast().endsSnapshot();
+      context
+          .memory()
+          .getSpillApplier()
+          .applyBatch(
+              spills,
+              SnapshotSpill::addChunks,
+              batch,
+              () -> executor.execute(() -> finishSpillBatch(endsSnapshot)));
     } else if (parallelApplier == null) {
       appliers.getFirst().applyChunks(batch.getFirst(), combinedTotals);
       finishBatch(batch);
     } else {
       applying = true;
-      parallelApplier.applyBatch(appliers, batch, () -> executor.execute(() -> finishBatch(batch)));
+      parallelApplier.applyBatch(
+          appliers,
+          (applier, chunks) -> applier.applyChunks(chunks, null),
+          batch,
+          () -> executor.execute(() -> finishBatch(batch)));
     }
+  }
+
+  private @Nullable Shard[] indexShards(List<Shard> selected) {
+    @Nullable Shard[] indexed = new Shard[cluster.lake().config().shardCount()];
+    selected.forEach(shard -> indexed[shard.shardId()] = shard);
+    return indexed;
   }
 
   private Schema updateSchema() {
@@ -179,7 +212,7 @@ public final class ShardReplay {
       byteCount += chunks.countBytes();
       if (chunks.endsSnapshot()) {
         // Memory is freed only after a batch that ends with a snapshot.
-        snapshotCount = hasStagedChanges ? 0 : snapshotCount - 1;
+        snapshotCount = hasStagedChanges || !spills.isEmpty() ? 0 : snapshotCount - 1;
       }
     }
     evictor.recordChanges(byteCount);
@@ -188,6 +221,10 @@ public final class ShardReplay {
 
   private void finishBatch(List<ChangeFeed.Chunks> batch) {
     applying = false;
+    if (!closed && spills.isEmpty() && appliers.stream().anyMatch(ChunkApplier::hasStopped)) {
+      startSpill();
+      return;
+    }
     for (ChangeFeed.Chunks chunks : batch) {
       hasStagedChanges = !chunks.endsSnapshot();
       snapshotId += chunks.endsSnapshot() ? 1 : 0;
@@ -198,6 +235,58 @@ public final class ShardReplay {
     }
     if (!closed && !batch.isEmpty()) {
       trigger.fire();
+    }
+  }
+
+  /** Reads the snapshot at which the first applier stopped again, from its first chunk. */
+  private void startSpill() {
+    hasStagedChanges = false;
+    snapshotId = shards.stream().mapToLong(Shard::snapshotId).min().orElseThrow();
+    LOG.atInfo()
+        .addKeyValue("snapshot_id", snapshotId + 1)
+        .log("Applying a snapshot through the local disk, because it does not fit the heap");
+    List<List<Shard>> groups =
+        context
+            .memory()
+            .getSpillApplier()
+            .partitionShards(
+                shards.stream().filter(shard -> shard.snapshotId() == snapshotId).toList());
+    long groupBytes = context.memory().getSnapshotBytes() / groups.size();
+    spills =
+        groups.stream()
+            .map(group -> new SnapshotSpill(context, group, snapshotId + 1, groupBytes))
+            .toList();
+    subscription.close();
+    subscription = context.feed().subscribe(shardIds, snapshotId + 1, executor, trigger::fire);
+  }
+
+  private void finishSpillBatch(boolean endsSnapshot) {
+    List<Shard> replacements = new ArrayList<>(shards);
+    replacements.removeIf(shard -> shard.snapshotId() == snapshotId);
+    for (SnapshotSpill spill : spills) {
+      if (spill.getFailure() != null) {
+        LOG.atWarn()
+            .addKeyValue("snapshot_id", snapshotId + 1)
+            .addKeyValue("error", spill.getFailure())
+            .log("Cannot apply a snapshot through the local disk");
+        cluster
+            .environment()
+            .schedule(SPILL_RETRY_DELAY_MILLIS, executor, () -> replaceShards(shards));
+        return;
+      }
+      replacements.addAll(spill.getNewShards());
+    }
+    if (endsSnapshot) {
+      replaceShards(replacements);
+    } else if (!closed) {
+      finishBatch(List.of());
+      trigger.fire();
+    }
+  }
+
+  private void replaceShards(List<Shard> replacements) {
+    if (!closed) {
+      listener.onReplaced(this, replacements);
     }
   }
 

@@ -96,6 +96,11 @@ public final class ShardReplicator implements ShardReplay.Listener {
     replaceShards(List.of());
   }
 
+  @Override
+  public void onReplaced(ShardReplay current, List<Shard> replacements) {
+    replaceShards(replacements);
+  }
+
   private boolean isCaughtUp(long snapshotId) {
     long servedId = served.snapshotId();
     return servedId >= 0

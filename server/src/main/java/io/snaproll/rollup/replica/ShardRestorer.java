@@ -35,7 +35,9 @@ final class ShardRestorer {
     this.isCaughtUp = isCaughtUp;
     cluster = context.cluster();
     executor = executorFactory.apply("restore", 1);
-    parallelApplier = new ParallelApplier(cluster.environment().processorCount(), executorFactory);
+    parallelApplier =
+        new ParallelApplier(
+            "restore-apply", cluster.environment().processorCount(), executorFactory);
   }
 
   /** Hands over the caught-up shards, or none if the restore failed and should be repeated. */
@@ -84,6 +86,12 @@ final class ShardRestorer {
           @Override
           public void onSuperseded(ShardReplay current) {
             finish(current, List.of());
+          }
+
+          @Override
+          public void onReplaced(ShardReplay current, List<Shard> replacements) {
+            current.close();
+            replay(replacements, callback);
           }
 
           private void finish(ShardReplay current, List<Shard> restored) {
