@@ -55,3 +55,11 @@ Random requests on heaps of 256 MiB to 1 GiB, and reading the code behind their 
 | Any number of large commits could share a log entry | An entry has 1/32 of the heap, or one commit. |
 | Each of up to 256 buckets held an unfinished merge's buffers | A task stops at its first bucket that yields, and chunks shrink with the bucket count. |
 | One row of 65,535-byte dimensions in 100 views is tens of megabytes | The merge can yield between views. |
+| Each undo log began with 128 records, so one commit to every shard of 8 wide views took about 140 MB | The first chunk grows on demand. |
+
+## More groups than fit the heap
+
+The staged sums were meant to be bounded by the rollups themselves. That ended when rollups could exceed the heap, since eviction runs only between
+snapshots. Failing the view would lose it to a deletion that shrinks it. So a replay whose staged sums would take a ninth of the heap discards them, reads the
+snapshot again, and sorts it externally: scratch shards, local segments, merges of 16, a checkpoint, and new shards loaded from that. Replacing
+whole shards needs no change to readers. Nothing newer becomes visible meanwhile, and the new shards get half of their usual heap.
