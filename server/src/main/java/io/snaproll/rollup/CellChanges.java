@@ -3,7 +3,6 @@ package io.snaproll.rollup;
 import static io.snaproll.rollup.UndoRuns.IMAGE_OFFSET;
 import static io.snaproll.rollup.UndoRuns.TIME_OFFSET;
 
-import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -15,8 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
  * the apply keeps no second record of it. Any thread may create one, and then owns it.
  */
 final class CellChanges {
-  private final Shard shard;
-  private final Table table;
+  private final HeapReader reader;
   private final boolean excess;
   private final long afterId;
   private final int width;
@@ -31,12 +29,10 @@ final class CellChanges {
    * @throws SnapshotUnavailableException if the table has released some of these snapshots
    */
   CellChanges(Shard shard, Table table, boolean excess, long afterId, long lastId) {
-    this.shard = shard;
-    this.table = table;
     this.excess = excess;
     this.afterId = afterId;
-    UndoLog log =
-        shard.openHeapReader(table, TimeRanges.NONE, lastId).getCompleteUndoLog(excess, afterId);
+    reader = shard.openHeapReader(table, TimeRanges.NONE, lastId);
+    UndoLog log = reader.getCompleteUndoLog(excess, afterId);
     width = table.layout().accumulatorCount();
     stride = log.stride();
     records = log.copyRecords(log.findFirstAfter(afterId), log.findFirstAfter(lastId));
@@ -44,7 +40,7 @@ final class CellChanges {
     for (int i = 0; i < size(); i++) {
       cells.intern(getSeriesIndex(i), getTime(i));
     }
-    long[] values = readValues(cells, lastId);
+    long[] values = readValues(cells);
     for (int i = size() - 1; i >= 0; i--) {
       int offset = cells.find(getSeriesIndex(i), getTime(i)) * width;
       for (int j = 0; j < width; j++) {
@@ -81,9 +77,9 @@ final class CellChanges {
     return index * stride + IMAGE_OFFSET;
   }
 
-  /** Returns the accumulators of {@code cells} at a snapshot. It reads only their blocks. */
-  private long[] readValues(CellIndex cells, long snapshotId) {
-    TableLayout layout = table.layout();
+  /** Returns the accumulators of {@code cells} at the last snapshot. It reads only their blocks. */
+  private long[] readValues(CellIndex cells) {
+    TableLayout layout = reader.layout();
     Long2ObjectMap<Int2IntMap> slotMasksByPage = new Long2ObjectOpenHashMap<>();
     for (int number = 0; number < cells.size(); number++) {
       long time = cells.getTime(number);
@@ -94,16 +90,11 @@ final class CellChanges {
     long[] values = new long[Math.multiplyExact(cells.size(), width)];
     for (Long2ObjectMap.Entry<Int2IntMap> page : slotMasksByPage.long2ObjectEntrySet()) {
       long pageTime = page.getLongKey();
-      long lastTime =
-          LongMath.saturatedAdd(pageTime, (Blocks.SLOT_COUNT - 1) * layout.bucketWidth());
       int[] series = page.getValue().keySet().toIntArray();
       int[] changedSlots = page.getValue().values().toIntArray();
       CellConsumer consumer =
           (position, startTime, slotMask, addends, shift) -> {
-            boolean selected = startTime == pageTime && (shift != 0) == excess;
-            for (int slots = selected ? slotMask & changedSlots[position] : 0;
-                slots != 0;
-                slots &= slots - 1) {
+            for (int slots = slotMask & changedSlots[position]; slots != 0; slots &= slots - 1) {
               int slot = Integer.numberOfTrailingZeros(slots);
               int number = cells.find(series[position], layout.computeTime(startTime, slot));
               System.arraycopy(
@@ -114,9 +105,7 @@ final class CellChanges {
                   width);
             }
           };
-      shard
-          .openHeapReader(table, TimeRanges.createInterval(pageTime, lastTime), snapshotId)
-          .scan(series, true, consumer);
+      reader.scanPage(pageTime, excess, series, consumer);
     }
     return values;
   }

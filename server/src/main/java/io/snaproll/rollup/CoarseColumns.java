@@ -2,8 +2,9 @@ package io.snaproll.rollup;
 
 import static io.snaproll.rollup.Blocks.SLOT_COUNT;
 
-import io.snaproll.rollup.PageSlices.Slice;
+import io.snaproll.rollup.segment.CellVisitor;
 import java.util.BitSet;
+import java.util.function.Consumer;
 
 /**
  * One accumulator of a {@link Page} in the other layout: for each slot, a column over the series
@@ -37,16 +38,24 @@ final class CoarseColumns {
 
   /** Writer only. */
   CoarseColumns(Page page, int width, int accumulatorIndex, int seriesCount) {
+    this(
+        visitor -> visitCells(page, width, accumulatorIndex, visitor),
+        accumulatorIndex,
+        seriesCount);
+  }
+
+  /** {@code cells} passes each cell once. */
+  CoarseColumns(Consumer<CellVisitor> cells, int accumulatorIndex, int seriesCount) {
     this.accumulatorIndex = accumulatorIndex;
     columnLength = computeColumnLength(seriesCount);
     words = new long[Math.multiplyExact(columnLength, SLOT_COUNT)];
     long[] magnitudes = new long[SLOT_COUNT];
-    visitCells(page, width, (_, slot, cell) -> magnitudes[slot] |= Math.abs(cell));
+    cells.accept((_, slot, cell) -> magnitudes[slot] |= Math.abs(cell));
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
       int bitCount = Long.SIZE - Long.numberOfLeadingZeros(magnitudes[slot]);
       shifts[slot] = (byte) Math.max(0, bitCount - INITIAL_BITS);
     }
-    visitCells(page, width, this::trySetCell);
+    cells.accept(this::trySetCell);
   }
 
   static long estimateSizeBytes(int seriesCount) {
@@ -86,9 +95,10 @@ final class CoarseColumns {
     return result;
   }
 
-  int findMaxShift(Slice slice) {
+  int findMaxShift(int slotMask) {
     int maxShift = 0;
-    for (int slot = slice.fromSlot(); slot < slice.toSlot(); slot++) {
+    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
+      int slot = Integer.numberOfTrailingZeros(slots);
       maxShift = Math.max(maxShift, shifts[slot]);
     }
     return maxShift;
@@ -100,15 +110,16 @@ final class CoarseColumns {
   }
 
   /**
-   * Adds each cell of the slice, in units of 2^{@code shift} and rounded down, to its series'
+   * Adds each cell of some slots, in units of 2^{@code shift} and rounded down, to its series'
    * total. An element of {@code totals} holds two totals of 32 bits, for {@link #selectSeries}.
    */
-  void addCells(Slice slice, int shift, long[] totals, int totalsLength) {
+  void addCells(int slotMask, int shift, long[] totals, int totalsLength) {
     if (!recentlyRead) {
       recentlyRead = true;
     }
     int wordCount = Math.min(totalsLength / 2, columnLength);
-    for (int slot = slice.fromSlot(); slot < slice.toSlot(); slot++) {
+    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
+      int slot = Integer.numberOfTrailingZeros(slots);
       int extraShift = Math.min(Short.SIZE - 1, shift - shifts[slot]);
       long mask = (LANE_MASK >>> extraShift) * EVEN_LANE_ONES;
       long bias = (1L << (Short.SIZE - 1 - extraShift)) * EVEN_LANE_ONES;
@@ -119,6 +130,11 @@ final class CoarseColumns {
         totals[2 * i + 1] += ((biased >>> Short.SIZE) & mask) - bias;
       }
     }
+  }
+
+  static long getTotal(long[] totals, int seriesIndex) {
+    long word = totals[seriesIndex / LANE_COUNT * 2 + seriesIndex % 2];
+    return seriesIndex % LANE_COUNT < 2 ? (int) word : (word - (int) word) >> Integer.SIZE;
   }
 
   /** Adds to {@code series} those whose total is in the closed interval. */
@@ -140,11 +156,7 @@ final class CoarseColumns {
     return (seriesCount + seriesCount / 8) / LANE_COUNT + 1;
   }
 
-  private interface CellVisitor {
-    void visitCell(int seriesIndex, int slot, long cell);
-  }
-
-  private void visitCells(Page page, int width, CellVisitor visitor) {
+  private static void visitCells(Page page, int width, int accumulatorIndex, CellVisitor visitor) {
     for (int entry = 0; entry < page.entryCapacity(); entry++) {
       long location = page.getLocation(entry);
       int index = accumulatorIndex;

@@ -1,7 +1,9 @@
 package io.snaproll.rollup;
 
+import com.google.common.math.LongMath;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.PageSlices.Slice;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -104,6 +106,27 @@ final class HeapReader extends TableReader {
   @Override
   int[] retainMatches(int[] series, SeriesFilter filter) {
     return catalog.retainMatches(series, filter.filters(), filter.indexedDimension());
+  }
+
+  /** Returns whether the snapshot is pinned or tagged, and so will probably be read again. */
+  boolean isHeld() {
+    return Arrays.binarySearch(initialUndoLog.segments().heldSnapshotIds(), snapshotId) >= 0;
+  }
+
+  /** Like a scan by time, for all slots of one page and whatever the time ranges. */
+  void scanPage(long pageTime, boolean excess, int[] series, CellConsumer consumer) {
+    long lastTime =
+        LongMath.saturatedAdd(pageTime, (Blocks.SLOT_COUNT - 1) * layout().bucketWidth());
+    shard
+        .openHeapReader(table, TimeRanges.createInterval(pageTime, lastTime), snapshotId)
+        .scan(
+            series,
+            true,
+            (position, startTime, slotMask, addends, shift) -> {
+              if (startTime == pageTime && (shift != 0) == excess) {
+                consumer.accept(position, startTime, slotMask, addends, shift);
+              }
+            });
   }
 
   /** Returns an undo log with every record after {@code afterId}, up to at least the snapshot. */

@@ -76,7 +76,9 @@ public final class LeaderSelector {
     return switch (reader) {
       case HeapReader heap -> findHeapLeaders(heap, threshold);
       case LayeredReader layered ->
-          new LayeredRanking(layered, filter, accumulatorIndex).findLeaders(threshold);
+          new LayeredRanking(
+                  layered, filter, accumulatorIndex, threshold, findHeapBound(layered.overlay()))
+              .findLeaders();
     };
   }
 

@@ -1,13 +1,10 @@
 package io.snaproll.rollup;
 
-import com.google.common.math.LongMath;
 import io.snaproll.rollup.PageSlices.Slice;
+import io.snaproll.rollup.segment.CellVisitor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.VarHandle;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +13,14 @@ import org.jspecify.annotations.Nullable;
  * thread owns it, and uses it for all shards of a query.
  */
 public final class SeriesPruner {
-
-  /** The coarse totals of this many slices fit an int. */
-  private static final int MAX_COLUMN_SLICE_COUNT = 1_024;
+  /** A held snapshot gets columns of its own after a change for every 16th series. */
+  private static final int HELD_CHANGE_DIVISOR = 16;
 
   private final SeriesFilter filter;
   private final int accumulatorIndex;
   private final boolean descending;
   private final SeriesTotals totals;
-  private long[] coarseTotals = LongArrays.EMPTY_ARRAY;
+  private final CoarseTotals coarseTotals = new CoarseTotals();
 
   public SeriesPruner(SeriesFilter filter, int accumulatorIndex, boolean descending) {
     this.filter = filter;
@@ -40,14 +36,14 @@ public final class SeriesPruner {
   public int[] findCandidates(TableReader reader, long threshold) {
     int[] series = null;
     if (filter.allowsRankingIndexes(reader)) {
+      long min = descending ? threshold : Long.MIN_VALUE;
+      long max = descending ? Long.MAX_VALUE : threshold;
       series =
           switch (reader) {
-            case HeapReader heap -> selectByColumns(heap, threshold);
+            case HeapReader heap -> selectByColumns(heap, min, max);
             case LayeredReader layered ->
-                new LayeredRanking(layered, filter, accumulatorIndex)
-                    .selectSeries(
-                        descending ? threshold : Long.MIN_VALUE,
-                        descending ? Long.MAX_VALUE : threshold);
+                new LayeredRanking(layered, filter, accumulatorIndex, min, Long.MAX_VALUE)
+                    .selectSeries(max);
           };
     }
     return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);
@@ -70,45 +66,60 @@ public final class SeriesPruner {
     return selected.toIntArray();
   }
 
-  private int @Nullable [] selectByColumns(HeapReader reader, long threshold) {
-    List<Slice> slices = reader.slices();
-    CoarseColumns[] columns = new CoarseColumns[slices.size()];
-    boolean complete = true;
-    int shift = 0;
-    int slotCount = 0;
-    for (int i = 0; i < columns.length && slices.size() <= MAX_COLUMN_SLICE_COUNT; i++) {
-      Slice slice = slices.get(i);
-      CoarseColumns found = slice.page().findColumns(accumulatorIndex);
-      if (found == null) {
-        reader.table().columnSet().requestColumns(slice.page(), accumulatorIndex);
-        complete = false;
-      } else {
-        columns[i] = found;
-        shift = Math.max(shift, found.findMaxShift(slice));
-        slotCount += slice.toSlot() - slice.fromSlot();
-      }
-    }
-    if (!complete || slotCount == 0) {
+  /** The columns of the newest snapshot serve an earlier one unless too much has changed since. */
+  private int @Nullable [] selectByColumns(HeapReader reader, long min, long max) {
+    if (reader.slices().size() > CoarseTotals.MAX_SLICE_COUNT) {
       return null;
     }
     int seriesCount = reader.catalog().seriesCount();
-    int length = CoarseColumns.computeTotalsLength(seriesCount);
-    coarseTotals = LongArrays.grow(coarseTotals, length, 0);
-    Arrays.fill(coarseTotals, 0, length, 0);
-    for (int i = 0; i < columns.length; i++) {
-      columns[i].addCells(slices.get(i), shift, coarseTotals, length);
+    SnapshotColumns heldColumns =
+        reader.isHeld() && reader.findModifiedSeries(seriesCount / HELD_CHANGE_DIVISOR) == null
+            ? new SnapshotColumns(
+                reader.table(), reader.snapshotId(), accumulatorIndex, seriesCount)
+            : null;
+    coarseTotals.clear();
+    for (Slice slice : reader.slices()) {
+      long startTime = slice.page().startTime();
+      CoarseColumns columns =
+          heldColumns == null
+              ? findNewestColumns(reader, slice.page())
+              : heldColumns.findColumns(
+                  startTime, visitor -> visitCells(reader, startTime, visitor));
+      coarseTotals.addSlice(columns, slice.getSlotMask());
+    }
+    if (!coarseTotals.trySumSlices(seriesCount)) {
+      return null;
     }
     VarHandle.acquireFence();
-    BitSet series = reader.findModifiedSeries(seriesCount);
+    BitSet series = heldColumns == null ? reader.findModifiedSeries(seriesCount) : new BitSet();
     if (series == null) {
       return null;
     }
-    // Each cell has lost less than one unit, so a total is below its coarse total plus slotCount.
-    long min =
-        descending ? LongMath.saturatedSubtract(threshold >> shift, slotCount) : Long.MIN_VALUE;
-    long max = descending ? Long.MAX_VALUE : threshold >> shift;
-    CoarseColumns.selectSeries(coarseTotals, length, min, max, series);
+    coarseTotals.selectSeries(min, max, series);
     int[] candidates = series.get(0, seriesCount).stream().toArray();
     return reader.catalog().retainMatches(candidates, filter.filters(), -1);
+  }
+
+  private @Nullable CoarseColumns findNewestColumns(HeapReader reader, Page page) {
+    CoarseColumns columns = page.findColumns(accumulatorIndex);
+    if (columns == null) {
+      reader.table().columnSet().requestColumns(page, accumulatorIndex);
+    }
+    return columns;
+  }
+
+  private void visitCells(HeapReader reader, long startTime, CellVisitor visitor) {
+    int width = reader.layout().accumulatorCount();
+    reader.scanPage(
+        startTime,
+        false,
+        reader.listSeries(),
+        (seriesIndex, _, slotMask, addends, _) -> {
+          for (int slots = slotMask, i = accumulatorIndex;
+              slots != 0;
+              slots &= slots - 1, i += width) {
+            visitor.visitCell(seriesIndex, Integer.numberOfTrailingZeros(slots), addends[i]);
+          }
+        });
   }
 }

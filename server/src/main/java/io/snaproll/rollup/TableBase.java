@@ -46,6 +46,11 @@ final class TableBase {
     return layers;
   }
 
+  /** Returns the snapshot from which on the layers' cells are constant. */
+  long lastSnapshotId() {
+    return layers.getLast().segment().reference().lastSnapshotId();
+  }
+
   /** Returns the unified index of series 0 of a layer; the overlay follows the last layer. */
   int getFirstIndex(int layer) {
     return firstIndexes[layer];

@@ -200,6 +200,7 @@ final class RollupBenchmark {
     for (String text : List.of(drawSellers(1, "day,currency"), TOP + 10)) {
       String query = "revenue?" + text + formatRange(30, 0);
       checkpoints.replaceDisk();
+      checkpoints.takeTraffic();
       timeStorage(
           "first read of " + text, checkpoints, () -> checkpoints.readArchived(query, readId));
     }

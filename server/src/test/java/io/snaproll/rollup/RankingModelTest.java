@@ -90,7 +90,9 @@ final class RankingModelTest {
         for (int i = 0; i < 20; i++) {
           checkRanking(fixture, id - random.nextInt(3));
           long archivedId = random.nextLong(1, id - 1);
-          checkRanking(checkpoints.openArchived(archivedId), archivedId);
+          RollupFixture archived = checkpoints.openArchived(archivedId);
+          checkRanking(archived, archivedId);
+          checkRanking(archived, archived.shards[0].snapshotId());
         }
       }
     }

@@ -6,8 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Visits the blocks of a {@link SegmentTable} at one snapshot. */
 final class PageCursor implements TableSource.Cursor {
-  private static final int ALL_SLOTS = -1;
-
   private final SegmentTable table;
   private final boolean excess;
   private final long snapshotId;
@@ -46,6 +44,6 @@ final class PageCursor implements TableSource.Cursor {
 
   @Override
   public void addTo(Block target) {
-    requireNonNull(page).addCells(blockIndex, ALL_SLOTS, target);
+    requireNonNull(page).addCells(blockIndex, SegmentPage.ALL_SLOTS, target);
   }
 }

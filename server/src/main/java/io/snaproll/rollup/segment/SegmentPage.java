@@ -12,6 +12,8 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
  * an earlier snapshot subtracts, newest first. One thread owns it.
  */
 public final class SegmentPage {
+  static final int ALL_SLOTS = -1;
+
   // A page entry is the start time, these fields, and an upper bound for each accumulator.
   private static final int BLOCKS_OFFSET_FIELD = 8;
   private static final int DIRECTORY_OFFSET_FIELD = 16;
@@ -150,6 +152,19 @@ public final class SegmentPage {
                 consumer.accept(seriesIndex, value);
               }
             });
+      }
+    }
+  }
+
+  public void visitCells(int accumulatorIndex, CellVisitor visitor) {
+    Block block = new Block(width);
+    for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+      int seriesIndex = getSeriesIndex(blockIndex);
+      block.clear();
+      addCells(blockIndex, ALL_SLOTS, block);
+      for (int slots = block.slotMask(); slots != 0; slots &= slots - 1) {
+        int slot = Integer.numberOfTrailingZeros(slots);
+        visitor.visitCell(seriesIndex, slot, block.getValue(slot, accumulatorIndex));
       }
     }
   }
