@@ -6,7 +6,6 @@ import com.google.errorprone.annotations.FormatMethod;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Response;
-import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.workload.Workload;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -124,16 +123,6 @@ public final class Fixtures {
   public static Response querySellerTotal(ApiClient client, long sellerId, String selector) {
     return client.queryRollup(
         "seller_daily_revenue?group_by=currency&seller_id=%d&%s".formatted(sellerId, selector));
-  }
-
-  /** Only an outage of the lake for all nodes lets a node be ready while it is over 10 s stale. */
-  public static void waitUntilReadyDespiteStaleness(ApiClient client) {
-    Waiting.waitUntil(
-        "the node is over 11 s stale, and ready",
-        () ->
-            querySellerTotal(client, 0, "min_snapshot=1").getField("staleness_ms").longValue()
-                    > 11_000
-                && client.isReady());
   }
 
   /** Returns the sum of the samples whose name and labels begin with {@code prefix}. */

@@ -1,6 +1,8 @@
 package io.snaproll.bench;
 
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -20,6 +22,9 @@ final class EventStream implements AutoCloseable {
   private static final int MAX_PROBES_PER_SECOND = 50;
   private static final Duration FINISH_TIMEOUT = Duration.ofMinutes(5);
 
+  private record ExtraRequest(int eventCount, long dueNanos) {}
+
+  private final Queue<ExtraRequest> extraRequests = new ConcurrentLinkedQueue<>();
   private final EventSink sink;
   private final Orders orders;
   private final EventGenerator generator;
@@ -112,6 +117,11 @@ final class EventStream implements AutoCloseable {
     return () -> sendRequest(events, request, true);
   }
 
+  /** Adds a request to the running schedule, which encodes it now and sends it when due. */
+  void scheduleRequest(int eventCount, long dueNanos) {
+    extraRequests.add(new ExtraRequest(eventCount, dueNanos));
+  }
+
   /** Stops the schedule and returns once every request that was sent is finished. */
   void stop() throws InterruptedException {
     isStopRequested = true;
@@ -151,6 +161,10 @@ final class EventStream implements AutoCloseable {
     for (long tick = 0; !isStopRequested; tick++) {
       long dueNanos = startNanos + tick * 1_000_000_000 / requestRate;
       TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+      ExtraRequest extra = extraRequests.poll();
+      if (extra != null) {
+        startRequest(generator.generateLiveEvents(extra.eventCount()), extra.dueNanos(), true);
+      }
       int requestCount = rateMultiplier;
       long maxUnfinished =
           Math.min(
@@ -193,6 +207,7 @@ final class EventStream implements AutoCloseable {
   private void runRequest(
       long requestId, long[] events, EventSink.Request request, long dueNanos, boolean isProbed)
       throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
     EventSink.Commit commit = request.commitEvents(requestId);
     listener.acknowledgeRequest(requestId, commit.snapshotId());
     updateStats(

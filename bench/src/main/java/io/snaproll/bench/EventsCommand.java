@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
     sortOptions = false)
 final class EventsCommand implements Callable<Integer> {
   private static final Duration PIN_CREATION_PERIOD = Duration.ofSeconds(30);
+  private static final Duration LARGE_COMMIT_ENCODING_TIME = Duration.ofSeconds(2);
 
   @Spec
   @SuppressWarnings("NullAway.Init")
@@ -55,6 +56,14 @@ final class EventsCommand implements Callable<Integer> {
       defaultValue = "1h",
       description = "How long to send live events. SIGTERM ends them early.")
   private Duration duration = Duration.ZERO;
+
+  @Option(
+      names = "--large-commit-seconds",
+      description =
+          "Adds a request of 200,000 events whenever the Unix time is a multiple of this, so that a"
+              + " fault can be timed to hit it. Default: none.",
+      converter = Main.PositiveInt.class)
+  private int largeCommitIntervalSeconds;
 
   private volatile boolean isStopRequested;
 
@@ -122,6 +131,7 @@ final class EventsCommand implements Callable<Integer> {
     events.takeStats();
     events.start(eventOptions.eventRate, eventOptions.requestRate);
     for (; second.isBefore(end) && !isStopRequested; second = second.plusSeconds(1)) {
+      scheduleLargeCommitIfDue(second.plus(LARGE_COMMIT_ENCODING_TIME), events);
       monitor.sleepUntil(second.plusSeconds(1));
       EventStats stats = events.takeStats();
       recording.appendEntry(new Recording.EventSecond(second, eventOptions.eventRate, stats));
@@ -137,6 +147,15 @@ final class EventsCommand implements Callable<Integer> {
           stats.skippedRequestCount);
     }
     events.stop();
+  }
+
+  private void scheduleLargeCommitIfDue(Instant sendTime, EventStream events) {
+    if (largeCommitIntervalSeconds > 0
+        && sendTime.getEpochSecond() % largeCommitIntervalSeconds == 0) {
+      events.scheduleRequest(
+          BulkRunner.COMMIT_EVENT_COUNT,
+          System.nanoTime() + Duration.between(Instant.now(), sendTime).toNanos());
+    }
   }
 
   /** One thread generates and registers all requests, so their ids give the generator's order. */

@@ -90,6 +90,9 @@ final class TilesCommand implements Callable<Integer> {
       description = "The cluster's secret. A tile of one seller then has that seller's own token.")
   private @Nullable Path secretFile;
 
+  @Option(names = "--progress", description = "Prints a line for each second of a step.")
+  private boolean printsProgress;
+
   private volatile Recording.@Nullable Step currentStep;
 
   @Override
@@ -162,19 +165,32 @@ final class TilesCommand implements Callable<Integer> {
     currentStep = step;
     long initialCpuNanos = CpuUsage.readCpuNanos(ProcessHandle.current());
     load.start(step.queryRate(), step.duration(), 0);
-    monitor.sleep(step.duration());
+    QueryStats stats = new QueryStats();
+    for (int index = 0; index < step.duration().toSeconds(); index++) {
+      monitor.sleepUntil(step.start().plusSeconds(index + 1));
+      QueryStats second = load.takeStats();
+      stats.add(second);
+      if (printsProgress) {
+        out.println("  " + formatLine(step.start().plusSeconds(index), 1, step, second));
+      }
+    }
     long cpuNanos = CpuUsage.readCpuNanos(ProcessHandle.current()) - initialCpuNanos;
     load.awaitIdle();
-    QueryStats stats = load.takeStats();
+    stats.add(load.takeStats());
     recording.appendEntry(new Recording.StepShare(step, stats, cpuNanos));
-    out.printf(
-        "%s  %,9d of %,9d queries/s  page p99 %7s ms  lag p99 %7s ms  %,d refused  %,d failed%n",
-        step.start(),
-        stats.answeredCount / step.duration().toSeconds(),
-        step.queryRate(),
-        stats.pages.formatPercentile(99),
-        stats.generatorLag.formatPercentile(99),
-        stats.refusedCount,
-        stats.failedCount);
+    out.println(formatLine(step.start(), step.duration().toSeconds(), step, stats));
+  }
+
+  private static String formatLine(
+      Instant start, long seconds, Recording.Step step, QueryStats stats) {
+    return "%s  %,9d of %,9d queries/s  page p99 %7s ms  lag p99 %7s ms  %,d refused  %,d failed"
+        .formatted(
+            start,
+            stats.answeredCount / seconds,
+            step.queryRate(),
+            stats.pages.formatPercentile(99),
+            stats.generatorLag.formatPercentile(99),
+            stats.refusedCount,
+            stats.failedCount);
   }
 }

@@ -56,11 +56,4 @@ public final class NodeHealth {
             .count();
     return (fresherCount > 0 && 2 * fresherCount >= servers.size()) || isPartitioned();
   }
-
-  /** Returns whether this node is in contact with a majority, and no member reaches the lake. */
-  public boolean isLakeUnreachableForAll() {
-    return !peers.canLead(self)
-        && !isPartitioned()
-        && follower.getState().getMembership().members().stream().noneMatch(peers::canLead);
-  }
 }

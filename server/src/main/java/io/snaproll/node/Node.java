@@ -50,13 +50,7 @@ public final class Node {
     querySample = new QuerySample(cluster);
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     startupGate = new StartupGate(cluster);
-    readiness =
-        new Readiness(
-            cluster.environment()::monotonicMillis,
-            cluster.log(),
-            cluster.health(),
-            serve,
-            this::areRolesRestored);
+    readiness = new Readiness(cluster.log(), cluster.health(), serve, this::areRolesRestored);
     CheckpointGarbage checkpointGarbage = new CheckpointGarbage(cluster.lake());
     maintenance =
         new Maintenance(

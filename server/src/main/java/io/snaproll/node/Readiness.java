@@ -4,21 +4,17 @@ import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.NodeHealth;
 import io.snaproll.query.coordinate.ServeService;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether clients should come to this node. Catching up takes all of a node's processors,
- * so the limit for becoming ready is tighter than that for staying ready. Neither a peer's failure
- * nor an outage of the lake for all nodes ends readiness, or a load balancer would drop every node.
- * Any thread may call; concurrent calls repeat the same transition.
+ * so the limit for becoming ready is tighter than that for staying ready. A peer's failure does not
+ * end readiness, or a load balancer would drop every node. Any thread may call; concurrent calls
+ * repeat the same transition.
  */
 final class Readiness {
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
   private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
-
-  /** After an outage of the lake, all nodes are stale until they have applied its last commits. */
-  private static final long LAKE_RECOVERY_MILLIS = 5_000;
 
   private enum State {
     RESTORING,
@@ -26,21 +22,17 @@ final class Readiness {
     LAGGING
   }
 
-  private final LongSupplier monotonicClock;
   private final LogFollower log;
   private final NodeHealth health;
   private final @Nullable ServeService serve;
   private final BooleanSupplier areRolesRestored;
   private volatile State state = State.RESTORING;
-  private volatile long lakeRecoveryEndMillis = Long.MIN_VALUE;
 
   Readiness(
-      LongSupplier monotonicClock,
       LogFollower log,
       NodeHealth health,
       @Nullable ServeService serve,
       BooleanSupplier areRolesRestored) {
-    this.monotonicClock = monotonicClock;
     this.log = log;
     this.health = health;
     this.serve = serve;
@@ -55,10 +47,6 @@ final class Readiness {
   }
 
   private State computeNextState() {
-    if (health.isLakeUnreachableForAll()) {
-      lakeRecoveryEndMillis = monotonicClock.getAsLong() + LAKE_RECOVERY_MILLIS;
-    }
-    boolean isInLakeOutage = monotonicClock.getAsLong() < lakeRecoveryEndMillis;
     return switch (state) {
       case RESTORING ->
           isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS)
@@ -67,14 +55,10 @@ final class Readiness {
               ? State.READY
               : State.RESTORING;
       case READY ->
-          (isInLakeOutage || isFresh(MAX_READY_STALENESS_MILLIS)) && !health.isLagging()
-              ? State.READY
-              : State.LAGGING;
+          isFresh(MAX_READY_STALENESS_MILLIS) && !health.isLagging() ? State.READY : State.LAGGING;
       // A partitioned node is fresh for a moment whenever a change log segment reaches the lake.
       case LAGGING ->
-          (isInLakeOutage || isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS))
-                  && !health.isLagging()
-                  && !health.isPartitioned()
+          isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS) && !health.isLagging() && !health.isPartitioned()
               ? State.READY
               : State.LAGGING;
     };

@@ -31,7 +31,6 @@ final class Machine {
   private static final int PORTS_PER_MACHINE = 1_000;
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
   private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
-  private static final long MIN_LAKE_OUTAGE_MILLIS = 2_000;
 
   private record WriteStall(String keyPrefix, long durationMicros) {}
 
@@ -47,7 +46,6 @@ final class Machine {
   private long startMicros;
   private long clockErrorMillis;
   private long storeOutageEndMicros;
-  private long lakeRecoveryEndMicros;
   private int logListingCount;
   private SimulatedProcess process;
   private Executor eventLoop;
@@ -99,20 +97,9 @@ final class Machine {
     return logListingCount;
   }
 
-  /**
-   * Checks that a node becomes ready at most 1 s stale, and stays ready at most 10 s stale, unless
-   * it and its peers have been without the lake in the last 5 s.
-   */
+  /** Checks that a node becomes ready at most 1 s stale, and stays ready at most 10 s stale. */
   void checkReadiness() {
     long maxStalenessMillis = ready ? MAX_READY_STALENESS_MILLIS : MAX_CAUGHT_UP_STALENESS_MILLIS;
-    if (node != null
-        && getCluster().log().getLogStalenessMillis() >= MIN_LAKE_OUTAGE_MILLIS
-        && getCluster().health().isLakeUnreachableForAll()) {
-      lakeRecoveryEndMicros = scheduler.getNowMicros() + 5 * SECOND;
-    }
-    if (scheduler.getNowMicros() <= lakeRecoveryEndMicros) {
-      maxStalenessMillis = Long.MAX_VALUE;
-    }
     ready = node != null && node.isReady();
     if (ready) {
       scheduler.check(!isDrained(), "%s is ready although it is drained", nodeId);

@@ -77,7 +77,7 @@ class ReadinessScenarioTest {
   }
 
   @ScriptedTest
-  void allNodesStayReadyThroughAnOutageOfTheLake(long seed) {
+  void nodesAreUnreadyButAnswerInAnOutageOfTheLake(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
       List<Machine> machines = cluster.simulation.machines;
       long snapshotId = cluster.commitRequest(cluster.getNode(1));
@@ -86,13 +86,15 @@ class ReadinessScenarioTest {
       cluster.commitRequest(cluster.getNode(0));
       machines.forEach(machine -> machine.cutStore(cluster.scheduler.getNowMicros() + 30 * SECOND));
 
-      for (int i = 0; i < 2; i++) {
-        cluster.assertInvariant(
-            "every node is ready", 20 * SECOND, () -> machines.stream().allMatch(Machine::isReady));
-        for (Machine machine : machines) {
-          cluster.readAnswer(machine, createRequest("orders_daily", snapshotId, null));
-        }
+      cluster.assertInvariant(
+          "every node is ready", 8 * SECOND, () -> machines.stream().allMatch(Machine::isReady));
+      cluster.scheduler.runFor(2_100 * MILLISECOND);
+      cluster.assertInvariant(
+          "no node is ready", 19 * SECOND, () -> machines.stream().noneMatch(Machine::isReady));
+      for (Machine machine : machines) {
+        cluster.readAnswer(machine, createRequest("orders_daily", snapshotId, null));
       }
+      cluster.waitUntilReady();
     }
   }
 

@@ -5,7 +5,6 @@ import static io.snaproll.acceptance.Fixtures.assertClean;
 import static io.snaproll.acceptance.Fixtures.assertProblem;
 import static io.snaproll.acceptance.Fixtures.formatDelete;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
-import static io.snaproll.acceptance.Fixtures.waitUntilReadyDespiteStaleness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.ApiClient;
@@ -53,7 +52,7 @@ class UnreachableLakeTest {
       assertProblem(
           client.sendJson("POST", ORDERS_PATH, formatDelete("refused", 1), Waiting.DEFAULT_TIMEOUT),
           503);
-      waitUntilReadyDespiteStaleness(client);
+      Waiting.waitUntil("node=" + node.getId() + " is not ready", () -> !client.isReady());
       long outageMillis = Waiting.getMonotonicMillis() - outageStartMillis;
       assertThat(querySellerTotal(client, 0, "min_snapshot=1").getField("staleness_ms").longValue())
           .isGreaterThanOrEqualTo(outageMillis - 20);

@@ -6,7 +6,6 @@ import static io.snaproll.acceptance.Fixtures.assertProblem;
 import static io.snaproll.acceptance.Fixtures.formatDelete;
 import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.queryDuckDb;
-import static io.snaproll.acceptance.Fixtures.waitUntilReadyDespiteStaleness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.ApiClient;
@@ -126,7 +125,7 @@ class S3LakeTest {
     assertProblem(
         client.sendJson("POST", ORDERS_PATH, formatDelete("refused", 1), Waiting.DEFAULT_TIMEOUT),
         503);
-    waitUntilReadyDespiteStaleness(client);
+    Waiting.waitUntil("the node is not ready", () -> !client.isReady());
     return minio::startProcess;
   }
 
