@@ -14,6 +14,7 @@ import io.snaproll.query.Query;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.coordinate.ScanPool;
+import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FairExecutor;
@@ -66,6 +67,7 @@ public final class SqlService {
   private final Supplier<ServeService> serveSupplier;
   private final FairExecutor parseExecutor;
   private final MemoryAccount memory;
+  private final SchemaRetry schemaRetry;
   private volatile PlanCache planCache;
 
   /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */
@@ -78,6 +80,7 @@ public final class SqlService {
     this.memory = memory;
     this.cluster = cluster;
     this.serveSupplier = serveSupplier;
+    schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     Environment environment = cluster.environment();
     int threadCount = 2 * environment.processorCount();
     parseExecutor =
@@ -98,7 +101,10 @@ public final class SqlService {
     return new RequestContext(cluster.environment(), memory, pool, owner);
   }
 
-  /** Prepares each statement of {@code text} for the views that {@code caller} now sees. */
+  /**
+   * Prepares each statement of {@code text} for the views that {@code caller} now sees. A view is
+   * unknown only once this node has applied every earlier commit.
+   */
   public CompletableFuture<List<Prepared>> prepare(
       Caller caller, String text, List<ParameterType> declaredTypes, Executor executor) {
     if (text.length() > MAX_STATEMENT_LENGTH) {
@@ -106,16 +112,34 @@ public final class SqlService {
           "the SQL has %d characters; the limit is %d"
               .formatted(text.length(), MAX_STATEMENT_LENGTH));
     }
-    PlanCache cache = getPlanCache();
-    CacheKey key = new CacheKey(cache.getCatalog(caller), text, declaredTypes);
-    List<Prepared> cached = cache.statements().getIfPresent(key);
-    return cached != null
-        ? completedFuture(cached)
-        : resumeOn(
-            executor,
+    List<Prepared> cached = findCached(caller, text, declaredTypes);
+    if (cached != null) {
+      return completedFuture(cached);
+    }
+    Supplier<CompletableFuture<List<Prepared>>> attempt =
+        () ->
             parseExecutor.submit(
                 createContext(MemoryPool.REQUESTS, caller.getPrincipal().toString()),
-                () -> parse(key, cache)));
+                () -> parse(caller, text, declaredTypes));
+    return resumeOn(
+        executor,
+        attempt
+            .get()
+            .exceptionallyCompose(
+                failure -> {
+                  SqlException error = SqlException.from(failure);
+                  return error.state() == SqlState.UNDEFINED_TABLE
+                      ? schemaRetry.retryAfterSync(executor, attempt)
+                      : CompletableFuture.failedFuture(error);
+                }));
+  }
+
+  private @Nullable List<Prepared> findCached(
+      Caller caller, String text, List<ParameterType> declaredTypes) {
+    PlanCache cache = getPlanCache();
+    return cache
+        .statements()
+        .getIfPresent(new CacheKey(cache.getCatalog(caller), text, declaredTypes));
   }
 
   /** Returns false if the schema has changed, so that the text must be prepared again. */
@@ -195,7 +219,9 @@ public final class SqlService {
     return cache;
   }
 
-  private static List<Prepared> parse(CacheKey key, PlanCache cache) {
+  private List<Prepared> parse(Caller caller, String text, List<ParameterType> declaredTypes) {
+    PlanCache cache = getPlanCache();
+    CacheKey key = new CacheKey(cache.getCatalog(caller), text, declaredTypes);
     List<List<Token>> texts = Lexer.split(key.text());
     if (texts.size() > MAX_STATEMENT_COUNT) {
       throw SqlState.STATEMENT_TOO_COMPLEX.createError(

@@ -8,6 +8,9 @@ import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Waiting;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -40,6 +43,64 @@ class LaggingSchemaTest {
       assertThat(readResponses(sockets))
           .allSatisfy(response -> assertThat(response).containsPattern("^HTTP/1.1 (200|503)"));
     }
+  }
+
+  @Test
+  void resumedNodeDoesNotDenyTheViewOnPostgresConnections() throws IOException {
+    try (Cluster cluster =
+        Cluster.builder("lagging-sql-schema").addNodes(1).addNode("serve").startCluster()) {
+      ApiClient client = cluster.getClient(0);
+      Node lagging = cluster.getNode(1);
+      assertThat(readResponses(sendSelects(openSessions(lagging))))
+          .allSatisfy(response -> assertThat(response).contains("C42P01"));
+      List<Socket> sessions = openSessions(lagging);
+
+      lagging.pauseProcess();
+      client
+          .sendWithRetries("POST", "/v1/schema", formatJson("{'base_version':0,'ddl':'%s'}", DDL))
+          .requireStatus(200);
+      client.queryRollup("added").requireStatus(200);
+      sendSelects(sessions);
+      lagging.resumeProcess();
+
+      assertThat(readResponses(sessions))
+          .allSatisfy(response -> assertThat(response).containsPattern("SELECT 0|C55000"));
+    }
+  }
+
+  /** Returns PostgreSQL connections that have received ReadyForQuery. */
+  private static List<Socket> openSessions(Node node) throws IOException {
+    URI url = URI.create(node.getClient().getUrl());
+    List<Socket> sockets = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      Socket socket = new Socket(url.getHost(), url.getPort() + 2);
+      socket.setSoTimeout((int) Waiting.DEFAULT_TIMEOUT.toMillis());
+      sendMessage(socket, "", "\0\3\0\0user\0u\0database\0snaproll\0\0");
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      for (int type = 0; type != 'Z'; input.skipNBytes(input.readInt() - Integer.BYTES)) {
+        type = input.readByte();
+      }
+      sockets.add(socket);
+    }
+    return sockets;
+  }
+
+  /** Sends Query and Terminate. */
+  private static List<Socket> sendSelects(List<Socket> sockets) throws IOException {
+    for (Socket socket : sockets) {
+      sendMessage(socket, "Q", "SELECT * FROM added\0");
+      sendMessage(socket, "X", "");
+    }
+    return sockets;
+  }
+
+  private static void sendMessage(Socket socket, String type, String body) throws IOException {
+    DataOutputStream output =
+        new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    output.writeBytes(type);
+    output.writeInt(Integer.BYTES + body.length());
+    output.writeBytes(body);
+    output.flush();
   }
 
   private static List<Socket> sendQueries(Node node, String viewName) throws IOException {

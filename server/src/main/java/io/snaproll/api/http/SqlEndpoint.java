@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.ReadOptions;
-import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
@@ -25,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.JsonNode;
@@ -37,11 +35,9 @@ final class SqlEndpoint {
       Set.of("query", "parameters", "min_snapshot", "snapshot", "tag", "max_staleness_ms");
 
   private final SqlService sql;
-  private final SchemaRetry schemaRetry;
   private final Environment environment;
 
-  SqlEndpoint(SqlService sql, SchemaRetry schemaRetry, Environment environment) {
-    this.schemaRetry = schemaRetry;
+  SqlEndpoint(SqlService sql, Environment environment) {
     this.sql = sql;
     this.environment = environment;
   }
@@ -54,7 +50,8 @@ final class SqlEndpoint {
     }
     RequestContext context = request.context().get();
     return completedFuture(body.path("query"))
-        .thenCompose(query -> prepareStatements(request, readText(query)))
+        .thenCompose(
+            query -> sql.prepare(request.caller(), readText(query), List.of(), request.eventLoop()))
         .thenCompose(
             statements -> select(request, context, statements, body.path("parameters"), options))
         .exceptionally(SqlEndpoint::encodeRefusal);
@@ -79,20 +76,6 @@ final class SqlEndpoint {
             request.eventLoop(),
             context)
         .thenApply(result -> encodeResult(request, context, statement.columns(), result));
-  }
-
-  private CompletableFuture<List<Prepared>> prepareStatements(ApiRequest request, String text) {
-    Supplier<CompletableFuture<List<Prepared>>> attempt =
-        () -> sql.prepare(request.caller(), text, List.of(), request.eventLoop());
-    return attempt
-        .get()
-        .exceptionallyCompose(
-            failure -> {
-              SqlException error = SqlException.from(failure);
-              return error.state() == SqlState.UNDEFINED_TABLE
-                  ? schemaRetry.retryAfterSync(request.eventLoop(), attempt)
-                  : CompletableFuture.failedFuture(error);
-            });
   }
 
   private static ApiResponse encodeRefusal(Throwable failure) {
