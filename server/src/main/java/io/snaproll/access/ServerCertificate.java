@@ -2,6 +2,8 @@ package io.snaproll.access;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProtocols;
 import java.io.IOException;
@@ -66,7 +68,14 @@ public final class ServerCertificate {
               .formatted(files.keyFile(), files.certificateFile()));
     }
     return SslContextBuilder.forServer(key, certificates)
-        .protocols(SslProtocols.TLS_v1_3, SslProtocols.TLS_v1_2);
+        .protocols(SslProtocols.TLS_v1_3, SslProtocols.TLS_v1_2)
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                ApplicationProtocolNames.HTTP_2,
+                ApplicationProtocolNames.HTTP_1_1));
   }
 
   private List<X509Certificate> readChain() throws IOException {

@@ -63,6 +63,13 @@ record ApiResponse(
     };
   }
 
+  /** Returns -1 if the response has no Content-Length header. */
+  int getContentLength() {
+    return stream != null || status.equals(HttpResponseStatus.NO_CONTENT)
+        ? -1
+        : body.readableBytes();
+  }
+
   ApiResponse withHeader(String name, String value) {
     return new ApiResponse(status, headerLines + name + ": " + value + "\r\n", body, stream);
   }

@@ -18,6 +18,7 @@ public record EventLoopState(
     Executor executor,
     LoadShedder shedder,
     EventLoopQuota quota,
+    ResponseHeads heads,
     AtomicInteger activeRequestCount) {
   static EventLoopState start(EventExecutor eventLoop, Environment environment) {
     eventLoop.execute(ThreadPriority::shortenCurrentTimeSlice);
@@ -29,15 +30,18 @@ public record EventLoopState(
             task -> {
               var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
             });
+    ResponseHeads heads = new ResponseHeads();
     Runnable probe =
         () -> {
           shedder.beginIteration();
           quota.renewQuotas();
+          heads.setTime(environment.currentTimeMillis());
         };
     var _ =
         eventLoop.scheduleWithFixedDelay(
             probe, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    return new EventLoopState(Sockets.toExecutor(eventLoop), shedder, quota, new AtomicInteger());
+    return new EventLoopState(
+        Sockets.toExecutor(eventLoop), shedder, quota, heads, new AtomicInteger());
   }
 
   public boolean shouldRefuseQuery() {

@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.snaproll.access.TlsContext;
 import io.snaproll.cluster.Sockets;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FairExecutor;
 import java.io.IOException;
@@ -22,19 +23,18 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTP listener, with one event loop per processor. It serves HTTPS if it has a TLS context.
+ * The listener for HTTP/1.1 and HTTP/2, with one event loop per processor. It serves HTTPS if it
+ * has a TLS context.
  */
 public final class HttpServer implements AutoCloseable {
   static final int MAX_URL_BYTES = 64 * 1024;
+  static final int MAX_HEADER_BYTES = 16 * 1024;
 
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
 
-  private final ApiRouter router;
+  private final HttpConnection.Services services;
   private final @Nullable TlsContext tls;
-  private final Environment environment;
-  private final ResponseSender sender;
-  private final Duration stallTimeout;
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, EventLoopState> statesByEventLoop = new HashMap<>();
   private final List<Channel> listeners = new ArrayList<>();
@@ -57,19 +57,22 @@ public final class HttpServer implements AutoCloseable {
       Environment environment,
       Duration stallTimeout)
       throws IOException {
-    this.router = router;
     this.tls = tls;
-    this.environment = environment;
-    sender =
-        new ResponseSender(
-            FairExecutor.createInBackground(
-                environment, "stream", 2 * environment.processorCount()));
-    this.stallTimeout = stallTimeout;
+    FairExecutor streamExecutor =
+        FairExecutor.createInBackground(environment, "stream", 2 * environment.processorCount());
+    services = new HttpConnection.Services(router, environment, streamExecutor, stallTimeout);
     eventLoops = Sockets.createEventLoops("http", environment.processorCount());
     for (EventExecutor eventLoop : eventLoops) {
       statesByEventLoop.put(eventLoop, EventLoopState.start(eventLoop, environment));
     }
     port = addListener(address, this::initialize);
+  }
+
+  static RequestException refuseLongHead(String reason) {
+    return new RequestException(
+        ErrorCode.TOO_LARGE,
+        "the URL (at most %d bytes) or the headers are too long: %s"
+            .formatted(MAX_URL_BYTES, reason));
   }
 
   public int getPort() {
@@ -111,16 +114,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void initialize(Channel channel, EventLoopState eventLoop) {
-    int connectionId = channel.id().hashCode();
-    MeteredRequestDecoder decoder = new MeteredRequestDecoder(router.getMemory());
-    RequestResources resources =
-        new RequestResources(environment, router.getMemory(), connectionId);
-    channel
-        .pipeline()
-        .addLast(
-            new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
-            decoder,
-            new HttpConnection(router, eventLoop, decoder, resources, sender));
+    channel.pipeline().addLast(new ProtocolSelector(services, eventLoop));
     if (tls != null) {
       tls.secure(channel);
     }

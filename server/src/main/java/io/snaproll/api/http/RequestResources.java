@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body and the context of a connection's current request. Both are created on first use, so a
- * tile that is answered at once has neither. Owned by the connection's event loop.
+ * The body and the context of a request. Both are created on first use, so a tile that is answered
+ * at once has neither. Owned by the connection's event loop.
  */
 final class RequestResources implements Supplier<RequestContext> {
   private static final int CHUNK_OVERHEAD_BYTES = 32;
@@ -30,7 +30,8 @@ final class RequestResources implements Supplier<RequestContext> {
   private @Nullable RequestContext bodyContext;
   private @Nullable RequestContext context;
   private long bodyBytes;
-  private boolean disconnected;
+  private MemoryAccount.@Nullable Reservation overhead;
+  private boolean hasEnded;
 
   RequestResources(Environment environment, MemoryAccount memory, int connectionId) {
     this.environment = environment;
@@ -67,12 +68,13 @@ final class RequestResources implements Supplier<RequestContext> {
     return bodyChunks;
   }
 
+  /** A handler that asks only after the request has ended gets a context that has ended. */
   @Override
   public RequestContext get() {
     if (context == null) {
       context = createContext(selectPool());
     }
-    if (disconnected) {
+    if (hasEnded) {
       context.close();
     }
     return context;
@@ -80,22 +82,28 @@ final class RequestResources implements Supplier<RequestContext> {
 
   /** Stops the request's work and releases its memory. */
   void endRequest() {
-    accepted = null;
-    bodyBytes = 0;
+    hasEnded = true;
     if (bodyContext != null) {
       bodyContext.close();
-      bodyContext = null;
       bodyChunks = List.of();
     }
     if (context != null) {
       context.close();
-      context = null;
     }
   }
 
-  /** A handler that asks for its context only after this gets one that has ended. */
-  void markDisconnected() {
-    disconnected = true;
+  /** Reserves memory that {@link #endRequest} does not release. */
+  boolean tryReserveOverhead(long byteCount) {
+    if (overhead == null) {
+      overhead = memory.openReservation(MemoryPool.REQUESTS, formatOwner());
+    }
+    return overhead.tryReserve(byteCount);
+  }
+
+  void releaseOverhead() {
+    if (overhead != null) {
+      overhead.close();
+    }
   }
 
   private MemoryPool selectPool() {
@@ -110,10 +118,12 @@ final class RequestResources implements Supplier<RequestContext> {
   }
 
   private RequestContext createContext(MemoryPool pool) {
-    String owner =
-        accepted == null
-            ? "anonymous"
-            : RequestOwners.formatName(accepted.caller(), getOwnerConnectionId());
-    return new RequestContext(environment, memory, pool, owner);
+    return new RequestContext(environment, memory, pool, formatOwner());
+  }
+
+  private String formatOwner() {
+    return accepted == null
+        ? "anonymous"
+        : RequestOwners.formatName(accepted.caller(), getOwnerConnectionId());
   }
 }

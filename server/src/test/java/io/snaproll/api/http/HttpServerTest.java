@@ -94,6 +94,20 @@ class HttpServerTest {
   }
 
   @Test
+  void takesTheHostOfAnAbsoluteTargetAndSendsTheDate() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+
+    RawHttpClient client =
+        send("GET http://other.example/v1/tags HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    client.send("GET HTTP://localhost:8400/v1/tags HTTP/1.1\r\nConnection: close\r\n\r\n");
+
+    assertThat(client.readResponse().status()).isEqualTo(403);
+    assertThat(client.read(Integer.MAX_VALUE))
+        .containsPattern("\r\ndate: \\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT\r\n")
+        .endsWith("{\"tags\":[]}");
+  }
+
+  @Test
   void refusesAnExportOverHttp10WhichHasNoChunkedEncoding() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
     node.waitUntilVisible(node.commitRows(1, 1));

@@ -1,0 +1,55 @@
+package io.snaproll.api.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+
+/**
+ * A connection whose first bytes have not yet shown its version of HTTP. A client of HTTP/2 sends
+ * the same preface after ALPN as with prior knowledge, so both need only this check.
+ */
+final class ProtocolSelector extends HttpConnection {
+  private static final byte[] PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1);
+
+  private int matchedBytes;
+
+  ProtocolSelector(Services services, EventLoopState eventLoop) {
+    super(services, eventLoop);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext unused, Object message) {
+    ByteBuf input = (ByteBuf) message;
+    int earlierBytes = matchedBytes;
+    for (int index = input.readerIndex(); index < input.writerIndex(); index++) {
+      if (input.getByte(index) != PREFACE[matchedBytes]) {
+        MeteredRequestDecoder decoder = new MeteredRequestDecoder();
+        context.pipeline().addLast(decoder, new Http1Connection(services, eventLoop, decoder));
+        if (earlierBytes > 0) {
+          context.fireChannelRead(Unpooled.copiedBuffer(PREFACE, 0, earlierBytes));
+        }
+        context.fireChannelRead(input).pipeline().remove(this);
+        return;
+      }
+      if (++matchedBytes == PREFACE.length) {
+        context.pipeline().addLast(new Http2Connection(services, eventLoop, context.channel()));
+        context.fireChannelRead(input.readerIndex(index + 1)).pipeline().remove(this);
+        return;
+      }
+    }
+    input.release();
+  }
+
+  @Override
+  boolean isAnswering() {
+    return false;
+  }
+
+  @Override
+  void checkStalls() {}
+
+  @Override
+  void resumeProcessing() {}
+}
