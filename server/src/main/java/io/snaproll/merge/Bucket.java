@@ -73,6 +73,10 @@ final class Bucket {
     return tail == null ? -1 : tail.getLastSnapshotId();
   }
 
+  long getMissingBytes() {
+    return replica == null ? 0 : replica.getMissingBytes();
+  }
+
   boolean isOpening() {
     return callingFactory && isAssigned();
   }

@@ -8,20 +8,24 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.LostRunException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An open index with its overlay and tail. A flush writes the change log segment before the rows,
  * so a replay from any index state regenerates every change that is not durable. During an
  * unfinished merge it writes only the segment. The coordinator thread owns it and runs at most one
- * merge, flush, large compaction and checkpoint at a time.
+ * merge, flush, large compaction, download and checkpoint at a time.
  */
 final class BucketReplica {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketReplica.class);
   private static final long FLUSH_INTERVAL_MILLIS = 5_000;
 
   /** Bounds the runs that a lookup probes while compaction lags: at this many, flushes wait. */
@@ -47,12 +51,15 @@ final class BucketReplica {
   private long unsealedChangeBytes;
   private long nextFlushMillis;
   private long nextCheckpointMillis;
+  private long nextDownloadMillis = Long.MIN_VALUE;
+  private long missingBytes;
   private int pendingCompactionCount;
   private boolean compactingLargeRuns;
   private boolean diskBound;
   private boolean merging;
   private boolean flushing;
   private boolean checkpointing;
+  private boolean downloading;
   private boolean stopped;
   private boolean reporting;
   private @Nullable IOException indexFailure;
@@ -70,6 +77,13 @@ final class BucketReplica {
     bufferBytes = BufferLimits.of(cluster.environment(), cluster.lake().config()).replicaBytes();
     nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
     nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
+    missingBytes = index.getMissingBytes();
+    if (missingBytes > 0) {
+      LOG.atInfo()
+          .addKeyValue("bucket_id", bucketId)
+          .addKeyValue("missing_bytes", missingBytes)
+          .log("Merging while the key index downloads");
+    }
     // An index loads its filters when it compacts.
     startCompaction();
   }
@@ -107,6 +121,11 @@ final class BucketReplica {
     return diskBound;
   }
 
+  /** Returns the bytes of the index that only the lake has. */
+  long getMissingBytes() {
+    return missingBytes;
+  }
+
   /** Starts no further task, and ends the long ones. */
   void stop() {
     stopped = true;
@@ -124,6 +143,7 @@ final class BucketReplica {
     return merging
         || flushing
         || checkpointing
+        || downloading
         || compactingLargeRuns
         || pendingCompactionCount > 0;
   }
@@ -182,7 +202,7 @@ final class BucketReplica {
     }
   }
 
-  /** Starts the flush and the checkpoint that are due. */
+  /** Starts the flush, the download and the checkpoint that are due. */
   void maintain() {
     long nowMillis = context.getNowMillis();
     tail.trim(durableEnd, bufferBytes, nowMillis);
@@ -200,6 +220,9 @@ final class BucketReplica {
         entries.sealOverlay(context.cluster().state().getLatest(), 2 * bufferBytes);
         writeSegment(range, () -> writeIndex(range.end().snapshotId() - 1));
       }
+    }
+    if (missingBytes > 0 && !downloading && nowMillis >= nextDownloadMillis) {
+      startDownload();
     }
     if (!checkpointing && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
@@ -322,6 +345,28 @@ final class BucketReplica {
         });
   }
 
+  private void startDownload() {
+    downloading = true;
+    IoTask.submit(
+        context.downloadExecutor(),
+        context.coordinator(),
+        () -> {
+          index.downloadNextBlocks();
+          return () -> {
+            downloading = false;
+            missingBytes = index.getMissingBytes();
+            if (missingBytes == 0) {
+              LOG.atInfo().addKeyValue("bucket_id", bucketId).log("Downloaded the key index");
+            }
+          };
+        },
+        failure -> {
+          downloading = false;
+          nextDownloadMillis = context.getNowMillis() + IoTask.RETRY_DELAY_MILLIS;
+          handleBackgroundFailure("download", failure);
+        });
+  }
+
   private void startCheckpoint() {
     checkpointing = true;
     IndexCheckpoints checkpoints = new IndexCheckpoints(context.cluster().lake(), bucketId);
@@ -341,7 +386,7 @@ final class BucketReplica {
   }
 
   private void handleBackgroundFailure(String verb, IOException failure) {
-    if (failure instanceof CorruptDataException) {
+    if (failure instanceof CorruptDataException || failure instanceof LostRunException) {
       fail(failure);
     } else if (!stopped) {
       context.failureLog().report(verb + " the index of bucket " + bucketId, failure);

@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
  *
  * @param coordinator the single thread that owns all control state; it re-evaluates that state
  *     after each task, and blocks only on the local index, in a small step of the live pipeline
+ * @param lazyWorkers for replicas whose lookups wait for the lake
  * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
@@ -24,16 +25,19 @@ record MergeContext(
     Executor coordinator,
     Workers liveWorkers,
     Workers replayWorkers,
+    Workers lazyWorkers,
     Executor flushExecutor,
     Executor compactionExecutor,
     Executor largeCompactionExecutor,
     Executor restoreExecutor,
+    Executor downloadExecutor,
     Executor checkpointExecutor,
     long checkpointIntervalMillis,
     LongAdder staleEventCount,
     FailureLog failureLog) {
   private static final int IO_THREAD_COUNT = 16;
   private static final int COMPACTION_THREAD_COUNT = 2;
+  private static final int DOWNLOAD_THREAD_COUNT = 8;
   private static final int CHECKPOINT_THREAD_COUNT = 2;
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 1_000;
 
@@ -48,16 +52,24 @@ record MergeContext(
 
   static MergeContext create(Cluster cluster, Executor coordinator, long checkpointIntervalMillis) {
     Environment environment = cluster.environment();
+    Workers replayWorkers =
+        Workers.create(
+            environment::createBackgroundExecutor, "merge-replay", environment.processorCount());
+    Workers liveWorkers =
+        Workers.create(environment::createExecutor, "merge-live", environment.processorCount());
     return new MergeContext(
         cluster,
         coordinator,
-        Workers.create(environment::createExecutor, "merge-live", environment.processorCount()),
-        Workers.create(
-            environment::createBackgroundExecutor, "merge-replay", environment.processorCount()),
+        liveWorkers,
+        replayWorkers,
+        new Workers(
+            replayWorkers.readExecutor(),
+            environment.createBackgroundExecutor("merge-lazy", IO_THREAD_COUNT)),
         environment.createBackgroundExecutor("merge-flush", IO_THREAD_COUNT),
         environment.createBackgroundExecutor("index-compaction", COMPACTION_THREAD_COUNT),
         environment.createBackgroundExecutor("index-large-compaction", 1),
         environment.createBackgroundExecutor("index-restore", IO_THREAD_COUNT),
+        environment.createBackgroundExecutor("index-download", DOWNLOAD_THREAD_COUNT),
         environment.createBackgroundExecutor("index-checkpoint", CHECKPOINT_THREAD_COUNT),
         checkpointIntervalMillis,
         new LongAdder(),

@@ -12,8 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Replicas that advance together, so that each snapshot is read once for all of them and their
  * changes are published at once. A replica that is ahead waits until the pipeline reaches it. A
- * pipeline that has caught up is live: from then on it never waits for another one. The coordinator
- * thread owns it.
+ * pipeline that has caught up is live: from then on it never waits for another one. Replicas whose
+ * lookups wait for the lake have separate pipelines. The coordinator thread owns it.
  */
 final class MergePipeline {
   private static final Logger LOG = LoggerFactory.getLogger(MergePipeline.class);
@@ -100,7 +100,9 @@ final class MergePipeline {
       return;
     }
     MergeContext.Workers workers =
-        live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
+        isLazy()
+            ? context.lazyWorkers()
+            : live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
     if (runningTaskCount == 0 && !mustWaitForFlush()) {
       if (hasUnfinishedMerge()) {
         startTasks(MAX_TASK_COUNT, List.of(), workers.mergeExecutor());
@@ -120,13 +122,24 @@ final class MergePipeline {
   private boolean canJoin(MergePipeline other) {
     long snapshotId = prefetcher.getTakenSnapshotId();
     long distance = snapshotId - other.prefetcher.getTakenSnapshotId();
-    if (distance < 0 || (other.live && replicas.stream().anyMatch(BucketReplica::isFlushing))) {
+    if (distance < 0
+        || isLazy() != other.isLazy()
+        || (other.live && replicas.stream().anyMatch(BucketReplica::isFlushing))) {
       return false;
     }
     // Waiting for a pipeline that is no further behind at most doubles the rest of the replay.
     return live
         ? other.live && distance == 0
         : distance <= Math.max(MIN_JOIN_DISTANCE, context.getLatestSnapshotId() - snapshotId);
+  }
+
+  private boolean isLazy() {
+    for (BucketReplica replica : replicas) {
+      if (replica.getMissingBytes() > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean hasUnfinishedMerge() {
@@ -169,7 +182,10 @@ final class MergePipeline {
       rowCount += snapshot.rowCount();
     }
     boolean isDiskBound = replicas.stream().anyMatch(BucketReplica::isDiskBound);
-    long taskCount = rowCount / (isDiskBound ? MIN_ROWS_PER_DISK_BOUND_TASK : MIN_ROWS_PER_TASK);
+    long taskCount =
+        isLazy()
+            ? MAX_TASK_COUNT
+            : rowCount / (isDiskBound ? MIN_ROWS_PER_DISK_BOUND_TASK : MIN_ROWS_PER_TASK);
     startTasks(
         Math.clamp(taskCount, 1, MAX_TASK_COUNT),
         rowCount <= MAX_PREFETCH_ROW_COUNT ? snapshots : List.of(),

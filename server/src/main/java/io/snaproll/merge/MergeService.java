@@ -30,6 +30,7 @@ public final class MergeService implements AutoCloseable {
   private final List<MergePipeline> pipelines = new ArrayList<>();
   private boolean starting = true;
   private volatile boolean caughtUp;
+  private volatile long missingIndexBytes;
 
   /** Creates a service that owns {@code factory}. Nothing runs until {@link #start}. */
   public MergeService(Cluster cluster, KeyIndexFactory factory, long checkpointIntervalMillis) {
@@ -64,6 +65,11 @@ public final class MergeService implements AutoCloseable {
   /** Returns how many events this process has dropped because their key had a winning version. */
   public long getStaleEventCount() {
     return context.staleEventCount().sum();
+  }
+
+  /** Returns the bytes of the open indexes that this node has yet to download. */
+  public long getMissingIndexBytes() {
+    return missingIndexBytes;
   }
 
   /** Closes the indexes. The environment's threads must have stopped. */
@@ -102,6 +108,7 @@ public final class MergeService implements AutoCloseable {
             && buckets.stream()
                 .allMatch(
                     bucket -> !bucket.isAssigned() || context.isCaughtUp(bucket.getSnapshotId()));
+    missingIndexBytes = buckets.stream().mapToLong(Bucket::getMissingBytes).sum();
     starting &= !caughtUp;
   }
 }

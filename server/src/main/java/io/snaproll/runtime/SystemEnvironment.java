@@ -71,20 +71,24 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Executor createExecutor(String name, int threadCount) {
-    return startPool(threadCount, createThreadFactory(name));
+    ThreadPoolExecutor pool = createPool(threadCount, createThreadFactory(name));
+    // A thread started on demand would inherit its submitter's priority.
+    pool.prestartAllCoreThreads();
+    return registerPool(pool);
   }
 
   @Override
   public Executor createBackgroundExecutor(String name, int threadCount) {
     ThreadFactory factory = createThreadFactory(name);
-    return startPool(
-        threadCount,
-        worker ->
-            factory.newThread(
-                () -> {
-                  ThreadPriority.lowerCurrentThread();
-                  worker.run();
-                }));
+    return registerPool(
+        createPool(
+            threadCount,
+            worker ->
+                factory.newThread(
+                    () -> {
+                      ThreadPriority.lowerCurrentThread();
+                      worker.run();
+                    })));
   }
 
   @Override
@@ -103,12 +107,12 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
     executors.forEach(ExecutorService::close);
   }
 
-  /** Starts every thread now: one started on demand would inherit its submitter's priority. */
-  private Executor startPool(int threadCount, ThreadFactory factory) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
-    pool.prestartAllCoreThreads();
+  private static ThreadPoolExecutor createPool(int threadCount, ThreadFactory factory) {
+    return new ThreadPoolExecutor(
+        threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+  }
+
+  private Executor registerPool(ThreadPoolExecutor pool) {
     executors.add(pool);
     return task -> submitUnlessClosed(() -> pool.execute(task));
   }

@@ -1,21 +1,23 @@
 package io.snaproll.merge;
 
+import static io.snaproll.merge.IndexRows.assertContent;
+import static io.snaproll.merge.IndexRows.assertValues;
+import static io.snaproll.merge.IndexRows.createOverlay;
+import static io.snaproll.merge.IndexRows.createRows;
+import static io.snaproll.merge.IndexRows.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
-import io.snaproll.common.ByteWriter;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.merge.index.IndexCheckpoints;
-import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyIndex.Tier;
-import io.snaproll.merge.index.Overlay;
 import io.snaproll.merge.index.RankRange;
 import io.snaproll.store.InterceptedStore;
 import java.io.IOException;
@@ -27,7 +29,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,7 +36,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,8 +43,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class FileKeyIndexTest {
-  private static final int ROWS_PER_SNAPSHOT = 500;
-
   private final HeapStore store = new HeapStore();
   private final Path directory;
   private final Lake lake;
@@ -405,60 +403,5 @@ final class FileKeyIndexTest {
   private static KeyIndex checkpoint(KeyIndex index) throws IOException {
     index.checkpoint();
     return index;
-  }
-
-  /** Each snapshot overwrites half of the keys of the one before. */
-  private static Map<String, String> createRows(long baseSnapshotId, long lastSnapshotId) {
-    Map<String, String> rows = new LinkedHashMap<>();
-    for (long snapshotId = baseSnapshotId + 1; snapshotId <= lastSnapshotId; snapshotId++) {
-      for (int i = 0; i < ROWS_PER_SNAPSHOT; i++) {
-        rows.put("k" + (snapshotId * ROWS_PER_SNAPSHOT / 2 + i), "v" + snapshotId);
-      }
-    }
-    return rows;
-  }
-
-  private static Overlay createOverlay(Map<String, String> rows) {
-    Overlay overlay = new Overlay();
-    rows.forEach(
-        (key, value) -> {
-          ByteWriter writer = new ByteWriter();
-          writer.writeRaw(value.getBytes(UTF_8), 0, value.length());
-          overlay.put(KeyBatch.of(key.getBytes(UTF_8)), 0, writer);
-        });
-    return overlay;
-  }
-
-  private static void write(KeyIndex index, int snapshotId) throws IOException {
-    index.write(snapshotId, createOverlay(createRows(index.getSnapshotId(), snapshotId)));
-  }
-
-  /** Checks that the index has the writes up to {@code snapshotId}, and not the next one. */
-  private static void assertContent(KeyIndex index, int snapshotId) throws IOException {
-    assertThat(index.getSnapshotId()).isEqualTo(snapshotId);
-    assertValues(
-        index, List.copyOf(createRows(0, snapshotId + 1).keySet()), createRows(0, snapshotId));
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private static void assertValues(KeyIndex index, List<String> keys, Map<String, String> expected)
-      throws IOException {
-    KeyBatch batch = new KeyBatch(0, 0);
-    for (String key : keys) {
-      byte[] bytes = key.getBytes(UTF_8);
-      batch.add(bytes, bytes.length, KeyBatch.computeHash(bytes, 0, bytes.length));
-    }
-    byte[] @Nullable [] values = new byte[keys.size()][];
-    index.getAll(batch, 0, values);
-    for (int i = 0; i < values.length; i++) {
-      if (values[i] == KeyIndex.OMITTED_VALUE) {
-        values[i] = index.get(KeyBatch.of(keys.get(i).getBytes(UTF_8)));
-      }
-    }
-    assertThat(
-            Arrays.stream(values)
-                .map(value -> value == null ? null : new String(value, UTF_8))
-                .toList())
-        .isEqualTo(keys.stream().map(expected::get).toList());
   }
 }

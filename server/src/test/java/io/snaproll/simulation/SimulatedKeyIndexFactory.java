@@ -1,6 +1,7 @@
 package io.snaproll.simulation;
 
 import io.snaproll.lake.Lake;
+import io.snaproll.merge.index.DownloadSettings;
 import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
@@ -17,12 +18,16 @@ import java.util.function.BiConsumer;
 final class SimulatedKeyIndexFactory implements KeyIndexFactory {
   private static final long DIRECTORY_CACHE_BYTES = 1 << 20;
 
+  /** Simulated runs are small, so these sizes make most restores lazy, with several steps. */
+  private static final DownloadSettings DOWNLOAD_SETTINGS =
+      new DownloadSettings(1_024, 512, Runnable::run, Runnable::run);
+
   private final KeyIndexFactory delegate;
   private final int diskReadCount;
 
   SimulatedKeyIndexFactory(Scheduler scheduler, Disk disk, Lake lake) {
     long cacheBytes = scheduler.drawChance(0.2) ? DIRECTORY_CACHE_BYTES : 0;
-    delegate = new FileKeyIndexFactory(disk.getDirectory(), lake, cacheBytes);
+    delegate = new FileKeyIndexFactory(disk.getDirectory(), lake, cacheBytes, DOWNLOAD_SETTINGS);
     diskReadCount = scheduler.drawChance(0.3) ? 1 : 0;
   }
 
@@ -76,6 +81,16 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     @Override
     public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
       index.restore(maxSnapshotId, maxDownloadBytes);
+    }
+
+    @Override
+    public long getMissingBytes() {
+      return index.getMissingBytes();
+    }
+
+    @Override
+    public void downloadNextBlocks() throws IOException {
+      index.downloadNextBlocks();
     }
 
     @Override

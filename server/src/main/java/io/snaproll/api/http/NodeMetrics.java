@@ -231,6 +231,10 @@ public final class NodeMetrics {
         "Events that this process ignored for their version",
         merge::getStaleEventCount);
     addGauge(
+        "key_index_missing_bytes",
+        "Part of the key index that this node reads from the lake until it is downloaded",
+        merge::getMissingIndexBytes);
+    addGauge(
         "key_index_bytes",
         "Size of the key index on this node's disk",
         () -> (double) sumFileSizes(new File(dataDirectory, "index")));

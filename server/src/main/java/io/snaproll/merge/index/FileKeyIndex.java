@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * <p>A run is named by its range of snapshots, and any chain of runs from snapshot 0 is the index
  * at the end of that chain. So there is no manifest and no write-ahead log, and a lost file only
  * takes the index back. Merging is deterministic, so the runs of another replica continue the chain
- * too: a restore downloads only those that end after the local snapshot.
+ * too: a restore downloads only those that end after the local snapshot. Of a large run it
+ * downloads only the directory and the footer; see {@link RunDownload}.
  */
 final class FileKeyIndex implements KeyIndex {
   private static final Logger LOG = LoggerFactory.getLogger(FileKeyIndex.class);
@@ -46,10 +47,17 @@ final class FileKeyIndex implements KeyIndex {
   private final Path directory;
   private final IndexCheckpoints checkpoints;
   private final DirectoryCache directoryCache;
+  private final DownloadSettings downloadSettings;
   private final RunSet runSet = new RunSet();
   private volatile boolean cancelled;
 
-  FileKeyIndex(Lake lake, int bucketId, Path directory, DirectoryCache directoryCache) {
+  FileKeyIndex(
+      Lake lake,
+      int bucketId,
+      Path directory,
+      DirectoryCache directoryCache,
+      DownloadSettings downloadSettings) {
+    this.downloadSettings = downloadSettings;
     this.directoryCache = directoryCache;
     this.lake = lake;
     this.bucketId = bucketId;
@@ -59,21 +67,22 @@ final class FileKeyIndex implements KeyIndex {
 
   /** Opens the longest chain of runs in the directory, and deletes the other files. */
   void openRuns() throws IOException {
-    List<Range> ranges = new ArrayList<>();
+    List<RunName> names = new ArrayList<>();
     for (Path file : MoreFiles.listFiles(Files.createDirectories(directory))) {
-      Range range = Range.parseFileName(file.getFileName().toString());
-      if (range == null) {
+      RunName name = RunName.parse(file.getFileName().toString());
+      if (name == null || !getFile(name).equals(file)) {
         FileKeyIndexFactory.deleteRecursively(file);
       } else {
-        ranges.add(range);
+        names.add(name);
       }
     }
-    ranges.sort(
-        Comparator.comparingLong(Range::baseSnapshotId)
-            .thenComparingLong(range -> -range.lastSnapshotId()));
-    for (Range range : ranges) {
-      if (!range.continues(getSnapshotId()) || !tryAddRun(range)) {
-        Files.delete(getFile(range));
+    names.sort(
+        Comparator.comparingLong((RunName name) -> name.range().baseSnapshotId())
+            .thenComparingLong(name -> -name.range().lastSnapshotId())
+            .thenComparingInt(name -> -name.localBlockCount()));
+    for (RunName name : names) {
+      if (!name.range().continues(getSnapshotId()) || !tryAddRun(name)) {
+        Files.delete(getFile(name));
       }
     }
     // A deleted run may be of another history, and must not return after a power loss.
@@ -107,7 +116,7 @@ final class FileKeyIndex implements KeyIndex {
     Range range = new Range(getSnapshotId(), snapshotId);
     checkArgument(snapshotId > range.baseSnapshotId(), "%s is empty", range);
     createRun(
-        range,
+        RunName.ofCompleteRun(range),
         file -> {
           try (RunWriter writer =
               new RunWriter(
@@ -143,9 +152,13 @@ final class FileKeyIndex implements KeyIndex {
           storedRuns -> CheckpointPlan.selectRuns(storedRuns, List.copyOf(runs.keySet())),
           file -> {
             Run run = Objects.requireNonNull(runs.get(file.digest()));
+            if (run.getDownload() != null) {
+              throw new IOException(
+                  "cannot upload " + file.key() + " until its download has ended");
+            }
             // Otherwise one damaged block would be in both retained checkpoints.
-            new RunScan(run, () -> cancelled).verify();
-            lake.store().putFile(file.key(), run.file().path);
+            RunScan.verifyFile(run, () -> cancelled);
+            lake.store().putFile(file.key(), getFile(run));
           });
     }
     deleteUnusedRuns();
@@ -160,6 +173,30 @@ final class FileKeyIndex implements KeyIndex {
   public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
     checkpoints.restore(maxSnapshotId, manifest -> download(manifest, maxDownloadBytes));
     deleteUnusedRuns();
+  }
+
+  @Override
+  public long getMissingBytes() {
+    return runSet.getMissingBytes();
+  }
+
+  /**
+   * Newest first: those runs expire soonest, and each saves as many false positives as a larger
+   * one.
+   */
+  @Override
+  public void downloadNextBlocks() throws IOException {
+    try (RunSet.Lease lease = runSet.leaseAll()) {
+      for (Run run : lease.runs.reversed()) {
+        RunDownload download = run.getDownload();
+        if (download != null) {
+          if (download.downloadNextBlocks(() -> cancelled)) {
+            run.setDownload(null);
+          }
+          return;
+        }
+      }
+    }
   }
 
   void close() {
@@ -182,9 +219,9 @@ final class FileKeyIndex implements KeyIndex {
     }
   }
 
-  private boolean tryAddRun(Range range) throws IOException {
+  private boolean tryAddRun(RunName name) throws IOException {
     try {
-      runSet.add(Run.open(getFile(range), getIdentity(range)));
+      runSet.add(openRun(name));
       return true;
     } catch (CorruptDataException e) {
       LOG.atWarn()
@@ -202,7 +239,7 @@ final class FileKeyIndex implements KeyIndex {
     long entryCount = inputs.stream().mapToLong(run -> run.footer().entryCount()).sum();
     long entryBytes = inputs.stream().mapToLong(run -> run.footer().entryBytes()).sum();
     createRun(
-        range,
+        RunName.ofCompleteRun(range),
         file -> {
           try (RunWriter writer = new RunWriter(file, getIdentity(range), entryCount, entryBytes)) {
             Compaction.merge(inputs, writer, () -> cancelled);
@@ -226,36 +263,79 @@ final class FileKeyIndex implements KeyIndex {
       if (!range.continues(getSnapshotId())) {
         throw new CorruptDataException(file.key() + " does not continue " + getSnapshotId());
       }
-      createRun(
-          range,
-          target -> {
-            boolean exists = lake.store().getFile(file.key(), target);
-            checkpoints.verifyDownload(file, exists ? verifyRun(target, range) : null);
-            syncFile(target);
-          });
+      if (file.digest().sizeBytes() < downloadSettings.minLazyRunBytes()) {
+        createRun(
+            RunName.ofCompleteRun(range),
+            target -> checkpoints.verifyDownload(file, downloadRun(file, range, target)));
+      } else {
+        createRun(
+            new RunName(range, file.key().substring(checkpoints.getFilePrefix().length()), 0),
+            target -> checkpoints.verifyDownload(file, downloadDirectory(file, range, target)));
+      }
     }
   }
 
-  /** Returns null if the file is damaged. */
-  private @Nullable FileDigest verifyRun(Path file, Range range) throws IOException {
-    try (Run run = Run.open(file, getIdentity(range))) {
-      new RunScan(run, () -> cancelled).verify();
+  /** Returns null if the object is missing or damaged. */
+  private @Nullable FileDigest downloadRun(StoredFile file, Range range, Path target)
+      throws IOException {
+    if (!lake.store().getFile(file.key(), target)) {
+      return null;
+    }
+    syncFile(target);
+    try (Run run = Run.open(target, getIdentity(range))) {
+      RunScan.verifyFile(run, () -> cancelled);
       return run.getDigest();
     } catch (CorruptDataException e) {
       return null;
     }
   }
 
+  /** Like {@link #downloadRun}, but leaves a hole for the blocks. */
+  private @Nullable FileDigest downloadDirectory(StoredFile file, Range range, Path target)
+      throws IOException {
+    StoredRun source = new StoredRun(lake.store(), file.key(), downloadSettings);
+    long sizeBytes = file.digest().sizeBytes();
+    Files.createFile(target);
+    try {
+      source.copyRange(
+          Math.max(0, sizeBytes - Run.MAX_FOOTER_BYTES), sizeBytes, target, () -> cancelled);
+      try (Run run = Run.open(target, getIdentity(range))) {
+        source.copyRange(0, run.getDirectoryBytes(), target, () -> cancelled);
+        for (long offset = 0; offset < run.getDirectoryBytes(); ) {
+          offset += run.readSlots((int) (offset / Slots.SLOT_BYTES)).byteSize();
+        }
+        return run.getDigest();
+      }
+    } catch (CorruptDataException e) {
+      return null;
+    }
+  }
+
   /** {@code creator} syncs the content before the file gets its name. */
-  private void createRun(Range range, FileCreator creator) throws IOException {
-    Path temporaryFile = directory.resolve(range.formatFileName() + ".tmp");
+  private void createRun(RunName name, FileCreator creator) throws IOException {
+    Path temporaryFile = directory.resolve(name.format() + ".tmp");
     try {
       creator.create(temporaryFile);
-      Files.move(temporaryFile, getFile(range), ATOMIC_MOVE);
+      Files.move(temporaryFile, getFile(name), ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    runSet.add(Run.open(getFile(range), getIdentity(range)));
+    runSet.add(openRun(name));
+  }
+
+  private Run openRun(RunName name) throws IOException {
+    Run run = Run.open(getFile(name), getIdentity(name.range()));
+    try {
+      if (name.objectName() != null) {
+        String key = checkpoints.getFilePrefix() + name.objectName();
+        StoredRun source = new StoredRun(lake.store(), key, downloadSettings);
+        run.setDownload(new RunDownload(run, source, directory, name));
+      }
+      return run;
+    } catch (IOException e) {
+      run.close();
+      throw e;
+    }
   }
 
   private void deleteUnusedRuns() throws IOException {
@@ -267,12 +347,17 @@ final class FileKeyIndex implements KeyIndex {
     // The name of their replacement must be durable first.
     syncFile(directory);
     for (Run run : unused) {
-      Files.delete(run.file().path);
+      Files.delete(getFile(run));
     }
   }
 
-  private Path getFile(Range range) {
-    return directory.resolve(range.formatFileName());
+  private Path getFile(RunName name) {
+    return directory.resolve(name.format());
+  }
+
+  private Path getFile(Run run) {
+    RunDownload download = run.getDownload();
+    return download == null ? getFile(RunName.ofCompleteRun(run.range())) : download.getPath();
   }
 
   private Identity getIdentity(Range range) {

@@ -19,19 +19,31 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   private static final long MIN_DIRECTORY_CACHE_BYTES = 64L << 20;
 
   private final DirectoryCache directoryCache;
+  private final DownloadSettings downloadSettings;
   private final Path rootDirectory;
   private final Lake lake;
   private final Map<Integer, FileKeyIndex> openIndexes = new ConcurrentHashMap<>();
 
-  /** Directories may take 3/4 of the machine's or container's memory that the JVM leaves. */
   public FileKeyIndexFactory(Path dataDirectory, Lake lake) {
+    this(dataDirectory, lake, DownloadSettings.SEQUENTIAL);
+  }
+
+  /** Directories may take 3/4 of the machine's or container's memory that the JVM leaves. */
+  public FileKeyIndexFactory(Path dataDirectory, Lake lake, DownloadSettings downloadSettings) {
     this(
         dataDirectory,
         lake,
-        Math.max(MIN_DIRECTORY_CACHE_BYTES, computeSpareMemoryBytes() / 4 * 3));
+        Math.max(MIN_DIRECTORY_CACHE_BYTES, computeSpareMemoryBytes() / 4 * 3),
+        downloadSettings);
   }
 
   public FileKeyIndexFactory(Path dataDirectory, Lake lake, long directoryCacheBytes) {
+    this(dataDirectory, lake, directoryCacheBytes, DownloadSettings.SEQUENTIAL);
+  }
+
+  public FileKeyIndexFactory(
+      Path dataDirectory, Lake lake, long directoryCacheBytes, DownloadSettings downloadSettings) {
+    this.downloadSettings = downloadSettings;
     directoryCache = new DirectoryCache(directoryCacheBytes);
     this.lake = lake;
     rootDirectory = dataDirectory.resolve("index");
@@ -40,7 +52,8 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   @Override
   public KeyIndex open(int bucketId) throws IOException {
     closeIndex(bucketId);
-    FileKeyIndex index = new FileKeyIndex(lake, bucketId, getDirectory(bucketId), directoryCache);
+    FileKeyIndex index =
+        new FileKeyIndex(lake, bucketId, getDirectory(bucketId), directoryCache, downloadSettings);
     openIndexes.put(bucketId, index);
     index.openRuns();
     return index;

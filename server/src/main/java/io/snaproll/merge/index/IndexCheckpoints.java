@@ -135,6 +135,11 @@ public final class IndexCheckpoints {
     }
   }
 
+  /** Returns what precedes the name of each of this bucket's files in its key. */
+  String getFilePrefix() {
+    return filePrefix;
+  }
+
   private Map<FileDigest, StoredFile> findReusableFiles() throws IOException {
     Map<FileDigest, StoredFile> reusable = new LinkedHashMap<>();
     String key = findManifestKey(Long.MAX_VALUE);

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The current row of every key of one bucket, at one snapshot. A crash may take the index back to
  * an earlier write, but never into the middle of one. One read, one write, one checkpoint, one
- * large compaction and any number of small ones may run at the same time. CorruptDataException from
- * any method means that the local copy is damaged.
+ * download, one large compaction and any number of small ones may run at the same time.
+ * CorruptDataException from any method means that the local copy is damaged.
  */
 public interface KeyIndex {
   /** The longest value that {@link #getAll} returns for one of several keys. */
@@ -62,7 +62,13 @@ public interface KeyIndex {
   /**
    * Advances to the newest valid checkpoint at or before {@code maxSnapshotId}, unless the index is
    * already there or would download more than {@code maxDownloadBytes}. No other call may run, but
-   * {@link #cancelScans}.
+   * {@link #cancelScans}. It may leave blocks to {@link #downloadNextBlocks}.
    */
   void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException;
+
+  /** Returns the bytes that only the lake has. Unless that is 0, a read may wait for the lake. */
+  long getMissingBytes();
+
+  /** Downloads a bounded part of the missing bytes, if there are any. */
+  void downloadNextBlocks() throws IOException;
 }

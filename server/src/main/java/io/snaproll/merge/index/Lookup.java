@@ -2,21 +2,35 @@ package io.snaproll.merge.index;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.merge.index.Run.Extent;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@link KeyIndex#getAll}. Each key visits the runs from the newest to the oldest, and
- * is suspended where a read misses the page cache. The other keys go on meanwhile, so their disk
- * reads overlap, and none is made that a sequential search would not make.
+ * is suspended where a read misses the page cache or needs the lake. The other keys go on
+ * meanwhile, so their reads overlap, and none is made that a sequential search would not make.
  */
 final class Lookup {
-  private record Read(int valueIndex, int runIndex, Extent extent) {}
+  /** Bounds the heap for blocks from the lake. Further ones are read one at a time. */
+  private static final long MAX_OVERLAPPED_LAKE_BYTES = 4 << 20;
+
+  /** {@code download} is set if only the lake has the extent. */
+  private record Read(int valueIndex, int runIndex, Extent extent, @Nullable RunDownload download) {
+    BlockId getBlockId() {
+      return new BlockId(runIndex, extent.blockIndex());
+    }
+  }
+
+  private record BlockId(int runIndex, int blockIndex) {}
 
   private final List<Run> runs;
   private final KeyBatch keys;
@@ -24,6 +38,8 @@ final class Lookup {
   private final byte[] @Nullable [] values;
   private final Queue<Read> pendingReads = new ArrayDeque<>();
   private final EntryView entry = new EntryView();
+  private final Map<BlockId, Future<byte[]>> lakeReads = new HashMap<>();
+  private long lakeReadBytes;
   private byte[] block = {};
 
   /** {@code runs} are oldest first. */
@@ -39,9 +55,7 @@ final class Lookup {
     searchCachedParts();
     int readCount = 0;
     for (Read read; (read = pendingReads.poll()) != null; readCount++) {
-      RunFile file = runs.get(read.runIndex()).file();
-      boolean isSettled =
-          finishRead(read, file.read(read.extent().fileOffset(), read.extent().length()));
+      boolean isSettled = awaitRead(read);
       for (int runIndex = read.runIndex() - 1; runIndex >= 0 && !isSettled; runIndex--) {
         isSettled = search(read.valueIndex(), runIndex);
       }
@@ -82,9 +96,37 @@ final class Lookup {
     if (extent == null) {
       return false;
     }
-    Read read = new Read(valueIndex, runIndex, extent);
-    MemorySegment content = runs.get(runIndex).file().tryRead(extent.fileOffset(), extent.length());
-    return content == null ? pendingReads.add(read) : finishRead(read, content);
+    Run run = runs.get(runIndex);
+    RunDownload download = run.findDownload(extent.fileOffset(), extent.length());
+    Read read = new Read(valueIndex, runIndex, extent, download);
+    if (download == null) {
+      MemorySegment content = run.file().tryRead(extent.fileOffset(), extent.length());
+      return content == null ? pendingReads.add(read) : finishRead(read, content);
+    }
+    if (lakeReadBytes + extent.length() <= MAX_OVERLAPPED_LAKE_BYTES
+        && !lakeReads.containsKey(read.getBlockId())) {
+      lakeReadBytes += extent.length();
+      lakeReads.put(read.getBlockId(), download.startRead(extent.fileOffset(), extent.length()));
+    }
+    return pendingReads.add(read);
+  }
+
+  private boolean awaitRead(Read read) throws IOException {
+    Extent extent = read.extent();
+    RunDownload download = read.download();
+    if (download == null) {
+      RunFile file = runs.get(read.runIndex()).file();
+      return finishRead(read, file.read(extent.fileOffset(), extent.length()));
+    }
+    Future<byte[]> content = lakeReads.get(read.getBlockId());
+    if (content == null) {
+      content = download.startRead(extent.fileOffset(), extent.length());
+    }
+    try {
+      return finishRead(read, MemorySegment.ofArray(StoredRun.awaitRead(content)));
+    } catch (CorruptDataException e) {
+      throw download.discardRun(e);
+    }
   }
 
   private boolean finishRead(Read read, MemorySegment content) throws IOException {

@@ -20,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An open, immutable run file; see {@link RunLayout}. Opening takes constant time. Every slot and
- * block is checked when it is read from the file. Thread-safe until closed.
+ * block is checked when it is read. A partial run has a {@link RunDownload}. Thread-safe until
+ * closed.
  */
 final class Run implements AutoCloseable {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
-  private static final int MAX_FOOTER_BYTES = 4096;
+  static final int MAX_FOOTER_BYTES = 4096;
 
   /** The bytes of a block, or of its slot and the next one. */
   record Extent(int blockIndex, boolean isBlock, long fileOffset, int length) {}
@@ -37,6 +38,8 @@ final class Run implements AutoCloseable {
 
   /** The checked copy in the {@link DirectoryCache}. This run's lock keeps it from being freed. */
   private @Nullable MemorySegment directory;
+
+  private volatile @Nullable RunDownload download;
 
   private Run(RunFile file, Identity identity) throws IOException {
     this.file = file;
@@ -81,6 +84,21 @@ final class Run implements AutoCloseable {
 
   FileDigest getDigest() {
     return new FileDigest(range().formatFileName(), file.sizeBytes, footer.checksum());
+  }
+
+  /** Returns null if the file is complete. */
+  @Nullable RunDownload getDownload() {
+    return download;
+  }
+
+  void setDownload(@Nullable RunDownload newDownload) {
+    download = newDownload;
+  }
+
+  /** Returns the download that has yet to store a range, or null if the file has it. */
+  @Nullable RunDownload findDownload(long fileOffset, int length) {
+    RunDownload current = download;
+    return current == null || current.isLocal(fileOffset, length) ? null : current;
   }
 
   synchronized void setDirectory(@Nullable MemorySegment newDirectory) {

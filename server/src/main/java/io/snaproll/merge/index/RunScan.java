@@ -2,12 +2,14 @@ package io.snaproll.merge.index;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.snaproll.common.CorruptDataException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a run from start to end in constant memory. One thread owns a scan. */
 final class RunScan extends EntryCursor {
@@ -26,6 +28,10 @@ final class RunScan extends EntryCursor {
   private long prefetchedFileOffset;
   private int nextBlockIndex;
   private int entriesEnd;
+  private boolean readsOnlyFile;
+
+  /** Set if the buffer was read from the lake. */
+  private @Nullable RunDownload bufferSource;
 
   RunScan(Run run, BooleanSupplier isCancelled) {
     this.run = run;
@@ -54,10 +60,19 @@ final class RunScan extends EntryCursor {
     }
   }
 
-  /** Checks every remaining slot and block. */
-  void verify() throws IOException {
-    while (nextBlockIndex < run.footer().blockCount()) {
-      loadNextBlock();
+  /** Checks every slot and block in the file of {@code run}. */
+  static void verifyFile(Run run, BooleanSupplier isCancelled) throws IOException {
+    verifyLocalBlocks(run, 0, run.footer().blockCount(), isCancelled);
+  }
+
+  /** Checks the file's blocks from {@code startIndex} to before {@code endIndex}. */
+  static void verifyLocalBlocks(Run run, int startIndex, int endIndex, BooleanSupplier isCancelled)
+      throws IOException {
+    RunScan scan = new RunScan(run, isCancelled);
+    scan.readsOnlyFile = true;
+    scan.nextBlockIndex = startIndex;
+    while (scan.nextBlockIndex < endIndex) {
+      scan.loadNextBlock();
     }
   }
 
@@ -76,29 +91,42 @@ final class RunScan extends EntryCursor {
       end = entriesEnd;
       return;
     }
-    if (fileOffset + length > bufferFileOffset + bufferedBytes) {
-      fillBuffer(fileOffset, length);
+    try {
+      if (fileOffset + length > bufferFileOffset + bufferedBytes) {
+        fillBuffer(fileOffset, length);
+      }
+      end = (int) (fileOffset - bufferFileOffset);
+      entriesEnd = run.checkBlock(blockIndex, buffer, end, length);
+    } catch (CorruptDataException e) {
+      throw bufferSource == null ? e : bufferSource.discardRun(e);
     }
-    end = (int) (fileOffset - bufferFileOffset);
-    entriesEnd = run.checkBlock(blockIndex, buffer, end, length);
   }
 
   private void fillBuffer(long fileOffset, int minLength) throws IOException {
     if (isCancelled.getAsBoolean() || Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException("the scan of " + run.file().path + " was cancelled");
     }
+    int length =
+        Math.max(minLength, (int) Math.min(RunFile.BUFFER_BYTES, run.sizeBytes() - fileOffset));
+    bufferSource = readsOnlyFile ? null : run.findDownload(fileOffset, length);
+    if (bufferSource == null) {
+      readFile(fileOffset, length);
+    } else {
+      buffer = StoredRun.awaitRead(bufferSource.startRead(fileOffset, length));
+    }
+    bufferFileOffset = fileOffset;
+    bufferedBytes = length;
+  }
+
+  private void readFile(long fileOffset, int length) throws IOException {
     prefetchedFileOffset = Math.max(prefetchedFileOffset, fileOffset);
     while (prefetchedFileOffset < Math.min(fileOffset + READAHEAD_BYTES, run.sizeBytes())) {
       run.file().prefetch(prefetchedFileOffset, RunFile.BUFFER_BYTES);
       prefetchedFileOffset += RunFile.BUFFER_BYTES;
     }
-    int length =
-        Math.max(minLength, (int) Math.min(RunFile.BUFFER_BYTES, run.sizeBytes() - fileOffset));
     if (buffer.length < length || buffer.length > length + RunFile.BUFFER_BYTES) {
       buffer = new byte[length];
     }
     MemorySegment.copy(run.file().read(fileOffset, length), JAVA_BYTE, 0, buffer, 0, length);
-    bufferFileOffset = fileOffset;
-    bufferedBytes = length;
   }
 }

@@ -41,21 +41,32 @@ final class RunSet {
     return current.isEmpty() ? 0 : current.getLast().range().lastSnapshotId();
   }
 
+  long getMissingBytes() {
+    long missingBytes = 0;
+    for (Run run : runs) {
+      RunDownload download = run.getDownload();
+      missingBytes += download == null ? 0 : download.getMissingBytes();
+    }
+    return missingBytes;
+  }
+
   synchronized Lease leaseAll() {
     return new Lease(runs, false);
   }
 
   /**
    * Leases the inputs of a compaction: a small one's come after those of the running ones, and a
-   * large one's before them.
+   * large one's before them. All come after the partial runs.
    */
   synchronized Lease leaseCompactionInputs(int bucketId, Tier tier, long freeDiskBytes) {
     Predicate<Run> isFree =
         run -> leases.stream().noneMatch(lease -> lease.isCompaction && lease.runs.contains(run));
+    List<Run> complete =
+        runs.reversed().stream().takeWhile(run -> run.getDownload() == null).toList().reversed();
     List<Run> free =
         tier == Tier.LARGE
-            ? runs.stream().takeWhile(isFree).toList()
-            : runs.reversed().stream().takeWhile(isFree).toList().reversed();
+            ? complete.stream().takeWhile(isFree).toList()
+            : complete.reversed().stream().takeWhile(isFree).toList().reversed();
     long[] sizes = free.stream().mapToLong(Run::sizeBytes).toArray();
     int inputCount = Compaction.countInputs(sizes, bucketId, tier, freeDiskBytes);
     return new Lease(free.subList(free.size() - inputCount, free.size()), true);

@@ -16,6 +16,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.iceberg.IcebergPublisher;
 import io.snaproll.merge.MergeService;
+import io.snaproll.merge.index.DownloadSettings;
 import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.MaintenanceSchedule;
@@ -105,7 +106,8 @@ public final class NodeProcess {
       node =
           new Node(
               new Cluster(environment, transport, lake, self),
-              new FileKeyIndexFactory(options.dataDirectory(), lake),
+              new FileKeyIndexFactory(
+                  options.dataDirectory(), lake, DownloadSettings.create(environment)),
               RollupStorage.create(options.dataDirectory(), environment.heapBytes()),
               schedule);
       checkLakeIsWritable(node.getCluster());

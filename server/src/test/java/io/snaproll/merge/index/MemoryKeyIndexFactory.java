@@ -161,6 +161,14 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     public void cancelScans() {}
 
     @Override
+    public long getMissingBytes() {
+      return 0;
+    }
+
+    @Override
+    public void downloadNextBlocks() {}
+
+    @Override
     public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
       IndexCheckpoints checkpoints = new IndexCheckpoints(lake, bucketId);
       checkpoints.restore(

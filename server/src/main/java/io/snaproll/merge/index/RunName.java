@@ -1,0 +1,39 @@
+package io.snaproll.merge.index;
+
+import io.snaproll.merge.index.RunLayout.Range;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name of a local run: {@code <base>-<last>.run} if it is complete, and otherwise {@code
+ * <objectName>.<localBlockCount>.partial}.
+ *
+ * @param objectName the last part of the key of a partial run in the lake
+ */
+record RunName(Range range, @Nullable String objectName, int localBlockCount) {
+  private static final Pattern PARTIAL_NAME =
+      Pattern.compile("(\\d{16}-\\p{XDigit}{8}-(.+))\\.(1?\\d{1,9})\\.partial");
+
+  static RunName ofCompleteRun(Range range) {
+    return new RunName(range, null, Integer.MAX_VALUE);
+  }
+
+  static @Nullable RunName parse(String fileName) {
+    Matcher matcher = PARTIAL_NAME.matcher(fileName);
+    boolean isPartial = matcher.matches();
+    Range range = Range.parseFileName(isPartial ? matcher.group(2) : fileName);
+    if (range == null) {
+      return null;
+    }
+    return isPartial
+        ? new RunName(range, matcher.group(1), Integer.parseInt(matcher.group(3)))
+        : ofCompleteRun(range);
+  }
+
+  String format() {
+    return objectName == null
+        ? range.formatFileName()
+        : objectName + "." + localBlockCount + ".partial";
+  }
+}
