@@ -1,17 +1,18 @@
 package io.snaproll.rollup;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.snaproll.rollup.segment.CellVisitor;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link CoarseColumns} of pages that cannot change: those of a held snapshot, and those
- * of a {@link TableBase}. The rankings that need them build them, a few pages at a time, while the
- * process's share of the heap for them lasts; they are dropped once they go unread. One thread owns
- * an instance, for one table and query.
+ * of a {@link TableBase}. A ranking builds them once the page has been requested often enough to
+ * have paid for that, so a full cache at most doubles the cost. The process's cache drops the least
+ * recently used. One thread owns an instance, for one table and query.
  */
 final class SnapshotColumns {
   private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
@@ -19,15 +20,21 @@ final class SnapshotColumns {
   private static final int MAX_BUILT_PAGE_COUNT = 2;
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private static final Cache<Key, CoarseColumns> CACHE =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
+  /** Building a page's columns costs about as much as this many rankings without them. */
+  private static final int MIN_REQUEST_COUNT = 8;
+
+  private static final Cache<Key, Entry> CACHE =
+      CacheBuilder.newBuilder()
           .expireAfterAccess(Duration.ofMinutes(5))
           .maximumWeight(MAX_CACHE_BYTES)
-          .weigher(
-              (Key _, CoarseColumns columns) ->
-                  ENTRY_OVERHEAD_BYTES + (int) columns.estimateSizeBytes())
+          .weigher((Key _, Entry entry) -> entry.estimateSizeBytes())
           .build();
+
+  private record Entry(AtomicInteger requestCount, @Nullable CoarseColumns columns) {
+    int estimateSizeBytes() {
+      return ENTRY_OVERHEAD_BYTES + (columns == null ? 0 : (int) columns.estimateSizeBytes());
+    }
+  }
 
   /** {@code owner} stands for a table, without keeping it reachable. */
   private record Key(
@@ -49,25 +56,21 @@ final class SnapshotColumns {
   /** Returns the columns of a page, or null. {@code terms} passes the terms of all its cells. */
   @Nullable CoarseColumns findColumns(long startTime, Consumer<CellVisitor> terms) {
     Key key = new Key(table.columnSet(), snapshotId, accumulatorIndex, startTime);
-    CoarseColumns columns = CACHE.getIfPresent(key);
-    if (columns == null && builtPageCount++ < MAX_BUILT_PAGE_COUNT && hasRoom()) {
-      long[] cells = new long[seriesCount * Blocks.SLOT_COUNT];
-      terms.accept(
-          (seriesIndex, slot, term) -> cells[seriesIndex * Blocks.SLOT_COUNT + slot] += term);
-      columns =
-          new CoarseColumns(visitor -> visitCells(cells, visitor), accumulatorIndex, seriesCount);
-      CACHE.put(key, columns);
+    Entry entry = CACHE.asMap().computeIfAbsent(key, _ -> new Entry(new AtomicInteger(), null));
+    if (entry.columns != null
+        || seriesCount > MAX_SERIES_COUNT
+        || builtPageCount == MAX_BUILT_PAGE_COUNT
+        || entry.requestCount.incrementAndGet() % MIN_REQUEST_COUNT != 0) {
+      return entry.columns;
     }
+    builtPageCount++;
+    long[] cells = new long[seriesCount * Blocks.SLOT_COUNT];
+    terms.accept(
+        (seriesIndex, slot, term) -> cells[seriesIndex * Blocks.SLOT_COUNT + slot] += term);
+    CoarseColumns columns =
+        new CoarseColumns(visitor -> visitCells(cells, visitor), accumulatorIndex, seriesCount);
+    CACHE.put(key, new Entry(entry.requestCount, columns));
     return columns;
-  }
-
-  /** Evicting columns that are in use would make every ranking pay for building them. */
-  private boolean hasRoom() {
-    CACHE.cleanUp();
-    long usedBytes = CACHE.policy().eviction().orElseThrow().weightedSize().orElseThrow();
-    return seriesCount <= MAX_SERIES_COUNT
-        && usedBytes + ENTRY_OVERHEAD_BYTES + CoarseColumns.estimateSizeBytes(seriesCount)
-            <= MAX_CACHE_BYTES;
   }
 
   private static void visitCells(long[] cells, CellVisitor visitor) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import javax.management.JMException;
 import javax.management.ObjectName;
@@ -53,6 +54,7 @@ final class RollupBenchmark {
   private static final long MEASUREMENT_NANOS = 60_000_000;
   private static final int CHECKPOINT_COUNT = 10;
   private static final int CHECKPOINT_EVENT_COUNT = 1_000_000;
+  private static final int FIRST_RANKING_COUNT = 500;
   private static final int WARM_ROUND_COUNT = 7;
   private static final int COLD_SAMPLE_COUNT = 21;
   private static final String TOP = "currency=C0&group_by=seller_id&order_by=-net_cents&limit=";
@@ -142,7 +144,14 @@ final class RollupBenchmark {
         prefix + "ten sellers", () -> drawSellers(10, "seller_id,currency") + drawRange(30, 30));
     timeQuery(prefix + "marketplace series", () -> "group_by=day,currency" + drawRange(1, 90));
     timeQuery(prefix + "marketplace total", () -> "group_by=currency" + drawRange(1, 90));
-    timeQuery(prefix + "top 10, 1 to 30 days", () -> TOP + 10 + drawRange(1, 30));
+    Supplier<String> ranking = () -> TOP + 10 + drawRange(1, 30);
+    long nanos =
+        measureCpuNanos(
+            () -> IntStream.range(0, FIRST_RANKING_COUNT).forEach(_ -> runQuery(parse(ranking))));
+    System.out.printf(
+        "%stop 10, first %d: mean %.1f us%n",
+        prefix, FIRST_RANKING_COUNT, nanos / 1e3 / FIRST_RANKING_COUNT);
+    timeQuery(prefix + "top 10, 1 to 30 days", ranking);
   }
 
   private void timeWideQueries() {

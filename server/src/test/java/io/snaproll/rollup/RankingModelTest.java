@@ -87,10 +87,10 @@ final class RankingModelTest {
       if (id % 5 == 0) {
         checkpoints.writeCheckpoints(id - 2, 0);
         checkpoints.evictShards(id - 2, 0);
-        for (int i = 0; i < 20; i++) {
+        long archivedId = random.nextLong(1, id - 1);
+        RollupFixture archived = checkpoints.openArchived(archivedId);
+        for (int i = 0; i < 50; i++) {
           checkRanking(fixture, id - random.nextInt(3));
-          long archivedId = random.nextLong(1, id - 1);
-          RollupFixture archived = checkpoints.openArchived(archivedId);
           checkRanking(archived, archivedId);
           checkRanking(archived, archived.shards[0].snapshotId());
         }

@@ -148,6 +148,26 @@ class ShardCheckpointsTest {
     assertArchivedTotal(21);
   }
 
+  /** Snapshot ids are reused after a backup is restored and its checkpoints are deleted. */
+  @Test
+  void segmentsOfALostHistoryAreIgnoredAndExpire() throws IOException {
+    RollupFixture lost = new RollupFixture(rollups.schema, 1);
+    for (int i = 0; i < 10; i++) {
+      lost.addRow(1, 0, "USD", 999);
+      lost.commitSnapshot();
+    }
+    fixture.writer.writeChanges(lost.shards[0], 10, createRetention(0));
+    String lostKey = fixture.lake.store().list("rollups/").getFirst();
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, 10));
+    assertThat(listIds()).containsExactly(0L);
+
+    writeEveryTenthCheckpoint(30);
+
+    assertArchivedTotal(10);
+    deleteGarbage(createRetention(30));
+    assertThat(fixture.lake.store().list("rollups/")).doesNotContain(lostKey);
+  }
+
   /** Each byte of a file is flipped in turn while the file is mapped and has passed its checks. */
   @Test
   void corruptLocalSegmentIsFetchedAgainInsteadOfRead() throws IOException {
