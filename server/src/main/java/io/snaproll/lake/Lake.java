@@ -1,13 +1,22 @@
 package io.snaproll.lake;
 
+import io.snaproll.store.ObjectCache;
 import io.snaproll.schema.Schema;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 
-/** An initialized lake: its store, its settings and its compiled schemas. Snapshot 0 is empty. */
-public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) {
+/**
+ * An initialized lake: its store, its settings and its compiled schemas. Snapshot 0 is empty.
+ *
+ * @param smallFileCache the event files that this process last wrote or merged
+ */
+public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog, ObjectCache smallFileCache) {
   public static final String CONFIG_KEY = "config";
   private static final String CONFIG_FORMAT = "lake-config";
+
+  public Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) {
+    this(store, config, catalog, new ObjectCache(0));
+  }
 
   /** {@code initialSchema} is the compiled schema of {@code config}. */
   public Lake(ObjectStore store, LakeConfig config, Schema initialSchema) {

@@ -29,9 +29,17 @@ public final class ThreadPriority {
   private static final long NICE_OFFSET = 16;
   private static final long RUNTIME_OFFSET = 24;
 
+  private static final ThreadLocal<Boolean> IS_BACKGROUND = new InheritableThreadLocal<>();
+
   private ThreadPriority() {}
 
+  /** Returns whether this thread, or one that started it, belongs to a background executor. */
+  public static boolean isBackgroundThread() {
+    return IS_BACKGROUND.get() != null;
+  }
+
   static void lowerCurrentThread() {
+    IS_BACKGROUND.set(true);
     if (IS_LINUX) {
       addNice(BACKGROUND_NICE_INCREMENT);
     }

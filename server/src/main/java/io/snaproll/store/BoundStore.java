@@ -52,10 +52,6 @@ public final class BoundStore implements ObjectStore {
     HIGH
   }
 
-  private interface Condition {
-    boolean holds() throws IOException;
-  }
-
   private final ObjectStore store;
   private final String fingerprintKey;
   private final String fingerprint;
@@ -281,31 +277,19 @@ public final class BoundStore implements ObjectStore {
     return key == null || store.get(key) != null || (!key.equals(sentinelKey) && hasSentinel());
   }
 
-  private CompletableFuture<Boolean> evaluateAsync(Condition condition) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            return condition.holds();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        },
-        latency == Latency.LOW ? Runnable::run : Thread::startVirtualThread);
+  private CompletableFuture<Boolean> evaluateAsync(StoreRequest<Boolean> condition) {
+    if (latency == Latency.HIGH) {
+      return RequestThreads.startRequest(condition);
+    }
+    try {
+      return CompletableFuture.completedFuture(condition.send());
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   private void awaitCheck(CompletableFuture<Boolean> check) throws IOException {
-    boolean isSameStore;
-    try {
-      isSameStore = check.get();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while checking " + locate(""));
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof UncheckedIOException failure) {
-        throw failure.getCause();
-      }
-      throw new IllegalStateException("cannot check " + locate(""), e);
-    }
+    boolean isSameStore = RequestThreads.awaitResult(check);
     lastCheckFoundCopy = !isSameStore;
     if (!isSameStore) {
       throw new IOException(

@@ -55,16 +55,10 @@ public final class ConcurrentRequests<T> implements AutoCloseable {
   private void awaitRunningCount(int count) throws IOException {
     try {
       for (; runningCount > count; runningCount--) {
-        completions.take().get();
+        RequestThreads.awaitResult(completions.take());
       }
-    } catch (ExecutionException e) {
-      Throwable cause = requireNonNull(e.getCause());
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(cause);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for the lake");
+      throw RequestThreads.restoreInterrupt();
     }
   }
 }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectStores {
   private static final String LATENCY_PROPERTY = "snaproll.store.latency";
   private static final Pattern LATENCY_RANGE = Pattern.compile("(\\d{1,6})\\.\\.(\\d{1,6})");
+  private static final long MAX_CACHE_BYTES = 128 << 20;
+  private static final int CACHE_HEAP_DIVISOR = 64;
 
   private ObjectStores() {}
 
@@ -35,6 +37,12 @@ public final class ObjectStores {
         store,
         fingerprintKey,
         store instanceof DirectoryStore ? BoundStore.Latency.LOW : BoundStore.Latency.HIGH);
+  }
+
+  /** A directory gets a cache without capacity, because it has the page cache. */
+  public static ObjectCache createCache(String uri) {
+    long sizeBytes = Math.min(MAX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / CACHE_HEAP_DIVISOR);
+    return new ObjectCache(isS3Uri(uri) ? sizeBytes : 0);
   }
 
   public static boolean isS3Uri(String uri) {

@@ -1,5 +1,9 @@
 package io.snaproll.store;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -24,8 +28,13 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
  * failures. Only the error code NoSuchKey means that an object does not exist: a missing bucket, a
  * refusal or a proxy's 404 is a failure. Thread-safe.
  */
-record S3Bucket(S3Client client, S3Location location) {
+record S3Bucket(S3Traffic traffic, S3Location location) {
   record Upload(String key, String id) {}
+
+  /** Sends live and background requests through one connection pool. */
+  S3Bucket(S3Client client, S3Location location) {
+    this(new S3Traffic(client, () -> client), location);
+  }
 
   /** Returns false if S3 refused the write because of a condition in {@code request}. */
   boolean putObject(String key, PutObjectRequest.Builder request, byte[] content)
@@ -44,7 +53,7 @@ record S3Bucket(S3Client client, S3Location location) {
             "PreconditionFailed",
             "write",
             key,
-            () -> client.putObject(request.build(), wrapContent(content, onSent)))
+            () -> traffic.getClient().putObject(request.build(), wrapContent(content, onSent)))
         != null;
   }
 
@@ -55,23 +64,39 @@ record S3Bucket(S3Client client, S3Location location) {
       ResponseTransformer<GetObjectResponse, T> reader)
       throws IOException {
     request.bucket(location.bucket()).key(location.toObjectKey(key));
-    return sendUnless("NoSuchKey", "read", key, () -> client.getObject(request.build(), reader));
+    return sendUnless("NoSuchKey", "read", key, () -> traffic.getClient().getObject(request.build(), reader));
+  }
+
+  /** Like {@link #getObject}, into memory. {@code sizeBytes} is 0 if the size is unknown. */
+  @Nullable ResponseBytes<GetObjectResponse> readObject(
+      String key, GetObjectRequest.Builder request, long sizeBytes) throws IOException {
+    GetObjectRequest built =
+        request.bucket(location.bucket()).key(location.toObjectKey(key)).build();
+    return traffic.sendRead(
+        sizeBytes,
+        onResponse -> {
+          ResponseTransformer<GetObjectResponse, ResponseBytes<GetObjectResponse>> reader =
+              (response, body) -> {
+                onResponse.accept(requireNonNullElse(response.contentLength(), 0L));
+                return ResponseTransformer.<GetObjectResponse>toBytes().transform(response, body);
+              };
+          return sendUnless(
+              "NoSuchKey", "read", key, () -> traffic.getClient().getObject(built, reader));
+        });
   }
 
   /** Returns the metadata of an object, which must exist. */
   HeadObjectResponse headObject(String key) throws IOException {
-    return send(
-        "read",
-        key,
-        () ->
-            client.headObject(
-                request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
+    HeadObjectRequest request =
+        HeadObjectRequest.builder().bucket(location.bucket()).key(location.toObjectKey(key)).build();
+    return requireNonNull(
+        traffic.sendRead(0, _ -> send("read", key, () -> traffic.getClient().headObject(request))));
   }
 
   /** Sends a request for each 1,000 keys. */
   List<String> listKeys(String prefix) throws IOException {
     var pages =
-        client.listObjectsV2Paginator(
+        traffic.getClient().listObjectsV2Paginator(
             request -> request.bucket(location.bucket()).prefix(location.toObjectKey(prefix)));
     return send(
         "list",
@@ -88,7 +113,7 @@ record S3Bucket(S3Client client, S3Location location) {
         "delete",
         key,
         () ->
-            client.deleteObject(
+            traffic.getClient().deleteObject(
                 request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
   }
 
@@ -98,7 +123,7 @@ record S3Bucket(S3Client client, S3Location location) {
             "write",
             key,
             () ->
-                client.createMultipartUpload(
+                traffic.getClient().createMultipartUpload(
                     request ->
                         request
                             .bucket(location.bucket())
@@ -113,7 +138,7 @@ record S3Bucket(S3Client client, S3Location location) {
             "write",
             upload.key(),
             () ->
-                client.uploadPart(
+                traffic.getClient().uploadPart(
                     request ->
                         request
                             .bucket(location.bucket())
@@ -135,7 +160,7 @@ record S3Bucket(S3Client client, S3Location location) {
         "write",
         upload.key(),
         () ->
-            client.completeMultipartUpload(
+            traffic.getClient().completeMultipartUpload(
                 request ->
                     request
                         .bucket(location.bucket())
@@ -151,7 +176,7 @@ record S3Bucket(S3Client client, S3Location location) {
         "abort the upload of",
         upload.key(),
         () ->
-            client.abortMultipartUpload(
+            traffic.getClient().abortMultipartUpload(
                 request ->
                     request
                         .bucket(location.bucket())
@@ -161,7 +186,7 @@ record S3Bucket(S3Client client, S3Location location) {
 
   /** Filters the uploads of the whole bucket, because MinIO takes a prefix for a complete key. */
   List<Upload> listUploadsBefore(Instant cutoff) throws IOException {
-    var pages = client.listMultipartUploadsPaginator(request -> request.bucket(location.bucket()));
+    var pages = traffic.getClient().listMultipartUploadsPaginator(request -> request.bucket(location.bucket()));
     return send(
         "list the incomplete uploads in",
         "",

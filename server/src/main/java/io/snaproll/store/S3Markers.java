@@ -70,7 +70,7 @@ final class S3Markers {
   /** A listing stands in for a corrupt pointer until the next marker replaces it. */
   private Pointer readPointer(String prefix) throws IOException {
     String key = prefix + POINTER_NAME;
-    var object = bucket.getObject(key, GetObjectRequest.builder(), ResponseTransformer.toBytes());
+    var object = bucket.readObject(key, GetObjectRequest.builder(), 0);
     if (object == null) {
       return new Pointer(null, "");
     }

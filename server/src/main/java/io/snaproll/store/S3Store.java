@@ -1,5 +1,8 @@
 package io.snaproll.store;
 
+import com.google.common.base.Suppliers;
+import io.snaproll.runtime.ThreadPriority;
+import java.io.ByteArrayInputStream;
 import io.snaproll.store.ObjectStore.PartSource;
 import java.io.IOException;
 import java.io.InputStream;
@@ -44,17 +47,22 @@ final class S3Store implements ObjectStore {
   /** Sends no request to S3. {@code delay} runs in each later one. */
   static S3Store open(String uri, @Nullable Runnable delay) {
     S3Location location = S3Location.parse(uri);
-    return new S3Store(new S3Bucket(S3Clients.createClient(delay), location));
+    S3Traffic traffic = new S3Traffic(S3Clients.createClient(delay), Suppliers.memoize(() -> S3Clients.createClient(delay)));
+    return new S3Store(new S3Bucket(traffic, location));
   }
 
   @Override
   public void put(String key, byte[] content) throws IOException {
-    bucket.putObject(key, PutObjectRequest.builder(), content);
+    if (isTransfer(content)) {
+      transfers.upload(key, new ByteArrayInputStream(content));
+    } else {
+      bucket.putObject(key, PutObjectRequest.builder(), content);
+    }
   }
 
   @Override
   public void put(String key, byte[] content, Runnable onRouted) throws IOException {
-    if (content.length == 0) {
+    if (content.length == 0 || isTransfer(content)) {
       ObjectStore.super.put(key, content, onRouted);
     } else {
       bucket.putObject(key, PutObjectRequest.builder(), content, onRouted);
@@ -87,14 +95,14 @@ final class S3Store implements ObjectStore {
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    return read(key, GetObjectRequest.builder());
+    return read(key, GetObjectRequest.builder(), 0);
   }
 
   @Override
   public byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
     try {
       // HTTP has no empty range, and S3 answers a malformed one with the whole object.
-      byte[] content = read(key, S3Transfers.requestRange(offset, Math.max(length, 1)));
+      byte[] content = read(key, S3Transfers.requestRange(offset, Math.max(length, 1)), length);
       return content != null && length == 0 ? new byte[0] : content;
     } catch (IOException e) {
       if (S3Errors.isRangeAfterEnd(e)) {
@@ -192,8 +200,13 @@ final class S3Store implements ObjectStore {
     return bucket.location().toUri(key);
   }
 
-  private byte @Nullable [] read(String key, GetObjectRequest.Builder request) throws IOException {
-    var object = bucket.getObject(key, request, ResponseTransformer.toBytes());
+  /** A large background write, such as a pack, is sent in parts that can be paced. */
+  private static boolean isTransfer(byte[] content) {
+    return content.length >= 2 * S3Transfers.PART_BYTES && ThreadPriority.isBackgroundThread();
+  }
+
+  private byte @Nullable [] read(String key, GetObjectRequest.Builder request, long sizeBytes) throws IOException {
+    var object = bucket.readObject(key, request, sizeBytes);
     return object == null ? null : object.asByteArrayUnsafe();
   }
 

@@ -1,5 +1,7 @@
 package io.snaproll.store;
 
+import io.snaproll.store.TransferPacer.Kind;
+import java.util.Optional;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.snaproll.store.S3Bucket.Upload;
@@ -30,6 +32,7 @@ record S3Transfers(S3Bucket bucket) {
 
   private static final int MAX_CONCURRENT_UPLOAD_COUNT = 4;
   private static final int MAX_CONCURRENT_DOWNLOAD_COUNT = 8;
+  private static final int MIN_PARTS_PER_WINDOW = 4;
 
   static GetObjectRequest.Builder requestRange(long offset, int length) {
     return GetObjectRequest.builder().range("bytes=" + offset + "-" + (offset + length - 1));
@@ -42,7 +45,7 @@ record S3Transfers(S3Bucket bucket) {
   void upload(String key, InputStream content) throws IOException {
     byte[] firstPart = content.readNBytes(PART_BYTES);
     if (firstPart.length < PART_BYTES) {
-      bucket.putObject(key, PutObjectRequest.builder(), firstPart);
+      bucket.traffic().sendTransfer(Kind.UPLOAD, firstPart.length, () -> bucket.putObject(key, PutObjectRequest.builder(), firstPart));
       return;
     }
     Upload upload = bucket.createUpload(key);
@@ -85,7 +88,7 @@ record S3Transfers(S3Bucket bucket) {
       for (int nextNumber = 1; nextPart.length > 0; nextNumber++) {
         byte[] part = nextPart;
         int partNumber = nextNumber;
-        requests.submit(() -> bucket.uploadPart(upload, partNumber, part));
+        requests.submit(() -> bucket.traffic().sendTransfer(Kind.UPLOAD, part.length, () -> bucket.uploadPart(upload, partNumber, part)));
         nextPart = remainder.readNBytes(getPartBytes(partNumber + 1));
       }
       return requests.awaitResults();
@@ -94,7 +97,8 @@ record S3Transfers(S3Bucket bucket) {
 
   /** The first part tells the size, and its entity tag keeps out the parts of a replacement. */
   private boolean downloadParts(String key, Path target) throws IOException {
-    GetObjectResponse first = downloadPart(key, null, 0, target);
+    int firstLength = selectDownloadPartBytes();
+    GetObjectResponse first = downloadPart(key, null, 0, firstLength, target).orElse(null);
     if (first == null) {
       return false;
     }
@@ -102,19 +106,31 @@ record S3Transfers(S3Bucket bucket) {
     long sizeBytes =
         range == null ? 0 : Long.parseLong(range.substring(range.lastIndexOf('/') + 1));
     try (var requests = new ConcurrentRequests<Boolean>(MAX_CONCURRENT_DOWNLOAD_COUNT)) {
-      for (long nextOffset = PART_BYTES; nextOffset < sizeBytes; nextOffset += PART_BYTES) {
+      long nextOffset = firstLength;
+      while (nextOffset < sizeBytes) {
         long offset = nextOffset;
-        requests.submit(() -> downloadPart(key, first.eTag(), offset, target) != null);
+        int length = selectDownloadPartBytes();
+        requests.submit(() -> downloadPart(key, first.eTag(), offset, length, target).isPresent());
+        nextOffset += length;
       }
       return !requests.awaitResults().contains(false);
     }
   }
 
-  private @Nullable GetObjectResponse downloadPart(
-      String key, @Nullable String eTag, long offset, Path target) throws IOException {
+  private int selectDownloadPartBytes() {
+    return (int) Math.min(PART_BYTES, bucket.traffic().getWindowBytes() / MIN_PARTS_PER_WINDOW);
+  }
+
+  private Optional<GetObjectResponse> downloadPart(
+      String key, @Nullable String eTag, long offset, int length, Path target) throws IOException {
+    return bucket.traffic().sendTransfer(Kind.DOWNLOAD, length, () -> Optional.ofNullable(copyRange(key, eTag, offset, length, target)));
+  }
+
+  private @Nullable GetObjectResponse copyRange(
+      String key, @Nullable String eTag, long offset, int length, Path target) throws IOException {
     return bucket.getObject(
         key,
-        requestRange(offset, PART_BYTES).ifMatch(eTag),
+        requestRange(offset, length).ifMatch(eTag),
         (response, body) -> {
           try (FileChannel file = FileChannel.open(target, WRITE)) {
             body.transferTo(Channels.newOutputStream(file.position(offset)));

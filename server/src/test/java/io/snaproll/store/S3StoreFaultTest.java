@@ -1,5 +1,7 @@
 package io.snaproll.store;
 
+import io.snaproll.runtime.SystemEnvironment;
+import java.util.concurrent.FutureTask;
 import static io.snaproll.store.FaultProxy.LOST_RESPONSE;
 import static io.snaproll.store.FaultProxy.TRUNCATED_RESPONSE;
 import static io.snaproll.store.FaultProxy.respond;
@@ -191,6 +193,48 @@ class S3StoreFaultTest {
     store.delete("a/1");
     assertThat(peer.get("a/1")).isNull();
     assertThat(proxy.takeRequestLines()).hasSize(12);
+  }
+
+  @Test
+  void liveReadThatHangsIsHedged() throws IOException {
+    peer.put("data/1", new byte[] {1});
+    for (int i = 0; i < 2 * S3Traffic.READS_PER_HEDGE - 1; i++) {
+      store.get("data/1");
+    }
+    // Only a hedge can succeed: the first attempt is refused for good before its read timeout.
+    CountDownLatch returned = new CountDownLatch(1);
+    proxy.inject(
+        "^GET .*/data/2 ",
+        1,
+        request -> {
+          var _ = returned.await(9, TimeUnit.SECONDS);
+          return respondWithError(403, "AccessDenied").respond(request);
+        });
+    peer.put("data/2", new byte[] {2});
+
+    assertThat(store.get("data/2")).containsExactly(2);
+    returned.countDown();
+  }
+
+  @Test
+  void backgroundTransfersBesideLiveReadsKeepEveryByte() throws Exception {
+    byte[] content = createContent(2 * PART_BYTES + 1);
+    FutureTask<Boolean> transfers =
+        new FutureTask<>(
+            () -> {
+              store.put("data/1", content);
+              return store.getFile("data/1", directory.resolve("copy"));
+            });
+    try (SystemEnvironment environment = new SystemEnvironment(_ -> {})) {
+      environment.createBackgroundExecutor("restore", 1).execute(transfers);
+      while (!transfers.isDone()) {
+        assertThat(store.get("log/1")).isNull();
+      }
+    }
+
+    assertThat(transfers.get()).isTrue();
+    assertThat(directory.resolve("copy")).hasBinaryContent(content);
+    assertThat(proxy.takeRequestLines()).anyMatch(line -> line.contains("partNumber=3"));
   }
 
   @Test

@@ -51,12 +51,7 @@ final class EventFileReader {
   private final FileSchema schema;
   private final List<RowGroup> rowGroups;
 
-  /** Blocks on the store. */
-  EventFileReader(Lake lake, EventFile file) throws IOException {
-    this(lake, file, checkContent(lake.store(), file, lake.store().get(file.key())));
-  }
-
-  /** Takes {@code object} from {@link #fetchSlice}. */
+  /** Takes {@code object} from {@link #fetchFile} or {@link #fetchSlice}. */
   EventFileReader(Lake lake, EventFile file, byte[] object) throws IOException {
     this.file = file;
     table = lake.schema().tables().get(file.tableId());
@@ -73,6 +68,12 @@ final class EventFileReader {
     }
     schema = FileSchema.fromSchemaElements(footer.schema());
     rowGroups = footer.rowGroups();
+  }
+
+  /** Reads the bytes of a small file from the cache or the store, and verifies their checksum. */
+  static byte[] fetchFile(Lake lake, EventFile file) throws IOException {
+    byte[] cached = lake.smallFileCache().findObject(file.key());
+    return checkContent(lake.store(), file, cached != null ? cached : lake.store().get(file.key()));
   }
 
   /** Reads the bytes of {@code slice} and verifies their checksum. */

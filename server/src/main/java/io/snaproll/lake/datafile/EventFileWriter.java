@@ -1,5 +1,6 @@
 package io.snaproll.lake.datafile;
 
+import io.snaproll.lake.Lake;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
@@ -90,13 +91,16 @@ final class EventFileWriter {
   }
 
   /** Ends the file and writes it durably to {@code key}. */
-  EventFile finish(ObjectStore store, String key) throws IOException {
+  EventFile finish(Lake lake, String key) throws IOException {
     if (openRows.rowCount() > 0) {
       writeRowGroup();
     }
     writeFooter();
     byte[] content = file.toByteArray();
-    store.put(key, content);
+    lake.store().put(key, content);
+    if (layout == FileLayout.SMALL) {
+      lake.smallFileCache().addObject(key, content);
+    }
     return new EventFile(
         table.id(),
         key,

@@ -60,7 +60,7 @@ public final class PackWriter {
     for (Map.Entry<Integer, EventFileWriter> entry : writersByTableId.entrySet()) {
       Table table = schema.tables().get(entry.getKey());
       String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
-      files.add(entry.getValue().finish(lake.store(), key));
+      files.add(entry.getValue().finish(lake, key));
       checkStoredRows(files.getLast());
     }
     Segment segment =

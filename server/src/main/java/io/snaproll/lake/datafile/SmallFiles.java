@@ -1,5 +1,6 @@
 package io.snaproll.lake.datafile;
 
+import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Snapshot.CommittedFile;
@@ -37,12 +38,16 @@ public final class SmallFiles {
     for (RequestBatch batch : batches) {
       writer.append(batch.rows(), batch.requestIndex());
     }
-    return writer.finish(lake.store(), DataKeys.formatSmall(table, baseSnapshotId, randomId));
+    return writer.finish(lake, DataKeys.formatSmall(table, baseSnapshotId, randomId));
   }
 
-  /** Reads a file and verifies its checksum. */
+  /** Reads a file and verifies its checksum. Packing and replays evict nothing from the cache. */
   public static FetchedFile fetch(Lake lake, CommittedFile file) throws IOException {
-    EventFileReader reader = new EventFileReader(lake, file.file());
+    byte[] content = EventFileReader.fetchFile(lake, file.file());
+    if (!ThreadPriority.isBackgroundThread()) {
+      lake.smallFileCache().addObject(file.file().key(), content);
+    }
+    EventFileReader reader = new EventFileReader(lake, file.file(), content);
     return () -> selectAccepted(reader.decode(reader.getRowGroups()), file);
   }
 

@@ -1,5 +1,8 @@
 package io.snaproll.lake.maintenance;
 
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
 import com.google.common.base.Throwables;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.runtime.Environment;
@@ -14,9 +17,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the lake compact. Only the leader does the work, but nothing depends on that: each deletion
- * follows from a fact in the log that stays true, so two nodes may run at once and either may pause
- * anywhere. Each job has its own thread, so a slow one does not delay the others.
+ * Keeps the lake compact. One node does the work, and it is the leader only if no other can,
+ * because the work would take processors and bandwidth from every commit. Nothing depends on that
+ * choice: each deletion follows from a fact in the log that stays true, so two nodes may run at once
+ * and either may pause anywhere. Each job has its own thread, so a slow one delays no other.
  */
 public final class Maintenance {
   public static final long DEFAULT_INTERVAL_MILLIS = 10_000;
@@ -61,7 +65,7 @@ public final class Maintenance {
             Math.max(scale * scale, MIN_PACK_SCALE),
             intervalMillis * MAX_UNPACKED_INTERVAL_COUNT);
     long packCheckMillis = Math.ceilDiv(intervalMillis, PACK_CHECKS_PER_INTERVAL);
-    repeat("pack", packExecutor, packCheckMillis, packer);
+    repeat("pack", packExecutor, packCheckMillis, restrictToMaintainer(packer));
     PackMerger merger = new PackMerger(cluster, scale);
     repeat("pack-merge", packCheckMillis, merger);
 
@@ -89,7 +93,7 @@ public final class Maintenance {
    */
   public void startTask(String jobName, StoreTask task) {
     Executor executor = environment.createExecutor("maintenance-" + jobName, 1);
-    repeat(jobName, executor, intervalMillis, toJob(task));
+    repeat(jobName, executor, intervalMillis, () -> cluster.isLeader() ? toJob(task).run() : Job.done());
   }
 
   private static Job toJob(StoreTask task) {
@@ -109,7 +113,23 @@ public final class Maintenance {
   }
 
   private void repeat(String jobName, long delayMillis, Job job) {
-    repeat(jobName, createExecutor(jobName), delayMillis, job);
+    repeat(jobName, createExecutor(jobName), delayMillis, restrictToMaintainer(job));
+  }
+
+  private Job restrictToMaintainer(Job job) {
+    return () -> isMaintainer() ? job.run() : Job.done();
+  }
+
+  /** Prefers the first healthy follower that merges, since it has the small files in its cache. */
+  private boolean isMaintainer() {
+    LakeState state = cluster.state();
+    Membership membership = state.getMembership();
+    return membership.listMembers(Member.Role.MERGE).stream()
+        .filter(member -> !member.equals(state.getLeader()) && !membership.isDrained(member))
+        .filter(cluster.peers()::canLead)
+        .findFirst()
+        .map(cluster.self()::equals)
+        .orElseGet(cluster::isLeader);
   }
 
   private void repeat(String jobName, Executor executor, long delayMillis, Job job) {
@@ -130,7 +150,7 @@ public final class Maintenance {
 
   private CompletableFuture<?> startRun(Job job) {
     try {
-      return cluster.isLeader() ? job.run() : Job.done();
+      return job.run();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -1,5 +1,6 @@
 package io.snaproll.lake.datafile;
 
+import io.snaproll.store.ObjectCache;
 import static io.snaproll.lake.datafile.EventFixtures.CREATE_TIME_MILLIS;
 import static io.snaproll.lake.datafile.EventFixtures.createRows;
 import static io.snaproll.lake.datafile.EventFixtures.formatRow;
@@ -108,7 +109,7 @@ class EventFilesTest {
     append(commitFiles(file));
     List<String> expected = formatRows(List.of(rows));
 
-    RowGroup firstGroup = new EventFileReader(lake, file).getRowGroups().getFirst();
+    RowGroup firstGroup = new EventFileReader(lake, file, EventFileReader.fetchFile(lake, file)).getRowGroups().getFirst();
     assertThat(firstGroup.columns().get(noteIndex).metaData().dictionaryPageOffset()).isNotNull();
     assertThat(formatRows(reader.read(1))).isEqualTo(expected);
     assertThat(queryDuckDb("SELECT " + SAMPLE_LINE_SQL + " FROM %s", file)).isEqualTo(expected);
@@ -317,6 +318,21 @@ class EventFilesTest {
               : Arrays.mismatch(actual.longArray(i), 0, count, expected.longArray(i), 0, count);
       assertThat(mismatchIndex).isEqualTo(-1);
     }
+  }
+
+  @Test
+  void newestSmallFilesAreReadFromTheCache() throws IOException {
+    RowBatch rows = EventFixtures.createRows(lake.schema().tables().getFirst(), 100, 0.1, random);
+    ObjectCache cache = new ObjectCache(writeFile(rows).sizeBytes() * 3 / 2);
+    lake = new Lake(lake.store(), lake.config(), lake.catalog(), cache);
+    for (EventFile file : List.of(writeFile(rows), writeFile(rows))) {
+      append(commitFiles(file));
+      lake.store().delete(file.key());
+    }
+    EventReader reader = new EventReader(lake, () -> state);
+
+    assertThatThrownBy(() -> reader.read(1)).hasMessageContaining("does not exist");
+    assertThat(EventFixtures.formatRows(reader.read(2))).isEqualTo(EventFixtures.formatRows(List.of(rows)));
   }
 
   private EventFile writeFile(RowBatch rows) throws IOException {

@@ -229,6 +229,28 @@ class MaintenanceTest {
   }
 
   @Test
+  void followerPacksInsteadOfTheLeaderUntilItStops() throws Exception {
+    AtomicInteger followerPackCount = new AtomicInteger();
+    ObjectStore followerStore =
+        new InterceptedStore(
+            store,
+            (operation, key) -> {
+              if (operation.equals("put") && key.startsWith("data/_index/0/")) {
+                followerPackCount.incrementAndGet();
+              }
+            });
+    Cluster follower = nodes.startNode(new Lake(followerStore, lake.config(), lake.schema()));
+    startMaintenance(node);
+    startMaintenance(follower);
+    commitUntil(() -> followerPackCount.get() >= 2);
+
+    nodes.stopNode(follower);
+    long stopSnapshotId = node.state().getLatest().id();
+    commitUntil(() -> node.state().getPackedSnapshotId() > stopSnapshotId);
+    assertEventsAreIntact(node.state());
+  }
+
+  @Test
   void newLeaderFinishesTheCleanup() throws Exception {
     Cluster successor = nodes.startNode(lake);
     interceptor =
