@@ -67,30 +67,11 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
     return sendUnless("NoSuchKey", "read", key, () -> traffic.getClient().getObject(request.build(), reader));
   }
 
-  /** Like {@link #getObject}, into memory. {@code sizeBytes} is 0 if the size is unknown. */
-  @Nullable ResponseBytes<GetObjectResponse> readObject(
-      String key, GetObjectRequest.Builder request, long sizeBytes) throws IOException {
-    GetObjectRequest built =
-        request.bucket(location.bucket()).key(location.toObjectKey(key)).build();
-    return traffic.sendRead(
-        sizeBytes,
-        onResponse -> {
-          ResponseTransformer<GetObjectResponse, ResponseBytes<GetObjectResponse>> reader =
-              (response, body) -> {
-                onResponse.accept(requireNonNullElse(response.contentLength(), 0L));
-                return ResponseTransformer.<GetObjectResponse>toBytes().transform(response, body);
-              };
-          return sendUnless(
-              "NoSuchKey", "read", key, () -> traffic.getClient().getObject(built, reader));
-        });
-  }
-
   /** Returns the metadata of an object, which must exist. */
   HeadObjectResponse headObject(String key) throws IOException {
     HeadObjectRequest request =
         HeadObjectRequest.builder().bucket(location.bucket()).key(location.toObjectKey(key)).build();
-    return requireNonNull(
-        traffic.sendRead(0, _ -> send("read", key, () -> traffic.getClient().headObject(request))));
+    return send("read", key, () -> traffic.getClient().headObject(request));
   }
 
   /** Sends a request for each 1,000 keys. */
@@ -229,7 +210,7 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
   }
 
   /** {@link RequestBody#fromBytes} would copy the array. */
-  private static RequestBody wrapContent(byte[] content, Runnable onSent) {
+  static RequestBody wrapContent(byte[] content, Runnable onSent) {
     return RequestBody.fromContentProvider(
         () -> new ContentStream(content, onSent), content.length, "application/octet-stream");
   }

@@ -1,5 +1,7 @@
 package io.snaproll.store;
 
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import java.net.URI;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -30,6 +32,16 @@ final class S3Clients {
   private static final Duration BASE_RETRY_DELAY = Duration.ofMillis(25);
   private static final Duration BASE_THROTTLED_RETRY_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private static final ExecutionAttribute<Consumer<SdkHttpRequest>> SUCCESS_LISTENER =
+      new ExecutionAttribute<>("SnaprollSuccessListener");
+
+  private record SuccessInterceptor() implements ExecutionInterceptor {
+    @Override
+    public void afterExecution(Context.AfterExecution context, ExecutionAttributes attributes) {
+      attributes.getOptionalAttribute(SUCCESS_LISTENER).ifPresent(listener -> listener.accept(context.httpRequest()));
+    }
+  }
 
   private record DelayInterceptor(Runnable delay) implements ExecutionInterceptor {
     @Override
@@ -64,32 +76,41 @@ final class S3Clients {
 
   /**
    * The pool has no limit of its own: each request blocks a thread, so threads bound the
-   * connections, and a log write never queues behind transfers.
+   * connections, and no request queues for one.
    */
+  static Apache5HttpClient.Builder createHttpClientBuilder() {
+    return Apache5HttpClient.builder()
+        .maxConnections(Integer.MAX_VALUE)
+        .connectionTimeout(CONNECT_TIMEOUT)
+        .socketTimeout(READ_TIMEOUT)
+        .connectionMaxIdleTime(MAX_IDLE_TIME)
+        .expectContinueEnabled(false);
+  }
+
   static S3ClientBuilder createBuilder(@Nullable Runnable delay) {
     return S3Client.builder()
-        .httpClientBuilder(
-            Apache5HttpClient.builder()
-                .maxConnections(Integer.MAX_VALUE)
-                .connectionTimeout(CONNECT_TIMEOUT)
-                .socketTimeout(READ_TIMEOUT)
-                .connectionMaxIdleTime(MAX_IDLE_TIME)
-                .expectContinueEnabled(false))
+        .httpClientBuilder(createHttpClientBuilder())
         .endpointProvider(createEndpointProvider())
         .overrideConfiguration(
             configuration -> {
               configuration.retryStrategy(createRetryStrategy());
-              if (delay != null) {
-                configuration.addExecutionInterceptor(new DelayInterceptor(delay));
-              }
+              // Direct requests would skip the delay, and they start only after a reported success.
+              configuration.addExecutionInterceptor(delay == null ? new SuccessInterceptor() : new DelayInterceptor(delay));
             });
   }
 
   /** A socket has no write timeout, so each attempt to upload gets a deadline. */
   static Consumer<AwsRequestOverrideConfiguration.Builder> limitUploadTime(long sizeBytes) {
-    return configuration ->
-        configuration.apiCallAttemptTimeout(
-            BASE_UPLOAD_TIMEOUT.plusSeconds(sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND));
+    return configuration -> configuration.apiCallAttemptTimeout(computeUploadTimeout(sizeBytes));
+  }
+
+  static Duration computeUploadTimeout(long sizeBytes) {
+    return BASE_UPLOAD_TIMEOUT.plusSeconds(sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND);
+  }
+
+  /** Passes the signed HTTP request to {@code listener} if it succeeds. */
+  static Consumer<AwsRequestOverrideConfiguration.Builder> reportSuccess(Consumer<SdkHttpRequest> listener) {
+    return configuration -> configuration.putExecutionAttribute(SUCCESS_LISTENER, listener);
   }
 
   /** Only AWS is sure to have a DNS name for each bucket, so other endpoints get it in the path. */

@@ -33,11 +33,13 @@ final class S3Markers {
   }
 
   private final S3Bucket bucket;
+  private final S3Objects objects;
   private final Lister lister;
   private final Map<String, String> listedKeysByPrefix = new ConcurrentHashMap<>();
 
-  S3Markers(S3Bucket bucket, Lister lister) {
+  S3Markers(S3Bucket bucket, S3Objects objects, Lister lister) {
     this.bucket = bucket;
+    this.objects = objects;
     this.lister = lister;
   }
 
@@ -70,13 +72,13 @@ final class S3Markers {
   /** A listing stands in for a corrupt pointer until the next marker replaces it. */
   private Pointer readPointer(String prefix) throws IOException {
     String key = prefix + POINTER_NAME;
-    var object = bucket.readObject(key, GetObjectRequest.builder(), 0);
+    var object = objects.readObject(key);
     if (object == null) {
       return new Pointer(null, "");
     }
-    String eTag = object.response().eTag();
+    String eTag = object.eTag();
     try {
-      return new Pointer(eTag, new String(FORMAT.unwrap(key, object.asByteArrayUnsafe()), UTF_8));
+      return new Pointer(eTag, new String(FORMAT.unwrap(key, object.content()), UTF_8));
     } catch (CorruptDataException e) {
       return new Pointer(eTag, lister.listLastMarker(prefix));
     }

@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import software.amazon.awssdk.http.SdkHttpResponse;
 import com.google.common.base.Suppliers;
 import io.snaproll.runtime.ThreadPriority;
 import java.io.ByteArrayInputStream;
@@ -32,16 +33,17 @@ final class S3Store implements ObjectStore {
   private static final Duration INCOMPLETE_UPLOAD_MAX_AGE = Duration.ofHours(6);
 
   private static final int MAX_CONCURRENT_READ_COUNT = 32;
-  private static final String WRITE_ID = "write-id";
 
   private final S3Bucket bucket;
   private final S3Transfers transfers;
+  private final S3Objects objects;
   private final S3Markers markers;
 
   S3Store(S3Bucket bucket) {
     this.bucket = bucket;
     transfers = new S3Transfers(bucket);
-    markers = new S3Markers(bucket, ObjectStore.super::findLastMarker);
+    objects = new S3Objects(bucket);
+    markers = new S3Markers(bucket, objects, ObjectStore.super::findLastMarker);
   }
 
   /** Sends no request to S3. {@code delay} runs in each later one. */
@@ -53,19 +55,19 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void put(String key, byte[] content) throws IOException {
-    if (isTransfer(content)) {
-      transfers.upload(key, new ByteArrayInputStream(content));
-    } else {
-      bucket.putObject(key, PutObjectRequest.builder(), content);
-    }
+    put(key, content, () -> {});
   }
 
   @Override
   public void put(String key, byte[] content, Runnable onRouted) throws IOException {
-    if (content.length == 0 || isTransfer(content)) {
-      ObjectStore.super.put(key, content, onRouted);
+    if (isTransfer(content)) {
+      transfers.upload(key, new ByteArrayInputStream(content));
+      onRouted.run();
+    } else if (content.length == 0) {
+      objects.writeObject(key, content, () -> {});
+      onRouted.run();
     } else {
-      bucket.putObject(key, PutObjectRequest.builder(), content, onRouted);
+      objects.writeObject(key, content, onRouted);
     }
   }
 
@@ -81,29 +83,26 @@ final class S3Store implements ObjectStore {
     transfers.upload(key, new PartInputStream(source));
   }
 
-  /**
-   * A retry after a lost response is refused because of its own first attempt. So each call labels
-   * its object with a random id, and a refusal counts only if the object has another one.
-   */
   @Override
   public boolean putIfAbsent(String key, byte[] content) throws IOException {
-    String writeId = UUID.randomUUID().toString();
-    var request = PutObjectRequest.builder().ifNoneMatch("*").metadata(Map.of(WRITE_ID, writeId));
-    return bucket.putObject(key, request, content)
-        || writeId.equals(bucket.headObject(key).metadata().get(WRITE_ID));
+    return objects.writeIfAbsent(key, content);
   }
 
   @Override
   public byte @Nullable [] get(String key) throws IOException {
-    return read(key, GetObjectRequest.builder(), 0);
+    S3Objects.StoredObject object = objects.readObject(key);
+    return object == null ? null : object.content();
   }
 
   @Override
   public byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
     try {
       // HTTP has no empty range, and S3 answers a malformed one with the whole object.
-      byte[] content = read(key, S3Transfers.requestRange(offset, Math.max(length, 1)), length);
-      return content != null && length == 0 ? new byte[0] : content;
+      S3Objects.StoredObject range = objects.readRange(key, offset, Math.max(length, 1));
+      if (range == null) {
+        return null;
+      }
+      return length == 0 ? new byte[0] : range.content();
     } catch (IOException e) {
       if (S3Errors.isRangeAfterEnd(e)) {
         return new byte[0];
@@ -123,18 +122,18 @@ final class S3Store implements ObjectStore {
    */
   @Override
   public List<byte[]> getDurableSeries(IntFunction<String> keys, int maxCount) throws IOException {
-    List<byte[]> objects = new ArrayList<>();
-    while (objects.size() < maxCount) {
-      int count = Math.clamp(objects.size(), 1, MAX_CONCURRENT_READ_COUNT);
-      int endIndex = Math.min(objects.size() + count, maxCount);
-      for (Optional<byte[]> object : readConcurrently(keys, objects.size(), endIndex)) {
+    List<byte[]> contents = new ArrayList<>();
+    while (contents.size() < maxCount) {
+      int count = Math.clamp(contents.size(), 1, MAX_CONCURRENT_READ_COUNT);
+      int endIndex = Math.min(contents.size() + count, maxCount);
+      for (Optional<byte[]> object : readConcurrently(keys, contents.size(), endIndex)) {
         if (object.isEmpty()) {
-          return objects;
+          return contents;
         }
-        objects.add(object.get());
+        contents.add(object.get());
       }
     }
-    return objects;
+    return contents;
   }
 
   @Override
@@ -191,8 +190,8 @@ final class S3Store implements ObjectStore {
   /** A copy has its own time. Bucket replication keeps the time, but labels the object. */
   @Override
   public String readFingerprint(String key) throws IOException {
-    HeadObjectResponse object = bucket.headObject(key);
-    return object.lastModified() + " " + (object.replicationStatus() == ReplicationStatus.REPLICA);
+    SdkHttpResponse headers = objects.readHeaders(key);
+    return headers.firstMatchingHeader("Last-Modified").orElse("") + " " + headers.matchingHeaders("x-amz-replication-status").contains("REPLICA");
   }
 
   @Override
@@ -203,11 +202,6 @@ final class S3Store implements ObjectStore {
   /** A large background write, such as a pack, is sent in parts that can be paced. */
   private static boolean isTransfer(byte[] content) {
     return content.length >= 2 * S3Transfers.PART_BYTES && ThreadPriority.isBackgroundThread();
-  }
-
-  private byte @Nullable [] read(String key, GetObjectRequest.Builder request, long sizeBytes) throws IOException {
-    var object = bucket.readObject(key, request, sizeBytes);
-    return object == null ? null : object.asByteArrayUnsafe();
   }
 
   private List<Optional<byte[]>> readConcurrently(

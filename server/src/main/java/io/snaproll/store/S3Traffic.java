@@ -66,7 +66,7 @@ final class S3Traffic {
         : request.send();
   }
 
-  /** {@code sizeBytes} is 0 if the size is unknown. */
+  /** {@code sizeBytes} may be an estimate. */
   <T> @Nullable T sendRead(long sizeBytes, Read<T> read) throws IOException {
     Optional<T> result =
         ThreadPriority.isBackgroundThread()

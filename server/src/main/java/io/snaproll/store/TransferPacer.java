@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class TransferPacer {
   static final long MIN_WINDOW_BYTES = 2 << 20;
 
-  /** The cost of a request itself, and so of a small read or one of unknown size. */
-  static final long MIN_REQUEST_BYTES = 256 << 10;
+  /** The cost of a request itself. */
+  private static final long MIN_REQUEST_BYTES = 16 << 10;
 
   private static final long INITIAL_WINDOW_BYTES = 2 * MIN_WINDOW_BYTES;
   private static final long MAX_WINDOW_BYTES = 1 << 30;

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -193,6 +194,33 @@ class S3StoreFaultTest {
     store.delete("a/1");
     assertThat(peer.get("a/1")).isNull();
     assertThat(proxy.takeRequestLines()).hasSize(12);
+  }
+
+  @Test
+  void directRequestsFollowTheFirstReadAndLeaveFailuresToTheSdk() throws Throwable {
+    String key = "data/a b+é%";
+    String sdkHeader = "amz-sdk-invocation-id";
+    peer.put("config", new byte[1]);
+    for (FaultProxy.Fault fault :
+        List.of(LOST_RESPONSE, TRUNCATED_RESPONSE, respond(404, ""), respond(503, ""))) {
+      store.get("config");
+      proxy.inject("^PUT", 1, fault);
+      assertThat(store.putIfAbsent(key, new byte[] {1, 2})).isTrue();
+      store.get("config");
+      assertThat(store.putIfAbsent(key, new byte[] {3})).isFalse();
+      store.get("config");
+      proxy.inject("^GET", 1, fault);
+      assertThat(store.get(key)).containsExactly(1, 2);
+      peer.delete(key);
+    }
+
+    proxy.inject(sdkHeader, ALWAYS, respondWithError(403, "AccessDenied"));
+    assertThat(store.get(key)).isNull();
+    assertThat(store.putIfAbsent(key, new byte[0])).isTrue();
+    store.put(key, new byte[] {4});
+    assertThat(store.get(key)).containsExactly(4);
+    assertThat(store.readFingerprint(key)).isEqualTo(peer.readFingerprint(key));
+    assertThat(peer.get(key)).containsExactly(4);
   }
 
   @Test
