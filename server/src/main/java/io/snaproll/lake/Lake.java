@@ -1,7 +1,7 @@
 package io.snaproll.lake;
 
-import io.snaproll.store.ObjectCache;
 import io.snaproll.schema.Schema;
+import io.snaproll.store.ObjectCache;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 
@@ -10,7 +10,8 @@ import java.io.IOException;
  *
  * @param smallFileCache the event files that this process last wrote or merged
  */
-public record Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog, ObjectCache smallFileCache) {
+public record Lake(
+    ObjectStore store, LakeConfig config, SchemaCatalog catalog, ObjectCache smallFileCache) {
   public static final String CONFIG_KEY = "config";
   private static final String CONFIG_FORMAT = "lake-config";
 

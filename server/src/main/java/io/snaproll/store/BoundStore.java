@@ -2,8 +2,6 @@ package io.snaproll.store;
 
 import io.snaproll.store.ObjectStore.PartSource;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +9,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -117,7 +114,15 @@ public final class BoundStore implements ObjectStore {
   public void put(String key, byte[] content) throws IOException {
     checkBeforeRequest();
     AtomicReference<CompletableFuture<Boolean>> lastCheck = new AtomicReference<>();
-    store.put(key, content, () -> lastCheck.set(startCheck()));
+    store.put(
+        key,
+        content,
+        () -> {
+          // Hedged attempts run concurrently, and only the check that started last covers them all.
+          synchronized (lastCheck) {
+            lastCheck.set(startCheck());
+          }
+        });
     awaitCheck(Objects.requireNonNull(lastCheck.get()));
   }
 

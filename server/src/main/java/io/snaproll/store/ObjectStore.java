@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * IOException the outcome of a write or a delete is unknown: it may have happened, or happen later.
  */
 public interface ObjectStore {
+  /**
+   * A key with this prefix only ever has one content, and cleanup finds it again if it reappears.
+   * So a store may repeat its write later, as it may a {@link #putIfAbsent}.
+   */
+  String WRITE_ONCE_PREFIX = "data/";
+
   /** The content of an object that need not fit in memory. */
   interface PartSource {
     /** Returns the next part, or null after the last one. */

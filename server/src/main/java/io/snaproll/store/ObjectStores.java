@@ -41,7 +41,8 @@ public final class ObjectStores {
 
   /** A directory gets a cache without capacity, because it has the page cache. */
   public static ObjectCache createCache(String uri) {
-    long sizeBytes = Math.min(MAX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / CACHE_HEAP_DIVISOR);
+    long sizeBytes =
+        Math.min(MAX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / CACHE_HEAP_DIVISOR);
     return new ObjectCache(isS3Uri(uri) ? sizeBytes : 0);
   }
 

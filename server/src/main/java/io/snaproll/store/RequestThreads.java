@@ -56,6 +56,7 @@ final class RequestThreads {
   }
 
   private static Executor createExecutor(String namePrefix) {
-    return Executors.newCachedThreadPool(Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+    return Executors.newCachedThreadPool(
+        Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 }

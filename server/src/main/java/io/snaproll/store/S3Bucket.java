@@ -1,9 +1,5 @@
 package io.snaproll.store;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-import software.amazon.awssdk.core.ResponseBytes;
-import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -19,6 +15,7 @@ import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -64,21 +61,27 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
       ResponseTransformer<GetObjectResponse, T> reader)
       throws IOException {
     request.bucket(location.bucket()).key(location.toObjectKey(key));
-    return sendUnless("NoSuchKey", "read", key, () -> traffic.getClient().getObject(request.build(), reader));
+    return sendUnless(
+        "NoSuchKey", "read", key, () -> traffic.getClient().getObject(request.build(), reader));
   }
 
   /** Returns the metadata of an object, which must exist. */
   HeadObjectResponse headObject(String key) throws IOException {
     HeadObjectRequest request =
-        HeadObjectRequest.builder().bucket(location.bucket()).key(location.toObjectKey(key)).build();
+        HeadObjectRequest.builder()
+            .bucket(location.bucket())
+            .key(location.toObjectKey(key))
+            .build();
     return send("read", key, () -> traffic.getClient().headObject(request));
   }
 
   /** Sends a request for each 1,000 keys. */
   List<String> listKeys(String prefix) throws IOException {
     var pages =
-        traffic.getClient().listObjectsV2Paginator(
-            request -> request.bucket(location.bucket()).prefix(location.toObjectKey(prefix)));
+        traffic
+            .getClient()
+            .listObjectsV2Paginator(
+                request -> request.bucket(location.bucket()).prefix(location.toObjectKey(prefix)));
     return send(
         "list",
         prefix,
@@ -94,8 +97,10 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
         "delete",
         key,
         () ->
-            traffic.getClient().deleteObject(
-                request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
+            traffic
+                .getClient()
+                .deleteObject(
+                    request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
   }
 
   Upload createUpload(String key) throws IOException {
@@ -104,12 +109,14 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
             "write",
             key,
             () ->
-                traffic.getClient().createMultipartUpload(
-                    request ->
-                        request
-                            .bucket(location.bucket())
-                            .key(location.toObjectKey(key))
-                            .checksumAlgorithm(ChecksumAlgorithm.CRC32)));
+                traffic
+                    .getClient()
+                    .createMultipartUpload(
+                        request ->
+                            request
+                                .bucket(location.bucket())
+                                .key(location.toObjectKey(key))
+                                .checksumAlgorithm(ChecksumAlgorithm.CRC32)));
     return new Upload(key, response.uploadId());
   }
 
@@ -119,16 +126,18 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
             "write",
             upload.key(),
             () ->
-                traffic.getClient().uploadPart(
-                    request ->
-                        request
-                            .bucket(location.bucket())
-                            .key(location.toObjectKey(upload.key()))
-                            .uploadId(upload.id())
-                            .partNumber(partNumber)
-                            .checksumAlgorithm(ChecksumAlgorithm.CRC32)
-                            .overrideConfiguration(S3Clients.limitUploadTime(content.length)),
-                    wrapContent(content, () -> {})));
+                traffic
+                    .getClient()
+                    .uploadPart(
+                        request ->
+                            request
+                                .bucket(location.bucket())
+                                .key(location.toObjectKey(upload.key()))
+                                .uploadId(upload.id())
+                                .partNumber(partNumber)
+                                .checksumAlgorithm(ChecksumAlgorithm.CRC32)
+                                .overrideConfiguration(S3Clients.limitUploadTime(content.length)),
+                        wrapContent(content, () -> {})));
     return CompletedPart.builder()
         .partNumber(partNumber)
         .eTag(response.eTag())
@@ -141,13 +150,15 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
         "write",
         upload.key(),
         () ->
-            traffic.getClient().completeMultipartUpload(
-                request ->
-                    request
-                        .bucket(location.bucket())
-                        .key(location.toObjectKey(upload.key()))
-                        .uploadId(upload.id())
-                        .multipartUpload(completed -> completed.parts(parts))));
+            traffic
+                .getClient()
+                .completeMultipartUpload(
+                    request ->
+                        request
+                            .bucket(location.bucket())
+                            .key(location.toObjectKey(upload.key()))
+                            .uploadId(upload.id())
+                            .multipartUpload(completed -> completed.parts(parts))));
   }
 
   /** Does nothing if the upload has ended. */
@@ -157,17 +168,22 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
         "abort the upload of",
         upload.key(),
         () ->
-            traffic.getClient().abortMultipartUpload(
-                request ->
-                    request
-                        .bucket(location.bucket())
-                        .key(location.toObjectKey(upload.key()))
-                        .uploadId(upload.id())));
+            traffic
+                .getClient()
+                .abortMultipartUpload(
+                    request ->
+                        request
+                            .bucket(location.bucket())
+                            .key(location.toObjectKey(upload.key()))
+                            .uploadId(upload.id())));
   }
 
   /** Filters the uploads of the whole bucket, because MinIO takes a prefix for a complete key. */
   List<Upload> listUploadsBefore(Instant cutoff) throws IOException {
-    var pages = traffic.getClient().listMultipartUploadsPaginator(request -> request.bucket(location.bucket()));
+    var pages =
+        traffic
+            .getClient()
+            .listMultipartUploadsPaginator(request -> request.bucket(location.bucket()));
     return send(
         "list the incomplete uploads in",
         "",

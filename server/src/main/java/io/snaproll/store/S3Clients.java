@@ -1,7 +1,5 @@
 package io.snaproll.store;
 
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import java.net.URI;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -9,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
@@ -39,7 +39,9 @@ final class S3Clients {
   private record SuccessInterceptor() implements ExecutionInterceptor {
     @Override
     public void afterExecution(Context.AfterExecution context, ExecutionAttributes attributes) {
-      attributes.getOptionalAttribute(SUCCESS_LISTENER).ifPresent(listener -> listener.accept(context.httpRequest()));
+      attributes
+          .getOptionalAttribute(SUCCESS_LISTENER)
+          .ifPresent(listener -> listener.accept(context.httpRequest()));
     }
   }
 
@@ -95,7 +97,8 @@ final class S3Clients {
             configuration -> {
               configuration.retryStrategy(createRetryStrategy());
               // Direct requests would skip the delay, and they start only after a reported success.
-              configuration.addExecutionInterceptor(delay == null ? new SuccessInterceptor() : new DelayInterceptor(delay));
+              configuration.addExecutionInterceptor(
+                  delay == null ? new SuccessInterceptor() : new DelayInterceptor(delay));
             });
   }
 
@@ -109,7 +112,8 @@ final class S3Clients {
   }
 
   /** Passes the signed HTTP request to {@code listener} if it succeeds. */
-  static Consumer<AwsRequestOverrideConfiguration.Builder> reportSuccess(Consumer<SdkHttpRequest> listener) {
+  static Consumer<AwsRequestOverrideConfiguration.Builder> reportSuccess(
+      Consumer<SdkHttpRequest> listener) {
     return configuration -> configuration.putExecutionAttribute(SUCCESS_LISTENER, listener);
   }
 

@@ -1,25 +1,25 @@
 package io.snaproll.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.snaproll.runtime.ThreadPriority;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import software.amazon.awssdk.http.ContentStreamProvider;
-import software.amazon.awssdk.http.ExecutableHttpRequest;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.base.Suppliers;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
 import software.amazon.awssdk.http.SdkHttpClient;
@@ -53,7 +53,9 @@ final class S3DirectRequests {
 
   private record Endpoint(SdkHttpRequest template, String bucketPath, String region) {
     SdkHttpRequest.Builder createRequest(SdkHttpMethod method, String objectKey) {
-      return template.toBuilder().method(method).encodedPath(bucketPath + SdkHttpUtils.urlEncodeIgnoreSlashes(objectKey));
+      return template.toBuilder()
+          .method(method)
+          .encodedPath(bucketPath + SdkHttpUtils.urlEncodeIgnoreSlashes(objectKey));
     }
   }
 
@@ -72,7 +74,8 @@ final class S3DirectRequests {
   void adoptEndpoint(String objectKey, SdkHttpRequest request) {
     String path = request.encodedPath();
     String encodedKey = SdkHttpUtils.urlEncodeIgnoreSlashes(objectKey);
-    Matcher matcher = SIGNING_REGION.matcher(request.firstMatchingHeader("Authorization").orElse(""));
+    Matcher matcher =
+        SIGNING_REGION.matcher(request.firstMatchingHeader("Authorization").orElse(""));
     if (matcher.find() && path.endsWith(encodedKey)) {
       endpoint =
           new Endpoint(
@@ -86,7 +89,8 @@ final class S3DirectRequests {
   @Nullable Response tryRead(SdkHttpMethod method, String objectKey, LongConsumer onResponse) {
     return trySend(
         current -> {
-          SdkHttpRequest request = signRequest(current, current.createRequest(method, objectKey).build(), null);
+          SdkHttpRequest request =
+              signRequest(current, current.createRequest(method, objectKey).build(), null);
           return sendRequest(prepareRequest(request, null), onResponse);
         });
   }
@@ -108,13 +112,22 @@ final class S3DirectRequests {
               headers.forEach(request::putHeader);
               ExecutableHttpRequest call =
                   prepareRequest(
-                      signRequest(current, request.build(), () -> new ByteArrayInputStream(content)),
+                      signRequest(
+                          current, request.build(), () -> new ByteArrayInputStream(content)),
                       S3Bucket.wrapContent(content, onSent).contentStreamProvider());
               CompletableFuture<Boolean> completion = new CompletableFuture<>();
               var _ =
                   completion
-                      .completeOnTimeout(false, S3Clients.computeUploadTimeout(content.length).toMillis(), MILLISECONDS)
-                      .thenAccept(isInTime -> { if (!isInTime) { call.abort(); } });
+                      .completeOnTimeout(
+                          false,
+                          S3Clients.computeUploadTimeout(content.length).toMillis(),
+                          MILLISECONDS)
+                      .thenAccept(
+                          isInTime -> {
+                            if (!isInTime) {
+                              call.abort();
+                            }
+                          });
               try {
                 return sendRequest(call, _ -> {});
               } finally {
@@ -138,17 +151,20 @@ final class S3DirectRequests {
   }
 
   private static String formatChecksum(byte[] content) {
-    return Base64.getEncoder().encodeToString(Ints.toByteArray(Hashing.crc32().hashBytes(content).asInt()));
+    return Base64.getEncoder()
+        .encodeToString(Ints.toByteArray(Hashing.crc32().hashBytes(content).asInt()));
   }
 
-  private SdkHttpRequest signRequest(Endpoint current, SdkHttpRequest request, @Nullable ContentStreamProvider body) {
+  private SdkHttpRequest signRequest(
+      Endpoint current, SdkHttpRequest request, @Nullable ContentStreamProvider body) {
     AwsCredentialsIdentity credentials = credentialsProvider.resolveIdentity().join();
     return SIGNER
         .sign(
             signing ->
                 signing
                     .identity(credentials)
-                    .request(request).payload(body)
+                    .request(request)
+                    .payload(body)
                     .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                     .putProperty(AwsV4HttpSigner.REGION_NAME, current.region())
                     .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
@@ -156,8 +172,12 @@ final class S3DirectRequests {
         .request();
   }
 
-  private static ExecutableHttpRequest prepareRequest(SdkHttpRequest request, @Nullable ContentStreamProvider body) {
-    return HTTP_CLIENT.get().prepareRequest(HttpExecuteRequest.builder().request(request).contentStreamProvider(body).build());
+  private static ExecutableHttpRequest prepareRequest(
+      SdkHttpRequest request, @Nullable ContentStreamProvider body) {
+    return HTTP_CLIENT
+        .get()
+        .prepareRequest(
+            HttpExecuteRequest.builder().request(request).contentStreamProvider(body).build());
   }
 
   private static Response sendRequest(ExecutableHttpRequest request, LongConsumer onResponse)

@@ -1,21 +1,23 @@
 package io.snaproll.store;
 
-import java.util.Map;
-import java.util.UUID;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.snaproll.runtime.ThreadPriority;
 import java.io.IOException;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.ResponseTransformer;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
-/** Reads and writes objects that fit in memory, by {@link S3DirectRequests} if possible. Thread-safe. */
+/**
+ * Reads and writes objects that fit in memory, by {@link S3DirectRequests} if possible.
+ * Thread-safe.
+ */
 final class S3Objects {
   record StoredObject(byte[] content, @Nullable String eTag) {}
 
@@ -28,16 +30,23 @@ final class S3Objects {
   S3Objects(S3Bucket bucket) {
     this.bucket = bucket;
     directRequests =
-        new S3DirectRequests(bucket.traffic().getClient().serviceClientConfiguration().credentialsProvider());
+        new S3DirectRequests(
+            bucket.traffic().getClient().serviceClientConfiguration().credentialsProvider());
   }
 
   /** Returns null if {@code key} does not exist. */
   @Nullable StoredObject readObject(String key) throws IOException {
-    return bucket.traffic().sendRead(ESTIMATED_OBJECT_BYTES, onResponse -> sendGet(key, onResponse));
+    return bucket
+        .traffic()
+        .sendRead(ESTIMATED_OBJECT_BYTES, onResponse -> sendGet(key, onResponse));
   }
 
   @Nullable StoredObject readRange(String key, long offset, int length) throws IOException {
-    return bucket.traffic().sendRead(length, onResponse -> sendSdkGet(key, S3Transfers.requestRange(offset, length), onResponse));
+    return bucket
+        .traffic()
+        .sendRead(
+            length,
+            onResponse -> sendSdkGet(key, S3Transfers.requestRange(offset, length), onResponse));
   }
 
   /** Returns the headers of an object, which must exist. */
@@ -46,17 +55,31 @@ final class S3Objects {
   }
 
   void writeObject(String key, byte[] content, Runnable onSent) throws IOException {
-    if (!directRequests.tryWrite(bucket.location().toObjectKey(key), Map.of(), content, onSent)) {
-      bucket.putObject(key, PutObjectRequest.builder(), content, onSent);
+    StoreRequest<Boolean> write =
+        () ->
+            directRequests.tryWrite(bucket.location().toObjectKey(key), Map.of(), content, onSent)
+                || bucket.putObject(key, PutObjectRequest.builder(), content, onSent);
+    if (key.startsWith(ObjectStore.WRITE_ONCE_PREFIX)) {
+      bucket.traffic().sendRepeatableWrite(content.length, write);
+    } else {
+      write.send();
     }
   }
 
   /**
-   * A retry after a lost response is refused because of its own first attempt. So each call labels
-   * its object with a random id, and a refusal counts only if the object has another one.
+   * A hedge, or a retry after a lost response, is refused because of its own first attempt. So each
+   * call labels its object with a random id, and a refusal counts only if the object has another
+   * one.
    */
   boolean writeIfAbsent(String key, byte[] content) throws IOException {
     String writeId = UUID.randomUUID().toString();
+    return bucket
+        .traffic()
+        .sendRepeatableWrite(content.length, () -> sendConditionalPut(key, content, writeId));
+  }
+
+  private boolean sendConditionalPut(String key, byte[] content, String writeId)
+      throws IOException {
     var headers = Map.of("If-None-Match", "*", "x-amz-meta-" + WRITE_ID, writeId);
     var request = PutObjectRequest.builder().ifNoneMatch("*").metadata(Map.of(WRITE_ID, writeId));
     return directRequests.tryWrite(bucket.location().toObjectKey(key), headers, content, () -> {})
@@ -79,7 +102,9 @@ final class S3Objects {
     return sendSdkGet(
         key,
         GetObjectRequest.builder()
-            .overrideConfiguration(S3Clients.reportSuccess(request -> directRequests.adoptEndpoint(objectKey, request))),
+            .overrideConfiguration(
+                S3Clients.reportSuccess(
+                    request -> directRequests.adoptEndpoint(objectKey, request))),
         onResponse);
   }
 
@@ -95,7 +120,8 @@ final class S3Objects {
         request,
         (response, body) -> {
           onResponse.accept(requireNonNullElse(response.contentLength(), 0L));
-          byte[] content = ResponseTransformer.toBytes().transform(response, body).asByteArrayUnsafe();
+          byte[] content =
+              ResponseTransformer.toBytes().transform(response, body).asByteArrayUnsafe();
           return new StoredObject(content, response.eTag());
         });
   }

@@ -1,10 +1,9 @@
 package io.snaproll.store;
 
-import software.amazon.awssdk.http.SdkHttpResponse;
 import com.google.common.base.Suppliers;
 import io.snaproll.runtime.ThreadPriority;
-import java.io.ByteArrayInputStream;
 import io.snaproll.store.ObjectStore.PartSource;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -13,16 +12,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.core.sync.ResponseTransformer;
-import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.ReplicationStatus;
 
 /**
  * An object store under a prefix of an S3 bucket. S3 shows an object only once it is durable, and
@@ -49,7 +44,9 @@ final class S3Store implements ObjectStore {
   /** Sends no request to S3. {@code delay} runs in each later one. */
   static S3Store open(String uri, @Nullable Runnable delay) {
     S3Location location = S3Location.parse(uri);
-    S3Traffic traffic = new S3Traffic(S3Clients.createClient(delay), Suppliers.memoize(() -> S3Clients.createClient(delay)));
+    S3Traffic traffic =
+        new S3Traffic(
+            S3Clients.createClient(delay), Suppliers.memoize(() -> S3Clients.createClient(delay)));
     return new S3Store(new S3Bucket(traffic, location));
   }
 
@@ -191,7 +188,9 @@ final class S3Store implements ObjectStore {
   @Override
   public String readFingerprint(String key) throws IOException {
     SdkHttpResponse headers = objects.readHeaders(key);
-    return headers.firstMatchingHeader("Last-Modified").orElse("") + " " + headers.matchingHeaders("x-amz-replication-status").contains("REPLICA");
+    return headers.firstMatchingHeader("Last-Modified").orElse("")
+        + " "
+        + headers.matchingHeaders("x-amz-replication-status").contains("REPLICA");
   }
 
   @Override

@@ -1,10 +1,9 @@
 package io.snaproll.store;
 
-import io.snaproll.store.TransferPacer.Kind;
-import java.util.Optional;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.snaproll.store.S3Bucket.Upload;
+import io.snaproll.store.TransferPacer.Kind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -12,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -45,7 +45,12 @@ record S3Transfers(S3Bucket bucket) {
   void upload(String key, InputStream content) throws IOException {
     byte[] firstPart = content.readNBytes(PART_BYTES);
     if (firstPart.length < PART_BYTES) {
-      bucket.traffic().sendTransfer(Kind.UPLOAD, firstPart.length, () -> bucket.putObject(key, PutObjectRequest.builder(), firstPart));
+      bucket
+          .traffic()
+          .sendTransfer(
+              Kind.UPLOAD,
+              firstPart.length,
+              () -> bucket.putObject(key, PutObjectRequest.builder(), firstPart));
       return;
     }
     Upload upload = bucket.createUpload(key);
@@ -88,7 +93,14 @@ record S3Transfers(S3Bucket bucket) {
       for (int nextNumber = 1; nextPart.length > 0; nextNumber++) {
         byte[] part = nextPart;
         int partNumber = nextNumber;
-        requests.submit(() -> bucket.traffic().sendTransfer(Kind.UPLOAD, part.length, () -> bucket.uploadPart(upload, partNumber, part)));
+        requests.submit(
+            () ->
+                bucket
+                    .traffic()
+                    .sendTransfer(
+                        Kind.UPLOAD,
+                        part.length,
+                        () -> bucket.uploadPart(upload, partNumber, part)));
         nextPart = remainder.readNBytes(getPartBytes(partNumber + 1));
       }
       return requests.awaitResults();
@@ -123,7 +135,12 @@ record S3Transfers(S3Bucket bucket) {
 
   private Optional<GetObjectResponse> downloadPart(
       String key, @Nullable String eTag, long offset, int length, Path target) throws IOException {
-    return bucket.traffic().sendTransfer(Kind.DOWNLOAD, length, () -> Optional.ofNullable(copyRange(key, eTag, offset, length, target)));
+    return bucket
+        .traffic()
+        .sendTransfer(
+            Kind.DOWNLOAD,
+            length,
+            () -> Optional.ofNullable(copyRange(key, eTag, offset, length, target)));
   }
 
   private @Nullable GetObjectResponse copyRange(

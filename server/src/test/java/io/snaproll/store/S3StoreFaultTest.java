@@ -1,7 +1,5 @@
 package io.snaproll.store;
 
-import io.snaproll.runtime.SystemEnvironment;
-import java.util.concurrent.FutureTask;
 import static io.snaproll.store.FaultProxy.LOST_RESPONSE;
 import static io.snaproll.store.FaultProxy.TRUNCATED_RESPONSE;
 import static io.snaproll.store.FaultProxy.respond;
@@ -13,6 +11,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.snaproll.runtime.SystemEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -224,24 +224,26 @@ class S3StoreFaultTest {
   }
 
   @Test
-  void liveReadThatHangsIsHedged() throws IOException {
-    peer.put("data/1", new byte[] {1});
-    for (int i = 0; i < 2 * S3Traffic.READS_PER_HEDGE - 1; i++) {
-      store.get("data/1");
+  void liveRequestsThatHangAreHedged() throws IOException {
+    for (int i = 0; i < HedgedRequests.REQUESTS_PER_HEDGE - 1; i++) {
+      store.put("data/" + i, new byte[1]);
+      store.get("data/" + i);
     }
-    // Only a hedge can succeed: the first attempt is refused for good before its read timeout.
-    CountDownLatch returned = new CountDownLatch(1);
-    proxy.inject(
-        "^GET .*/data/2 ",
-        1,
+    // Only a hedge returns before the first attempt, which ends before its timeout.
+    AtomicInteger endedCount = new AtomicInteger();
+    FaultProxy.Fault delayedResponse =
         request -> {
-          var _ = returned.await(9, TimeUnit.SECONDS);
-          return respondWithError(403, "AccessDenied").respond(request);
-        });
-    peer.put("data/2", new byte[] {2});
+          byte[] response = request.forward();
+          var _ = new CountDownLatch(1).await(4_500, TimeUnit.MILLISECONDS);
+          endedCount.incrementAndGet();
+          return response;
+        };
+    proxy.inject("^PUT", 1, delayedResponse);
+    proxy.inject("^GET", 1, delayedResponse);
 
-    assertThat(store.get("data/2")).containsExactly(2);
-    returned.countDown();
+    assertThat(store.putIfAbsent("log/1", new byte[] {2})).isTrue();
+    assertThat(store.get("log/1")).containsExactly(2);
+    assertThat(endedCount).hasValue(0);
   }
 
   @Test

@@ -36,7 +36,8 @@ class TransferPacerTest {
       task = new FutureTask<>(() -> pacer.sendRequest(kind, S3Transfers.PART_BYTES, request));
       transfers.add(this);
       Thread thread = Thread.ofPlatform().daemon().start(task);
-      waitUntil(() -> started || thread.getState() == Thread.State.TIMED_WAITING, Duration.ofMinutes(1));
+      waitUntil(
+          () -> started || thread.getState() == Thread.State.TIMED_WAITING, Duration.ofMinutes(1));
     }
 
     void finishRequest() throws Exception {

@@ -2,6 +2,7 @@ package io.snaproll.lake.datafile;
 
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.schema.Table;
+import io.snaproll.store.ObjectStore;
 import java.util.HexFormat;
 
 /**
@@ -9,7 +10,7 @@ import java.util.HexFormat;
  * the proposal that may commit it, which is what lets cleanup tell an orphan from a file in flight.
  */
 public final class DataKeys {
-  public static final String PREFIX = "data/";
+  public static final String PREFIX = ObjectStore.WRITE_ONCE_PREFIX;
 
   private DataKeys() {}
 

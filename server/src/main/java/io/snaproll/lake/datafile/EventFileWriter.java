@@ -1,6 +1,5 @@
 package io.snaproll.lake.datafile;
 
-import io.snaproll.lake.Lake;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
@@ -13,9 +12,9 @@ import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.schema.FileSchema;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.EventFile;
+import io.snaproll.lake.Lake;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
-import io.snaproll.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.snaproll.lake.datafile;
 
-import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.io.IOException;

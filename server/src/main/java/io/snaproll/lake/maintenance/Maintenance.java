@@ -1,10 +1,10 @@
 package io.snaproll.lake.maintenance;
 
+import com.google.common.base.Throwables;
+import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
-import com.google.common.base.Throwables;
-import io.snaproll.cluster.Cluster;
 import io.snaproll.runtime.Environment;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the lake compact. One node does the work, and it is the leader only if no other can,
  * because the work would take processors and bandwidth from every commit. Nothing depends on that
- * choice: each deletion follows from a fact in the log that stays true, so two nodes may run at once
- * and either may pause anywhere. Each job has its own thread, so a slow one delays no other.
+ * choice: each deletion follows from a fact in the log that stays true, so two nodes may run at
+ * once and either may pause anywhere. Each job has its own thread, so a slow one delays no other.
  */
 public final class Maintenance {
   public static final long DEFAULT_INTERVAL_MILLIS = 10_000;
@@ -93,7 +93,11 @@ public final class Maintenance {
    */
   public void startTask(String jobName, StoreTask task) {
     Executor executor = environment.createExecutor("maintenance-" + jobName, 1);
-    repeat(jobName, executor, intervalMillis, () -> cluster.isLeader() ? toJob(task).run() : Job.done());
+    repeat(
+        jobName,
+        executor,
+        intervalMillis,
+        () -> cluster.isLeader() ? toJob(task).run() : Job.done());
   }
 
   private static Job toJob(StoreTask task) {

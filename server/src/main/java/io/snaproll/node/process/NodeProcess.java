@@ -55,7 +55,12 @@ public final class NodeProcess {
     Lake unbound = Lake.open(ObjectStores.open(options.lakeUri()));
     BoundStore store = ObjectStores.bind(unbound.store(), Lake.CONFIG_KEY);
     store.startRenewals();
-    Lake lake = new Lake(MeteredStore.wrap(store, registry), unbound.config(), unbound.catalog(), ObjectStores.createCache(options.lakeUri()));
+    Lake lake =
+        new Lake(
+            MeteredStore.wrap(store, registry),
+            unbound.config(),
+            unbound.catalog(),
+            ObjectStores.createCache(options.lakeUri()));
 
     MaintenanceSchedule schedule = MaintenanceSchedule.load();
     Files.createDirectories(options.dataDirectory());

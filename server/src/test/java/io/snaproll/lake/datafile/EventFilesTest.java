@@ -1,6 +1,5 @@
 package io.snaproll.lake.datafile;
 
-import io.snaproll.store.ObjectCache;
 import static io.snaproll.lake.datafile.EventFixtures.CREATE_TIME_MILLIS;
 import static io.snaproll.lake.datafile.EventFixtures.createRows;
 import static io.snaproll.lake.datafile.EventFixtures.formatRow;
@@ -28,6 +27,7 @@ import io.snaproll.lake.datafile.SmallFiles.RequestBatch;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import io.snaproll.store.DirectoryStore;
+import io.snaproll.store.ObjectCache;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -109,7 +109,10 @@ class EventFilesTest {
     append(commitFiles(file));
     List<String> expected = formatRows(List.of(rows));
 
-    RowGroup firstGroup = new EventFileReader(lake, file, EventFileReader.fetchFile(lake, file)).getRowGroups().getFirst();
+    RowGroup firstGroup =
+        new EventFileReader(lake, file, EventFileReader.fetchFile(lake, file))
+            .getRowGroups()
+            .getFirst();
     assertThat(firstGroup.columns().get(noteIndex).metaData().dictionaryPageOffset()).isNotNull();
     assertThat(formatRows(reader.read(1))).isEqualTo(expected);
     assertThat(queryDuckDb("SELECT " + SAMPLE_LINE_SQL + " FROM %s", file)).isEqualTo(expected);
@@ -332,7 +335,8 @@ class EventFilesTest {
     EventReader reader = new EventReader(lake, () -> state);
 
     assertThatThrownBy(() -> reader.read(1)).hasMessageContaining("does not exist");
-    assertThat(EventFixtures.formatRows(reader.read(2))).isEqualTo(EventFixtures.formatRows(List.of(rows)));
+    assertThat(EventFixtures.formatRows(reader.read(2)))
+        .isEqualTo(EventFixtures.formatRows(List.of(rows)));
   }
 
   private EventFile writeFile(RowBatch rows) throws IOException {
