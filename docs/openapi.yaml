@@ -622,11 +622,12 @@ components:
           items: { type: array, items: { type: [string, number, boolean, "null"] } }
     Status:
       type: object
-      required: [lake_id, node_id, leader_id, committed_snapshot_id, visible_snapshot_id, oldest_retained_snapshot_id, last_verification, nodes, shards]
+      required: [lake_id, node_id, leader_id, upstream_id, committed_snapshot_id, visible_snapshot_id, oldest_retained_snapshot_id, last_verification, nodes, shards]
       properties:
         lake_id: { type: string }
         node_id: { type: string }
         leader_id: { type: [string, "null"] }
+        upstream_id: { type: [string, "null"], description: "The node that feeds this one, if this one only serves." }
         committed_snapshot_id: { $ref: "#/components/schemas/Count" }
         visible_snapshot_id: { type: [integer, "null"], format: int64 }
         oldest_retained_snapshot_id: { $ref: "#/components/schemas/Count" }
@@ -642,11 +643,12 @@ components:
           type: array
           items:
             type: object
-            required: [node_id, url, roles, live, drained]
+            required: [node_id, url, roles, region, live, drained]
             properties:
               node_id: { type: string }
               url: { type: string }
               roles: { type: array, items: { type: string, enum: [ingest, merge, serve] } }
+              region: { type: string }
               live: { type: boolean }
               drained: { type: boolean }
         shards:

@@ -19,6 +19,8 @@ public final class Cluster {
   private final Executor logExecutor;
   private final LogFollower follower;
   private final Proposer proposer;
+  private final RelayLinks relayLinks = new RelayLinks();
+  private final StableSnapshots stableSnapshots;
   private final Peers peers;
   private final NodeHealth health;
   private final Sequencer sequencer;
@@ -37,12 +39,21 @@ public final class Cluster {
     logExecutor = environment.createExecutor("log", 1);
     follower =
         new LogFollower(
-            environment, transport, commitLog, commitLog.loadLatestState(), self, logExecutor);
+            environment,
+            transport,
+            commitLog,
+            commitLog.loadLatestState(),
+            self,
+            relayLinks,
+            logExecutor);
     lake.catalog().startEagerCompilation();
-    peers = new Peers(environment, transport, follower, self);
-    health = new NodeHealth(self, follower, peers);
+    peers = new Peers(environment, transport, follower, relayLinks, self);
+    stableSnapshots =
+        new StableSnapshots(environment::monotonicMillis, () -> state().getMembership());
+    health = new NodeHealth(self, follower, peers, relayLinks);
     proposer = new Proposer(environment, transport, follower, peers, logExecutor);
-    sequencer = new Sequencer(environment, transport, commitLog, follower, self, lake, logExecutor);
+    sequencer =
+        new Sequencer(environment, transport, commitLog, follower, peers, self, lake, logExecutor);
     failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers);
   }
 
@@ -51,7 +62,7 @@ public final class Cluster {
     proposer.start();
     sequencer.start();
     follower.start();
-    peers.start();
+    peers.start(health::assessFeedState);
     failoverMonitor.start(environment, logExecutor);
   }
 
@@ -91,6 +102,14 @@ public final class Cluster {
 
   public Peers peers() {
     return peers;
+  }
+
+  public RelayLinks relayLinks() {
+    return relayLinks;
+  }
+
+  public StableSnapshots stableSnapshots() {
+    return stableSnapshots;
   }
 
   public NodeHealth health() {

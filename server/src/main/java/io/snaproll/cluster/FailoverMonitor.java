@@ -17,12 +17,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Joins the cluster, replaces a failed leader and, as the leader, removes failed members.
  *
- * <p>A node claims the leadership as soon as a majority of the members has lost the leader.
- * Otherwise it waits until the log has stopped growing, and a leader that misses a node keeps
- * appending; so a partitioned node does not depose a working leader, while a sole survivor still
- * takes over. A member is removed only if no live member reaches it. Durations are counted in
- * ticks, so that this node's own pause does not look like a peer's failure. Runs on the log
- * executor.
+ * <p>A node claims the leadership as soon as a majority of the core has lost the leader. Otherwise
+ * it waits until the log has stopped growing, and a leader that misses a node keeps appending; so a
+ * partitioned node does not depose a working leader, while a sole survivor still takes over. A
+ * member is removed only if no live member reaches it. Durations are counted in ticks, so that this
+ * node's own pause does not look like a peer's failure. Runs on the log executor.
  *
  * <p>A leader that shuts down or is drained names its successor. So does one that only serves,
  * because the leader's work would make it the slowest serving node, and one that reaches fewer
@@ -42,10 +41,13 @@ final class FailoverMonitor {
   private static final int MIN_TERM_TICKS = 100;
 
   /** Longer than the members can disagree about a node that has failed. */
-  private static final int BRIDGE_TICKS = 15;
+  static final int BRIDGE_TICKS = 15;
 
   /** For an hour a removed node is assumed to run behind a partition, and to watch the log. */
   private static final int REMOVED_NODE_TICKS = 36_000;
+
+  /** A reader leads only if the core has had time to elect a leader and to show that in the log. */
+  private static final int READER_CLAIM_TICKS = 20;
 
   private static final long MINORITY_CLAIM_IDLE_MILLIS = 2_000;
 
@@ -113,7 +115,7 @@ final class FailoverMonitor {
     trackMembers(membership.members());
     if (sequencer.isLeader()) {
       lead(membership);
-    } else if (peers.canLead(self) && shouldClaimLeadership(leader, membership)) {
+    } else if (peers.canLead(self) && shouldClaimLeadership(leader)) {
       sequencer.claimLeadership();
     }
     if (peers.canLead(self) && leader != null && mayJoin(leader)) {
@@ -138,7 +140,7 @@ final class FailoverMonitor {
     return peers.isLive(member) || peers.isBridged(member);
   }
 
-  private boolean shouldClaimLeadership(@Nullable Member leader, Membership membership) {
+  private boolean shouldClaimLeadership(@Nullable Member leader) {
     if (leader == null || hasOwnAddress(leader)) {
       return true;
     }
@@ -148,15 +150,15 @@ final class FailoverMonitor {
     }
     List<Member> candidates = listCandidates();
     int rank = candidates.contains(self) ? candidates.indexOf(self) : candidates.size();
+    int claimTicks = self.isReader() ? READER_CLAIM_TICKS : CLAIM_TICKS;
     if (tickCount < STARTUP_TICKS
-        || leaderFailureTickCount < CLAIM_TICKS + rank * CLAIM_TICKS_PER_RANK) {
+        || leaderFailureTickCount < claimTicks + rank * CLAIM_TICKS_PER_RANK) {
       return false;
     }
+    List<Member> voters = peers.listCoreMembers();
     long voteCount =
-        membership.members().stream()
-            .filter(member -> peers.reportsFailedLeader(member, leader))
-            .count();
-    return (candidates.contains(self) && 2 * voteCount > membership.members().size())
+        voters.stream().filter(member -> peers.reportsFailedLeader(member, leader)).count();
+    return (voters.contains(self) && 2 * voteCount > voters.size())
         || follower.getLogIdleMillis() >= MINORITY_CLAIM_IDLE_MILLIS;
   }
 
@@ -210,7 +212,7 @@ final class FailoverMonitor {
       return;
     }
     if (current != null && !hasOwnAddress(current)) {
-      if (peers.isLive(current)) {
+      if (peers.hasContact(current)) {
         throw new IllegalStateException(
             "--node-id %s is in use by the node at %s"
                 .formatted(self.nodeId(), current.formatUrl()));

@@ -4,21 +4,30 @@ import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /**
- * Shares the leader's observations of the log's end, so that the store's load does not grow with
- * the cluster. A request is answered only from a store operation that began after it arrived, and
- * the reply echoes the requester's own clock. So a delayed message, a skewed clock or a deposed
- * leader cannot make a snapshot look fresher than it is. State belongs to the log executor.
+ * Passes observations of the log's end from the leader to the core and down the relays, so that the
+ * store's load does not grow with the cluster. A reply gives the time of an observation on the
+ * requester's own clock: the send time of a request that arrived before the observation, plus most
+ * of the time between the two. That is never later than the true time, on any number of hops. So a
+ * delayed message, a skewed clock or a deposed leader cannot make a snapshot look fresher than it
+ * is. State belongs to the log executor.
  */
 final class LogEndRelay {
   /** A requester whose replies are older polls the store itself. */
   static final long REPLY_TIMEOUT_MILLIS = 500;
 
+  private static final long REQUEST_LIFETIME_MILLIS = 1_000;
+
+  /** Leaves room for a monotonic clock that is slewed at the highest rate that Linux allows. */
+  private static final long CREDITED_PERCENT = 80;
+
   record FindLogEnd(long sendMillis) implements Message {}
 
-  record LogEndFound(long echoedIncarnation, long echoedMillis, long snapshotId)
+  record LogEndFound(long echoedIncarnation, long observedMillis, long snapshotId)
       implements Message {}
 
   /** Learns that the lake had no snapshot after {@code snapshotId} at a local monotonic time. */
@@ -31,6 +40,7 @@ final class LogEndRelay {
   private final Environment environment;
   private final Transport transport;
   private final Deque<Request> requests = new ArrayDeque<>();
+  private long lastForwardedMillis = Freshness.NEVER;
 
   LogEndRelay(
       Environment environment,
@@ -46,29 +56,61 @@ final class LogEndRelay {
         logExecutor,
         (_, reply) -> {
           if (reply.echoedIncarnation() == self.incarnation()) {
-            listener.onLogEnd(reply.snapshotId(), reply.echoedMillis());
+            listener.onLogEnd(
+                reply.snapshotId(),
+                Math.min(reply.observedMillis(), environment.monotonicMillis()));
           }
         });
   }
 
-  void requestLogEnd(Member leader) {
-    transport.send(leader, new FindLogEnd(environment.monotonicMillis()));
+  void requestLogEnd(Member source) {
+    transport.send(source, new FindLogEnd(environment.monotonicMillis()));
   }
 
-  /** Shares the result of this node's store operation that began at {@code startMillis}. */
+  /**
+   * Shares the result of this node's store operation that began at {@code startMillis}. Each commit
+   * is one, so a request is answered only once.
+   */
   void answerRequests(long snapshotId, long startMillis) {
-    while (!requests.isEmpty() && requests.getFirst().receiveMillis() < startMillis) {
-      Request request = requests.removeFirst();
-      transport.send(
-          request.sender(),
-          new LogEndFound(request.sender().incarnation(), request.sendMillis(), snapshotId));
+    sendReplies(snapshotId, startMillis);
+    requests.removeIf(request -> request.receiveMillis() < startMillis);
+  }
+
+  /** Shares another node's observation at once, so that a hop adds no request interval. */
+  void forwardObservation(long snapshotId, long observedMillis) {
+    if (observedMillis > lastForwardedMillis) {
+      lastForwardedMillis = observedMillis;
+      sendReplies(snapshotId, observedMillis);
     }
+  }
+
+  private void sendReplies(long snapshotId, long observedMillis) {
+    removeExpiredRequests(observedMillis);
+    Map<Long, Request> newestByIncarnation = new LinkedHashMap<>();
+    for (Request request : requests) {
+      if (request.receiveMillis() < observedMillis) {
+        newestByIncarnation.put(request.sender().incarnation(), request);
+      }
+    }
+    newestByIncarnation.forEach(
+        (incarnation, request) -> {
+          // Both times are rounded down, so their difference can be 1 ms too large.
+          long elapsedMillis = observedMillis - request.receiveMillis() - 1;
+          long requesterMillis = request.sendMillis() + elapsedMillis * CREDITED_PERCENT / 100;
+          transport.send(
+              request.sender(), new LogEndFound(incarnation, requesterMillis, snapshotId));
+        });
   }
 
   private void enqueue(Member sender, FindLogEnd message) {
     long nowMillis = environment.monotonicMillis();
     requests.addLast(new Request(sender, message.sendMillis(), nowMillis));
-    while (nowMillis - requests.getFirst().receiveMillis() > REPLY_TIMEOUT_MILLIS) {
+    removeExpiredRequests(nowMillis);
+  }
+
+  private void removeExpiredRequests(long nowMillis) {
+    while (!requests.isEmpty()
+        && nowMillis - requests.getFirst().receiveMillis() > REQUEST_LIFETIME_MILLIS) {
       requests.removeFirst();
     }
   }

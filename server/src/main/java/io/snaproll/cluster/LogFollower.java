@@ -22,9 +22,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's {@link LakeState} at the end of the log. The leader pushes each durable entry
- * and proves freshness through the {@link LogEndRelay}. A poll of the store fills gaps and replaces
- * a silent leader, so a node follows the log with no network at all. Entries are applied on the log
- * executor, which never blocks.
+ * to the core, each node passes it on to its subscribers, and freshness is proved along the same
+ * paths by the {@link LogEndRelay}. A poll of the store fills gaps and replaces a silent leader, so
+ * a node follows the log with no network at all. Entries are applied on the log executor, which
+ * never blocks.
  */
 public final class LogFollower {
   /**
@@ -36,9 +37,16 @@ public final class LogFollower {
   private static final Logger LOG = LoggerFactory.getLogger(LogFollower.class);
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long RELAYED_POLL_INTERVAL_MILLIS = 1_000;
+
+  /** The readers that are fed share this rate of polls, which only check their access. */
+  private static final long READER_POLL_SPACING_MILLIS = 250;
+
+  /** Lets a relay replace a silent leader's evidence before all of its subscribers poll too. */
+  private static final long RELAY_ALLOWANCE_MILLIS = 200;
+
   private static final long SYNC_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_POLL_ENTRY_COUNT = 64;
-  private static final int RECENT_ENTRY_COUNT = 128;
+  private static final int RECENT_ENTRY_COUNT = 512;
   private static final int MAX_BUFFERED_ENTRY_COUNT = 16_384;
 
   record EntryCommitted(LogEntry entry) implements Message {}
@@ -61,6 +69,7 @@ public final class LogFollower {
   private final Executor logExecutor;
   private final Executor pollExecutor;
   private final LogEndRelay relay;
+  private final RelayLinks links;
   private final Freshness freshness = new Freshness();
   private final NavigableMap<Long, LogEntry> bufferedEntries = new TreeMap<>();
   private final Queue<LogEntry> recentEntries = EvictingQueue.create(RECENT_ENTRY_COUNT);
@@ -71,6 +80,7 @@ public final class LogFollower {
   private volatile LakeState state;
   private volatile long lastObservationMillis = Freshness.NEVER;
   private volatile long lastPushedSnapshotId;
+  private long lastOwnObservationMillis = Freshness.NEVER;
   private long lastRelayedMillis = Freshness.NEVER;
   private Member lastPusher;
   private volatile long logClockOffsetMillis;
@@ -86,10 +96,12 @@ public final class LogFollower {
       CommitLog commitLog,
       LakeState state,
       Member self,
+      RelayLinks links,
       Executor logExecutor) {
     this.environment = environment;
     this.transport = transport;
     this.self = self;
+    this.links = links;
     lastPusher = self;
     lastPushedSnapshotId = state.getLatest().id();
     this.commitLog = commitLog;
@@ -137,7 +149,10 @@ public final class LogFollower {
     return environment.monotonicMillis() - freshness.getLastTimeAsNewest(snapshotId) <= millis;
   }
 
-  /** Returns the time since this node saw the log's end in the store; huge if it never did. */
+  /**
+   * Returns the time since this node saw the log's end in the store; huge if it never did. A reader
+   * whose last poll succeeded counts its upstream's observations too.
+   */
   public long getLogStalenessMillis() {
     return environment.monotonicMillis() - lastObservationMillis;
   }
@@ -210,26 +225,38 @@ public final class LogFollower {
   }
 
   private void tick() {
-    Member leader = state.getLeader();
+    Member upstream = links.findUpstream();
+    Member source = upstream == null ? state.getLeader() : upstream;
     long nowMillis = environment.monotonicMillis();
     long intervalMillis = POLL_INTERVAL_MILLIS / 2;
-    if (leader != null && !leader.equals(self)) {
-      relay.requestLogEnd(leader);
-      if (nowMillis - lastRelayedMillis < LogEndRelay.REPLY_TIMEOUT_MILLIS) {
-        intervalMillis = RELAYED_POLL_INTERVAL_MILLIS;
+    if (source != null && !source.equals(self)) {
+      relay.requestLogEnd(source);
+      long allowanceMillis = links.findRelay() == null ? 0 : RELAY_ALLOWANCE_MILLIS;
+      if (nowMillis - lastRelayedMillis < LogEndRelay.REPLY_TIMEOUT_MILLIS + allowanceMillis) {
+        intervalMillis = getRelayedPollIntervalMillis();
       }
     }
     if (!bufferedEntries.isEmpty()) {
-      transport.send(
-          lastPusher,
-          new ResendEntries(state.getLatest().id() + 1, bufferedEntries.firstKey() - 1));
+      transport.send(lastPusher, new ResendEntries(state.getLatest().id() + 1, getGapEndId()));
     }
-    if (!polling && nowMillis - lastObservationMillis >= intervalMillis) {
+    if (!polling && nowMillis - lastOwnObservationMillis >= intervalMillis) {
       poll();
     } else if (polling && nowMillis - pollStartMillis >= SYNC_TIMEOUT_MILLIS) {
       completeAll(pollCallbacks, false);
       completeAll(syncCallbacks, false);
     }
+  }
+
+  private long getGapEndId() {
+    return bufferedEntries.isEmpty() ? Long.MAX_VALUE : bufferedEntries.firstKey() - 1;
+  }
+
+  private long getRelayedPollIntervalMillis() {
+    return links.findUpstream() == null || lastPollFailed
+        ? RELAYED_POLL_INTERVAL_MILLIS
+        : Math.max(
+            RELAYED_POLL_INTERVAL_MILLIS,
+            READER_POLL_SPACING_MILLIS * state.getMembership().members().size());
   }
 
   private void resendEntries(Member sender, ResendEntries request) {
@@ -243,15 +270,27 @@ public final class LogFollower {
 
   private void recordLogEnd(long snapshotId, long startMillis) {
     lastObservationMillis = Math.max(lastObservationMillis, startMillis);
+    lastOwnObservationMillis = Math.max(lastOwnObservationMillis, startMillis);
     freshness.record(snapshotId, startMillis);
     relay.answerRequests(snapshotId, startMillis);
   }
 
   /** An end that this node lacks means that a push was lost, or that it is not a member yet. */
   private void recordRelayedLogEnd(long snapshotId, long monotonicMillis) {
+    Member upstream = links.findUpstream();
     if (snapshotId <= state.getLatest().id()) {
       lastRelayedMillis = Math.max(lastRelayedMillis, monotonicMillis);
       freshness.record(snapshotId, monotonicMillis);
+      relay.forwardObservation(snapshotId, monotonicMillis);
+      if (upstream != null && !lastPollFailed) {
+        // A poll that hangs stops this clock, as one that fails does.
+        long accessMillis = polling ? Math.min(pollStartMillis, monotonicMillis) : monotonicMillis;
+        lastObservationMillis = Math.max(lastObservationMillis, accessMillis);
+      }
+    } else if (upstream != null) {
+      transport.send(
+          upstream,
+          new ResendEntries(state.getLatest().id() + 1, Math.min(snapshotId, getGapEndId())));
     } else if (!polling) {
       poll();
     }
@@ -316,7 +355,7 @@ public final class LogFollower {
       bufferedEntries.pollFirstEntry();
     }
     applyBufferedEntries();
-    if (!bufferedEntries.isEmpty() && !lastPollFailed) {
+    if (!bufferedEntries.isEmpty() && !lastPollFailed && links.findUpstream() == null) {
       poll();
     }
   }
@@ -325,6 +364,9 @@ public final class LogFollower {
     bufferedEntries.headMap(state.getLatest().id(), true).clear();
     LogEntry next;
     while ((next = bufferedEntries.remove(state.getLatest().id() + 1)) != null) {
+      for (Member subscriber : links.listSubscribers()) {
+        transport.send(subscriber, new EntryCommitted(next));
+      }
       Map<Long, Outcome> outcomes = state.apply(next);
       recentEntries.add(next);
       onAdvanced();

@@ -1,5 +1,6 @@
 package io.snaproll.cluster;
 
+import io.snaproll.cluster.UpstreamSelector.FeedState;
 import io.snaproll.lake.Member;
 import java.util.List;
 
@@ -18,21 +19,32 @@ public final class NodeHealth {
   private final Member self;
   private final LogFollower follower;
   private final Peers peers;
+  private final RelayLinks links;
+  private int bridgeTickCount;
 
-  NodeHealth(Member self, LogFollower follower, Peers peers) {
+  NodeHealth(Member self, LogFollower follower, Peers peers, RelayLinks links) {
+    this.links = links;
     this.self = self;
     this.follower = follower;
     this.peers = peers;
   }
 
-  /** Returns whether this node has contact with neither a working leader nor a majority. */
+  /**
+   * Returns whether this node has contact with neither a working leader nor a majority of the core.
+   * A reader has that contact through its upstream.
+   */
   public boolean isPartitioned() {
+    if (!peers.getTopology().isCore(self)) {
+      return links.listLinked().stream()
+          .filter(member -> links.getInterestIn(member) != RelayLinks.Interest.NONE)
+          .noneMatch(member -> peers.getFeedState(member).isUsable());
+    }
     Member leader = follower.getState().getLeader();
     boolean hasLeader =
         self.equals(leader)
             ? follower.getLogStalenessMillis() < Peers.RESPONSE_TIMEOUT_MILLIS
             : leader != null && peers.isResponsive(leader) && peers.canLead(leader);
-    List<Member> members = follower.getState().getMembership().members();
+    List<Member> members = peers.listCoreMembers();
     return !hasLeader
         && 2 * members.stream().map(peers::resolveProcess).filter(peers::isResponsive).count()
             <= members.size();
@@ -55,5 +67,18 @@ public final class NodeHealth {
             .filter(peer -> follower.wasNewestWithin(peer.snapshotId(), stalenessMillis / 2))
             .count();
     return (fresherCount > 0 && 2 * fresherCount >= servers.size()) || isPartitioned();
+  }
+
+  /** Returns what this node offers to readers. The heartbeat executor calls it once in a tick. */
+  FeedState assessFeedState() {
+    boolean missesCoreMember =
+        links.isFedByCore() && peers.listCoreMembers().stream().anyMatch(peers::isBridged);
+    bridgeTickCount = missesCoreMember ? bridgeTickCount + 1 : 0;
+    if (isPartitioned()) {
+      return FeedState.DISCONNECTED;
+    }
+    return peers.isStopping() || bridgeTickCount >= FailoverMonitor.BRIDGE_TICKS
+        ? FeedState.DEGRADED
+        : FeedState.HEALTHY;
   }
 }

@@ -12,9 +12,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * The other members' clocks, as offsets from this node's monotonic clock. A new node asks all
- * members, and later one at a time. A reading outlives its node, so a survivor with a wrong clock
- * stays outvoted during a failure. The log executor owns it.
+ * The neighbors' clocks, as offsets from this node's monotonic clock. A new node asks all of them,
+ * and later one at a time. A reading outlives its node, so a survivor with a wrong clock stays
+ * outvoted during a failure. The log executor owns it.
  */
 final class PeerClocks {
   private static final long TICK_MILLIS = 100;

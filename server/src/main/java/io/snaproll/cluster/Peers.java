@@ -1,26 +1,37 @@
 package io.snaproll.cluster;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import io.snaproll.cluster.ProgressReports.Received;
+import io.snaproll.cluster.ProgressReports.Report;
+import io.snaproll.cluster.RelayLinks.Interest;
+import io.snaproll.cluster.UpstreamSelector.FeedState;
+import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.Trigger;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Heartbeats between all nodes, which carry each node's progress. A heartbeat echoes the latest
- * send time received from its recipient, so a peer counts as live only after a recent round trip: a
- * one-way partition or a backlog of old messages does not pass for health. Everything here is a
- * hint for routing and failover; no guarantee depends on it. Any thread may call.
+ * Heartbeats, which carry each node's progress. A heartbeat echoes the latest send time received
+ * from its recipient, so there is contact with a peer only after a recent round trip: a one-way
+ * partition or a backlog of old messages does not pass for health. Everything here is a hint for
+ * routing and failover; no guarantee depends on it. Any thread may call.
  *
- * <p>The pairs of serving followers grow with the square of the cluster, so beyond three nodes they
- * exchange fewer heartbeats, and the leader forwards everyone's progress in its own.
+ * <p>Heartbeats travel within the {@link Topology}'s mesh and along the {@link RelayLinks}. Every
+ * other pair of nodes knows each other from the {@link ProgressReports} that those forward. The
+ * pairs of serving followers grow with the square of the mesh, so beyond three nodes they exchange
+ * fewer heartbeats, and the leader forwards their reports too.
  */
 public final class Peers {
   public static final long HEARTBEAT_INTERVAL_MILLIS = 100;
@@ -32,6 +43,10 @@ public final class Peers {
   /** A pair that gains the leader must stay within the liveness timeout while it speeds up. */
   private static final int MAX_TICKS_PER_HEARTBEAT = 5;
 
+  /** What the round trip between two regions may add to a timeout. */
+  private static final long REGION_ALLOWANCE_MILLIS = 300;
+
+  private static final long MAX_RELAY_LAG_MILLIS = 1_000;
   private static final long LAKE_TIMEOUT_MILLIS = 2_000;
   private static final long FORGET_TIMEOUT_MILLIS = 10_000;
 
@@ -40,6 +55,7 @@ public final class Peers {
    *
    * @param missingDiskBytes the free space that its disk lacks for the shards to grow
    */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record ServeProgress(long[] shardIds, long snapshotId, long missingDiskBytes) {
     public static final ServeProgress NONE = new ServeProgress(new long[0], -1);
 
@@ -54,6 +70,7 @@ public final class Peers {
   }
 
   /** The last merged snapshot of each key bucket on a node; -1 for a bucket that it lacks. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record MergeProgress(long[] snapshotIds) {
     public static final MergeProgress NONE = new MergeProgress(new long[0]);
 
@@ -62,23 +79,22 @@ public final class Peers {
     }
   }
 
-  /** The progress of one process at {@code sendMillis} of its own clock. */
-  record Report(long incarnation, long sendMillis, ServeProgress serve, MergeProgress merge) {}
-
   /**
    * What the sender of a heartbeat can reach, by incarnation.
    *
    * @param failedLeader the leader, if the sender finds that it cannot lead
-   * @param unreachable the members that are not live for the sender
+   * @param unreachable the members of the core with which the sender has no contact
    * @param bridged those of the recipient's unreachable members that are live for the sender
    */
   record Connectivity(@Nullable Long failedLeader, List<Long> unreachable, List<Long> bridged) {}
 
   record Heartbeat(
       Report report,
+      long sendMillis,
       long echoedIncarnation,
       long echoedMillis,
-      boolean canLead,
+      Interest interest,
+      FeedState feedState,
       Connectivity connectivity,
       List<Report> forwardedReports)
       implements Message {}
@@ -92,25 +108,38 @@ public final class Peers {
   private final Executor executor;
   private final Trigger broadcastTrigger;
   private final Map<Long, Peer> peersByIncarnation = new ConcurrentHashMap<>();
-  private final Map<Long, Report> reportsByIncarnation = new ConcurrentHashMap<>();
+  private final ProgressReports reports = new ProgressReports();
+  private final RelayLinks relayLinks;
+  private final UpstreamSelector upstreamSelector;
+  private volatile Topology topology;
+  private FeedState feedState = FeedState.DISCONNECTED;
   private long tickCount;
+  private long reportCount;
   private @Nullable Long announcedFailedLeader;
   private volatile ServeProgress serveProgress = ServeProgress.NONE;
   private volatile MergeProgress mergeProgress = MergeProgress.NONE;
   private volatile boolean stopping;
 
-  Peers(Environment environment, Transport transport, LogFollower follower, Member self) {
+  Peers(
+      Environment environment,
+      Transport transport,
+      LogFollower follower,
+      RelayLinks relayLinks,
+      Member self) {
     this.environment = environment;
     this.transport = transport;
     this.follower = follower;
+    this.relayLinks = relayLinks;
     this.self = self;
+    topology = new Topology(self, follower.getState().getMembership(), null);
+    upstreamSelector = new UpstreamSelector(this::getFeedState, this::resolveProcess);
     executor = environment.createExecutor("heartbeat", 1);
     broadcastTrigger = new Trigger(executor, () -> broadcast(true));
     transport.register(Heartbeat.class, Runnable::run, this::receive);
   }
 
-  void start() {
-    environment.repeat(HEARTBEAT_INTERVAL_MILLIS, executor, this::tick);
+  void start(Supplier<FeedState> feedStates) {
+    environment.repeat(HEARTBEAT_INTERVAL_MILLIS, executor, () -> tick(feedStates));
   }
 
   public void setServeProgress(ServeProgress progress) {
@@ -140,21 +169,29 @@ public final class Peers {
     if (member.nodeId().equals(self.nodeId())) {
       return self;
     }
-    if (isLive(member)) {
+    if (hasContact(member)) {
       return member;
     }
     return peersByIncarnation.values().stream()
         .map(Peer::member)
-        .filter(process -> process.nodeId().equals(member.nodeId()) && isLive(process))
+        .filter(process -> process.nodeId().equals(member.nodeId()) && hasContact(process))
         .findFirst()
         .orElse(member);
   }
 
+  /** Returns whether {@code member} has contact with this node, or with its tree of relays. */
   public boolean isLive(Member member) {
+    return hasContact(member)
+        || (!getTopology().isInMesh(member)
+            && reports.isLive(member.incarnation(), environment.monotonicMillis()));
+  }
+
+  /** Returns whether a heartbeat has recently made the round trip to {@code member}. */
+  public boolean hasContact(Member member) {
     return isSelf(member) || findLiveHeartbeat(member.incarnation()) != null;
   }
 
-  /** Like {@link #isLive}, with a shorter timeout, for decisions that are cheap to reverse. */
+  /** Like {@link #hasContact}, with a shorter timeout, for decisions that are cheap to reverse. */
   boolean isResponsive(Member member) {
     return isSelf(member) || findHeartbeat(member.incarnation(), RESPONSE_TIMEOUT_MILLIS) != null;
   }
@@ -169,7 +206,7 @@ public final class Peers {
     if (isSelf(member)) {
       return serveProgress;
     }
-    Report report = reportsByIncarnation.get(member.incarnation());
+    Report report = reports.findReport(member.incarnation());
     return report == null ? ServeProgress.NONE : report.serve();
   }
 
@@ -178,7 +215,7 @@ public final class Peers {
     if (isSelf(member)) {
       return mergeProgress;
     }
-    Report report = reportsByIncarnation.get(member.incarnation());
+    Report report = reports.findReport(member.incarnation());
     return report == null || !isLive(member) ? MergeProgress.NONE : report.merge();
   }
 
@@ -187,8 +224,48 @@ public final class Peers {
     if (isSelf(member)) {
       return !stopping && follower.getLogStalenessMillis() < LAKE_TIMEOUT_MILLIS;
     }
-    Heartbeat heartbeat = findLiveHeartbeat(member.incarnation());
-    return heartbeat != null && heartbeat.canLead();
+    Report report = reports.findReport(member.incarnation());
+    return report != null && report.canLead() && isLive(member);
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  Topology getTopology() {
+    LakeState state = follower.getState();
+    Topology current = topology;
+    if (!current.isCurrent(state.getMembership(), state.getLeader())) {
+      current = new Topology(self, state.getMembership(), state.getLeader());
+      topology = current;
+    }
+    return current;
+  }
+
+  List<Member> listCoreMembers() {
+    return getTopology().listCore();
+  }
+
+  /** Returns the nodes that this one may query regularly, however many readers there are. */
+  List<Member> listNeighbors() {
+    Topology current = getTopology();
+    return current.isCore(self)
+        ? Stream.concat(current.listCore().stream(), current.listRootCandidates().stream()).toList()
+        : relayLinks.listLinked().stream().distinct().toList();
+  }
+
+  /** A relay that serves much older snapshots than this node is restoring or overloaded. */
+  FeedState getFeedState(Member member) {
+    Heartbeat heartbeat = findHeartbeat(member.incarnation(), RESPONSE_TIMEOUT_MILLIS);
+    if (heartbeat == null) {
+      return FeedState.UNRESPONSIVE;
+    }
+    long lagMillis =
+        follower.getStalenessMillis(heartbeat.report().serve().snapshotId())
+            - follower.getStalenessMillis(serveProgress.snapshotId());
+    return heartbeat.feedState().isUsable() && member.isReader() && lagMillis > MAX_RELAY_LAG_MILLIS
+        ? FeedState.DEGRADED
+        : heartbeat.feedState();
   }
 
   /** Returns whether {@code member} is live and finds that {@code leader} cannot lead. */
@@ -198,9 +275,10 @@ public final class Peers {
         : hasReported(member, links -> Objects.equals(links.failedLeader(), leader.incarnation()));
   }
 
-  /** Returns whether {@code member} is not live for this node, but is for a live member. */
+  /** Returns whether {@code member} of the core has contact with a peer, but not with this node. */
   boolean isBridged(Member member) {
-    return !isLive(member)
+    return getTopology().isCore(member)
+        && !hasContact(member)
         && listMembers().stream()
             .anyMatch(
                 bridge ->
@@ -218,7 +296,7 @@ public final class Peers {
 
   /** Returns another live member that has not lost the leader. */
   @Nullable Member findRelayToLeader() {
-    return listMembers().stream()
+    return Stream.concat(listCoreMembers().stream(), listMembers().stream())
         .filter(member -> hasReported(member, links -> links.failedLeader() == null))
         .findFirst()
         .orElse(null);
@@ -234,8 +312,8 @@ public final class Peers {
   }
 
   private List<Long> listUnreachable() {
-    return listMembers().stream()
-        .filter(member -> !isLive(member))
+    return listCoreMembers().stream()
+        .filter(member -> !hasContact(member))
         .map(Member::incarnation)
         .toList();
   }
@@ -273,83 +351,130 @@ public final class Peers {
             && peer.hasRole(Member.Role.SERVE)
             && !self.equals(leader)
             && !peer.equals(leader);
-    return areServingFollowers ? getFollowerTicksPerHeartbeat() : 1;
+    return areServingFollowers && getTopology().isInMesh(peer) && !relayLinks.isLinked(peer)
+        ? getFollowerTicksPerHeartbeat()
+        : 1;
   }
 
   private int getFollowerTicksPerHeartbeat() {
-    int memberCount = listMembers().size();
+    int memberCount = getTopology().listMesh().size();
     return Math.clamp(memberCount / 2, 1, MAX_TICKS_PER_HEARTBEAT);
   }
 
   private void receive(Member sender, Heartbeat heartbeat) {
+    long nowMillis = environment.monotonicMillis();
+    relayLinks.recordInterest(sender, heartbeat.interest(), nowMillis);
     // Each direction of the round trip may wait for a whole interval.
-    long extraMillis = 2 * HEARTBEAT_INTERVAL_MILLIS * (getTicksPerHeartbeat(sender) - 1);
+    long extraMillis =
+        2 * HEARTBEAT_INTERVAL_MILLIS * (getTicksPerHeartbeat(sender) - 1)
+            + (sender.region().equals(self.region()) ? 0 : REGION_ALLOWANCE_MILLIS);
     // A peer keeps writing to an earlier process at this address, which only introduces the peer.
     peersByIncarnation.merge(
         sender.incarnation(),
-        new Peer(sender, heartbeat, environment.monotonicMillis(), extraMillis),
+        new Peer(sender, heartbeat, nowMillis, extraMillis),
         (previous, received) ->
             heartbeat.echoedIncarnation() == self.incarnation()
-                    && previous.heartbeat().report().sendMillis() <= heartbeat.report().sendMillis()
+                    && previous.heartbeat().sendMillis() <= heartbeat.sendMillis()
                 ? received
                 : previous);
-    recordReport(heartbeat.report());
-    heartbeat.forwardedReports().forEach(this::recordReport);
+    boolean hasContact = hasContact(sender);
+    for (Report report :
+        Iterables.concat(List.of(heartbeat.report()), heartbeat.forwardedReports())) {
+      if (report.incarnation() != self.incarnation()) {
+        reports.recordReport(new Received(report, sender.incarnation(), hasContact, nowMillis));
+      }
+    }
   }
 
-  private void recordReport(Report report) {
-    reportsByIncarnation.merge(
-        report.incarnation(),
-        report,
-        (previous, _) -> previous.sendMillis() <= report.sendMillis() ? report : previous);
-  }
-
-  private void tick() {
+  private void tick(Supplier<FeedState> feedStates) {
     tickCount++;
     long nowMillis = environment.monotonicMillis();
     peersByIncarnation
         .values()
         .removeIf(peer -> nowMillis - peer.receiveMillis() > FORGET_TIMEOUT_MILLIS);
-    reportsByIncarnation.keySet().retainAll(peersByIncarnation.keySet());
+    reports.removeReceivedBefore(nowMillis - FORGET_TIMEOUT_MILLIS);
+    relayLinks.expireLeases(nowMillis);
+    Topology current = getTopology();
+    relayLinks.setChoice(
+        current.isCore(self)
+            ? UpstreamSelector.Choice.NONE
+            : upstreamSelector.chooseUpstream(current, relayLinks.findUpstream()));
+    feedState = feedStates.get();
     broadcast(false);
   }
 
-  private void broadcast(boolean isAnnouncement) {
-    Set<Member> recipients = new LinkedHashSet<>(listMembers());
-    Member leader = follower.getState().getLeader();
-    if (leader != null) {
-      recipients.add(leader);
+  /** A process that has this node's id is asked for heartbeats, to find out whether it runs. */
+  private Map<Member, Interest> listRecipients() {
+    Topology current = getTopology();
+    Map<Member, Interest> recipients = new LinkedHashMap<>();
+    Streams.concat(
+            current.listMesh().stream(),
+            peersByIncarnation.values().stream().map(Peer::member).filter(current::isInMesh),
+            relayLinks.listLinked().stream())
+        .forEach(member -> recipients.put(member, relayLinks.getInterestIn(member)));
+    Member predecessor = follower.getState().getMembership().findMember(self.nodeId());
+    if (predecessor != null) {
+      recipients.putIfAbsent(predecessor, Interest.HEARTBEATS);
     }
-    peersByIncarnation.values().forEach(peer -> recipients.add(peer.member()));
-    recipients.removeIf(this::isSelf);
+    recipients.keySet().removeIf(this::isSelf);
+    return recipients;
+  }
+
+  private boolean forwardsReportsTo(Member recipient, List<Member> subscribers) {
+    Topology current = getTopology();
+    if (subscribers.contains(recipient)) {
+      return true;
+    }
+    if (!current.isCore(self)) {
+      return relayLinks.isFedByCore()
+          ? current.isCore(recipient)
+          : recipient.equals(relayLinks.findUpstream());
+    }
+    return current.isCore(recipient)
+        && (!subscribers.isEmpty()
+            || (self.equals(follower.getState().getLeader())
+                && getFollowerTicksPerHeartbeat() > 1));
+  }
+
+  private void broadcast(boolean isAnnouncement) {
+    Member leader = follower.getState().getLeader();
     Report report =
         new Report(
             self.incarnation(),
-            environment.monotonicMillis(),
+            ++reportCount,
+            canLead(self),
             stopping ? ServeProgress.NONE : serveProgress,
             stopping ? MergeProgress.NONE : mergeProgress);
-    List<Report> forwardedReports =
-        self.equals(leader) && !isAnnouncement && getFollowerTicksPerHeartbeat() > 1
-            ? List.copyOf(reportsByIncarnation.values())
-            : List.of();
-    boolean canLead = canLead(self);
+    long sendMillis = environment.monotonicMillis();
+    List<Received> unforwarded = isAnnouncement ? List.of() : reports.takeUnforwarded();
+    List<Member> subscribers = relayLinks.listSubscribers();
     List<Long> unreachable = listUnreachable();
     Long failedLeader = leader == null || canLead(leader) ? null : leader.incarnation();
     boolean isUrgent = isAnnouncement || !Objects.equals(failedLeader, announcedFailedLeader);
     announcedFailedLeader = failedLeader;
-    for (Member recipient : recipients) {
+    for (Map.Entry<Member, Interest> entry : listRecipients().entrySet()) {
+      Member recipient = entry.getKey();
       Peer peer = peersByIncarnation.get(recipient.incarnation());
       boolean isDue =
           Math.floorMod(tickCount + recipient.incarnation(), getTicksPerHeartbeat(recipient)) == 0;
       if (isDue || isUrgent || peer == null || peer.heartbeat().echoedMillis() == Freshness.NEVER) {
-        long echoedMillis = peer == null ? Freshness.NEVER : peer.heartbeat().report().sendMillis();
+        long echoedMillis = peer == null ? Freshness.NEVER : peer.heartbeat().sendMillis();
+        List<Report> forwardedReports =
+            forwardsReportsTo(recipient, subscribers)
+                ? unforwarded.stream()
+                    .filter(received -> received.senderIncarnation() != recipient.incarnation())
+                    .map(Received::report)
+                    .toList()
+                : List.of();
         transport.send(
             recipient,
             new Heartbeat(
                 report,
+                sendMillis,
                 recipient.incarnation(),
                 echoedMillis,
-                canLead,
+                entry.getValue(),
+                feedState,
                 new Connectivity(failedLeader, unreachable, listBridged(peer)),
                 forwardedReports));
       }

@@ -38,8 +38,8 @@ final class Sequencer {
   private static final long RETRY_DELAY_MILLIS = 100;
 
   /**
-   * An entry costs the leader and each merge node a message for every member, so a large cluster
-   * gets fewer, larger entries. Up to 3 nodes never wait, and 64 commit every 16 ms.
+   * An entry costs the leader and each merge node a message for every member of the core, so a
+   * large core gets fewer, larger entries. Up to 3 nodes never wait, and 64 commit every 16 ms.
    */
   private static final int MAX_PUSHES_PER_MILLISECOND = 4;
 
@@ -48,6 +48,7 @@ final class Sequencer {
   private final Transport transport;
   private final CommitLog commitLog;
   private final LogFollower follower;
+  private final Peers peers;
   private final Member self;
   private final LakeConfig config;
   private final PeerClocks peerClocks;
@@ -64,6 +65,7 @@ final class Sequencer {
       Transport transport,
       CommitLog commitLog,
       LogFollower follower,
+      Peers peers,
       Member self,
       Lake lake,
       Executor logExecutor) {
@@ -72,12 +74,11 @@ final class Sequencer {
     this.transport = transport;
     this.commitLog = commitLog;
     this.follower = follower;
+    this.peers = peers;
     this.self = self;
     config = lake.config();
     this.logExecutor = logExecutor;
-    peerClocks =
-        new PeerClocks(
-            environment, transport, self, () -> follower.getState().getMembership().members());
+    peerClocks = new PeerClocks(environment, transport, self, peers::listNeighbors);
     clock =
         new CommitClock(
             environment, follower::getState, follower::toLogTimeMillis, peerClocks::listTimes);
@@ -214,7 +215,7 @@ final class Sequencer {
           .log("Corrected commit times that were ahead; check the tags named withdrawn-*");
     }
     follower.acceptOwn(entry, startMillis);
-    List<Member> members = follower.getState().getMembership().members();
+    List<Member> members = peers.listCoreMembers();
     long delayMillis =
         startMillis + members.size() / MAX_PUSHES_PER_MILLISECOND - environment.monotonicMillis();
     if (delayMillis > 0) {

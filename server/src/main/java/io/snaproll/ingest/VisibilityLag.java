@@ -10,11 +10,13 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Measures the events that are committed but not visible, for an {@link AdmissionWindow}. The
  * slowest replica sets the pace, because a read waits there for a snapshot that its session saw
- * elsewhere. The ingest executor owns it.
+ * elsewhere. A reader counts only while it is the most advanced replica of a shard: one that lags
+ * reports itself unready instead. The ingest executor owns it.
  */
 final class VisibilityLag {
   /** A replica that is further behind the most advanced one is recovering, and sets no pace. */
@@ -44,13 +46,9 @@ final class VisibilityLag {
   }
 
   private Lag measureLag(LakeState state, Snapshot latest) {
-    List<ServeProgress> progresses =
-        state.getMembership().listMembers(Member.Role.SERVE).stream()
-            .map(cluster.peers()::getServeProgress)
-            .filter(progress -> progress.snapshotId() >= 0)
-            .toList();
-    long completeId = findCompleteSnapshotId(progresses, latest.id());
-    long visibleId = findVisibleSnapshotId(state, progresses, completeId);
+    long completeId = findCompleteSnapshotId(listProgress(state, _ -> true), latest.id());
+    long visibleId =
+        findVisibleSnapshotId(state, listProgress(state, member -> !member.isReader()), completeId);
     long rowCount = countRowsAfter(state, visibleId, latest);
     if (rowCount == 0) {
       return Lag.NONE;
@@ -60,6 +58,14 @@ final class VisibilityLag {
         rowCount - countRowsAfter(state, completeId, latest),
         findLargestFileRowCount(state, visibleId),
         measureAgeMillis(visibleId));
+  }
+
+  private List<ServeProgress> listProgress(LakeState state, Predicate<Member> filter) {
+    return state.getMembership().listMembers(Member.Role.SERVE).stream()
+        .filter(filter)
+        .map(cluster.peers()::getServeProgress)
+        .filter(progress -> progress.snapshotId() >= 0)
+        .toList();
   }
 
   /** The age stops growing while the lake is unreachable, so a write fails with that cause. */

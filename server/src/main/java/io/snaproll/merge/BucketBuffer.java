@@ -3,11 +3,13 @@ package io.snaproll.merge;
 import io.snaproll.cluster.Cluster;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of one bucket that a subscription has received and not yet returned, without a hole.
- * It reads the change log when a replica's tail starts too late, or when no replica answers. The
+ * It reads the change log when a replica's tail starts too late, or when no replica answers. A
+ * relay's tail may start after the end of the change log, so only a merge node can prove a gap. The
  * subscription's executor owns it.
  */
 final class BucketBuffer {
@@ -22,7 +24,10 @@ final class BucketBuffer {
   private final Deque<ChangeChunk> chunks = new ArrayDeque<>();
   private long sizeBytes;
   private ChangePosition end;
+  private ChangePosition takenEnd;
   private ChangePosition latestTailStart;
+  private ChangePosition relayTailStart;
+  private ChangePosition bypassEnd;
   private @Nullable ChangePosition missingPosition;
   private long nextLakeReadMillis;
   private boolean readingLake;
@@ -40,7 +45,10 @@ final class BucketBuffer {
     maxSizeBytes =
         BufferLimits.of(cluster.environment(), cluster.lake().config()).subscriptionBytes();
     end = ChangePosition.startOf(firstSnapshotId);
+    takenEnd = end;
     latestTailStart = end;
+    relayTailStart = end;
+    bypassEnd = end;
     delayLakeRead();
   }
 
@@ -56,6 +64,15 @@ final class BucketBuffer {
   /** Returns whether some replica has dropped the next changes from its tail. */
   boolean needsLake() {
     return end.isBefore(latestTailStart);
+  }
+
+  boolean isBehindRelay() {
+    return end.isBefore(relayTailStart);
+  }
+
+  /** Returns whether the next changes were found neither on the relay nor in the lake. */
+  boolean needsMergeNode() {
+    return end.isBefore(bypassEnd);
   }
 
   boolean hasGap() {
@@ -75,6 +92,15 @@ final class BucketBuffer {
     ChangeChunk chunk = chunks.removeFirst();
     sizeBytes -= chunk.estimateSizeBytes();
     return chunk.changes();
+  }
+
+  /** Removes all chunks, and returns the range since the previous call. */
+  ChangeRange takeRange() {
+    ChangeRange range = new ChangeRange(bucketId, takenEnd, end, List.copyOf(chunks));
+    chunks.clear();
+    sizeBytes = 0;
+    takenEnd = end;
+    return range;
   }
 
   /** Appends the new part of {@code range}, if that continues the buffer. */
@@ -102,12 +128,22 @@ final class BucketBuffer {
     }
   }
 
-  void readLakeIfDue() {
-    if (!needsLake() && end.snapshotId() > cluster.state().getLatest().id()) {
+  void recordRelayTrim(ChangePosition tailStart) {
+    if (!isBehindRelay() && end.isBefore(tailStart)) {
+      nextLakeReadMillis = Long.MIN_VALUE;
+    }
+    relayTailStart = tailStart;
+  }
+
+  /** {@code extraDelayMillis} applies unless a source has dropped the next changes. */
+  void readLakeIfDue(long extraDelayMillis) {
+    boolean isTrimmed = needsLake() || isBehindRelay();
+    if (!isTrimmed && end.snapshotId() > cluster.state().getLatest().id()) {
       delayLakeRead();
     } else if (!readingLake
         && !isFull()
-        && cluster.environment().monotonicMillis() >= nextLakeReadMillis) {
+        && cluster.environment().monotonicMillis() - (isTrimmed ? 0 : extraDelayMillis)
+            >= nextLakeReadMillis) {
       readLake(end, needsLake());
     }
   }
@@ -134,6 +170,7 @@ final class BucketBuffer {
         },
         failure -> {
           readingLake = false;
+          bypassEnd = relayTailStart;
           delayLakeRead();
           context.failureLog().report("read the change log of bucket " + bucketId, failure);
         });
@@ -142,6 +179,7 @@ final class BucketBuffer {
   private void handleMiss(ChangePosition position, boolean wasTrimmed) {
     readingLake = false;
     delayLakeRead();
+    bypassEnd = relayTailStart;
     if (wasTrimmed) {
       missingPosition = position;
       lakeReadListener.run();

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.RelayLinks;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
 import io.snaproll.runtime.FailureLog;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A serving node's source of changes: routes replies to its subscriptions. Thread-safe. */
@@ -60,6 +62,9 @@ public final class ChangeFeed {
     this.cluster = cluster;
     readExecutor = cluster.environment().createExecutor("change-read", READ_THREAD_COUNT);
     cluster.transport().register(ChunksFetched.class, Runnable::run, this::route);
+    if (cluster.self().isReader()) {
+      new ChangeRelay(cluster, this).start();
+    }
   }
 
   /**
@@ -70,6 +75,16 @@ public final class ChangeFeed {
    */
   public Subscription subscribe(
       BitSet shardIds, long firstSnapshotId, Executor executor, Runnable listener) {
+    return subscribe(shardIds, firstSnapshotId, this::findNearestRelay, executor, listener);
+  }
+
+  /** {@code relay} supplies the reader to fetch from, or null for the merge nodes. */
+  ChangeSubscription subscribe(
+      BitSet shardIds,
+      long firstSnapshotId,
+      Supplier<@Nullable Member> relay,
+      Executor executor,
+      Runnable listener) {
     // Random, so that a reply to an earlier process at this address matches no subscription.
     long subscriptionId = cluster.environment().nextRandomLong();
     ChangeSubscription subscription =
@@ -78,6 +93,7 @@ public final class ChangeFeed {
                 cluster,
                 subscriptionId,
                 (BitSet) shardIds.clone(),
+                relay,
                 executor,
                 readExecutor,
                 new FailureLog(cluster.environment())),
@@ -87,6 +103,14 @@ public final class ChangeFeed {
     subscriptionsById.put(subscriptionId, subscription);
     executor.execute(subscription::tick);
     return subscription;
+  }
+
+  /** A relay feeds its own shards too, so that it receives each change once. */
+  private @Nullable Member findNearestRelay() {
+    RelayLinks links = cluster.relayLinks();
+    return links.findUpstream() != null && !links.listSubscribers().isEmpty()
+        ? cluster.self()
+        : links.findRelay();
   }
 
   private void route(Member sender, ChunksFetched reply) {

@@ -5,8 +5,8 @@ import io.snaproll.cluster.Message;
 import java.util.List;
 
 /**
- * The stream from a merge node to a subscription. A node drops a message whose name it does not
- * know, so these names differ from release 1's, whose changes had no chunks.
+ * The stream from a merge node or a relay to a subscription. A node drops a message whose name it
+ * does not know, so these names differ from release 1's, whose changes had no chunks.
  */
 final class ChangeMessages {
   private ChangeMessages() {}
@@ -29,6 +29,9 @@ final class ChangeMessages {
   record FetchChunks(
       long subscriptionId, long requestId, long[] shardIds, List<BucketRequest> buckets)
       implements Message {}
+
+  /** Restarts the limits of a fetch, which spares a distant subscriber the pause between two. */
+  record RenewFetch(long subscriptionId, long requestId) implements Message {}
 
   /** Continues where the previous reply to the same fetch ended. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -5,6 +5,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.BucketRequest;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
 import io.snaproll.merge.ChangeMessages.FetchChunks;
+import io.snaproll.merge.ChangeMessages.RenewFetch;
 import io.snaproll.merge.ChangeMessages.TrimmedTail;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,10 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the tails to each subscription's latest fetch. A fetch ends after a limited time or size,
- * which bounds what a slow subscriber is sent. The coordinator thread owns it; a reply that is
+ * which bounds what a slow subscriber is sent. The thread of the tails owns it; a reply that is
  * large or needs filtering is sent from another thread.
  */
 final class ChangeServer {
@@ -31,8 +34,8 @@ final class ChangeServer {
   private static final class PendingFetch {
     final Member sender;
     final FetchChunks request;
-    final long receiveMillis;
     final ChangePosition[] positions;
+    long receiveMillis;
     long sentBytes;
 
     PendingFetch(Member sender, FetchChunks request, long receiveMillis) {
@@ -45,19 +48,43 @@ final class ChangeServer {
   }
 
   private final Cluster cluster;
-  private final List<Bucket> buckets;
+  private final IntFunction<@Nullable ChangeTail> tails;
+  private final int bucketCount;
   private final int shardCount;
   private final Executor sendExecutor;
   private final Map<Long, PendingFetch> fetchesBySubscriptionId = new LinkedHashMap<>();
+  private long lastRequestMillis;
 
-  ChangeServer(Cluster cluster, List<Bucket> buckets) {
+  ChangeServer(Cluster cluster, IntFunction<@Nullable ChangeTail> tails) {
     this.cluster = cluster;
-    this.buckets = buckets;
+    this.tails = tails;
+    bucketCount = cluster.lake().config().bucketCount();
+    lastRequestMillis = cluster.environment().monotonicMillis();
     shardCount = cluster.lake().config().shardCount();
     sendExecutor = cluster.environment().createExecutor("change-send", 1);
   }
 
-  void receive(Member sender, FetchChunks request) {
+  /** Accepts requests on {@code executor}, which owns the tails. */
+  void start(Executor executor) {
+    cluster.transport().register(FetchChunks.class, executor, this::receive);
+    cluster.transport().register(RenewFetch.class, executor, (_, renewal) -> renewFetch(renewal));
+  }
+
+  long getIdleMillis() {
+    return cluster.environment().monotonicMillis() - lastRequestMillis;
+  }
+
+  private void renewFetch(RenewFetch renewal) {
+    lastRequestMillis = cluster.environment().monotonicMillis();
+    PendingFetch fetch = fetchesBySubscriptionId.get(renewal.subscriptionId());
+    if (fetch != null && fetch.request.requestId() == renewal.requestId()) {
+      fetch.receiveMillis = lastRequestMillis;
+      fetch.sentBytes = 0;
+    }
+  }
+
+  private void receive(Member sender, FetchChunks request) {
+    lastRequestMillis = cluster.environment().monotonicMillis();
     PendingFetch previous = fetchesBySubscriptionId.get(request.subscriptionId());
     if (previous == null || previous.request.requestId() < request.requestId()) {
       PendingFetch fetch =
@@ -89,7 +116,7 @@ final class ChangeServer {
     boolean mustRedirect = false;
     for (int i = 0; i < fetch.positions.length; i++) {
       BucketRequest bucket = request.buckets().get(i);
-      ChangeTail tail = buckets.get(bucket.bucketId()).findTail();
+      ChangeTail tail = tails.apply(bucket.bucketId());
       if (tail == null) {
         continue;
       }
@@ -97,7 +124,7 @@ final class ChangeServer {
         trimmedTails.add(new TrimmedTail(bucket.bucketId(), tail.getStart()));
         mustRedirect |= !bucket.readsLake();
       } else if (replyBytes < TARGET_REPLY_BYTES) {
-        ChangeRange range = tail.read(fetch.positions[i], TARGET_REPLY_BYTES / buckets.size());
+        ChangeRange range = tail.read(fetch.positions[i], TARGET_REPLY_BYTES / bucketCount);
         if (range != null) {
           ranges.add(range);
           replyBytes += range.estimateSizeBytes();

@@ -8,29 +8,35 @@ import io.snaproll.merge.ChangeMessages.BucketRequest;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
 import io.snaproll.merge.ChangeMessages.FetchChunks;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
+import io.snaproll.merge.ChangeMessages.RenewFetch;
 import io.snaproll.merge.ChangeMessages.TrimmedTail;
 import io.snaproll.runtime.FailureLog;
 import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one fetch pending at each of the {@link ChangeSources}, and takes a snapshot's changes from
- * whichever replica sends them first. The subscriber's executor owns it.
+ * whichever replica sends them first. A reader with a relay fetches from that instead, except for
+ * changes that neither the relay nor the lake has. The subscriber's executor owns it.
  */
 final class ChangeSubscription implements ChangeFeed.Subscription {
   static final long FETCH_TIMEOUT_MILLIS = 500;
   private static final long TICK_INTERVAL_MILLIS = 100;
+  private static final long RELAY_TIMEOUT_MILLIS = 5_000;
 
   record Context(
       Cluster cluster,
       long subscriptionId,
       BitSet shardIds,
+      Supplier<@Nullable Member> relay,
       Executor executor,
       Executor readExecutor,
       FailureLog failureLog) {}
@@ -48,6 +54,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private Map<Member, BitSet> bucketIdsBySource = Map.of();
   private long nextSnapshotId;
   private long lastRequestId;
+  private boolean hasLiveRelay;
   private boolean closed;
 
   ChangeSubscription(
@@ -114,10 +121,39 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   void tick() {
     if (!closed) {
-      bucketIdsBySource = sources.choose(listRequestedSnapshotIds());
+      chooseSources();
       requestChanges();
       cluster.environment().schedule(TICK_INTERVAL_MILLIS, context.executor(), this::tick);
     }
+  }
+
+  /** Returns all that has arrived, for each bucket. A relay calls this instead of {@link #poll}. */
+  List<ChangeRange> takeRanges() {
+    if (buffers.stream().anyMatch(BucketBuffer::isFull)) {
+      refetchTrigger.fire();
+    }
+    List<ChangeRange> ranges = buffers.stream().map(BucketBuffer::takeRange).toList();
+    nextSnapshotId =
+        ranges.stream().mapToLong(range -> range.end().snapshotId()).min().orElseThrow();
+    return ranges;
+  }
+
+  private void chooseSources() {
+    Member relay = context.relay().get();
+    hasLiveRelay = relay != null && cluster.peers().hasContact(relay);
+    BitSet relayedIds = new BitSet();
+    for (int bucketId = 0; relay != null && bucketId < buffers.size(); bucketId++) {
+      relayedIds.set(bucketId, !buffers.get(bucketId).needsMergeNode());
+    }
+    bucketIdsBySource = new LinkedHashMap<>();
+    if (relayedIds.cardinality() < buffers.size()) {
+      bucketIdsBySource.putAll(sources.choose(listRequestedSnapshotIds()));
+      bucketIdsBySource.values().forEach(bucketIds -> bucketIds.andNot(relayedIds));
+    }
+    if (relay != null) {
+      bucketIdsBySource.put(relay, relayedIds);
+    }
+    bucketIdsBySource.values().removeIf(BitSet::isEmpty);
   }
 
   /** Accepts a reply from any thread. */
@@ -168,15 +204,36 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
       endsFetch |= buffer.getEnd().isBefore(range.end());
     }
     for (TrimmedTail tail : reply.trimmedTails()) {
-      buffers.get(tail.bucketId()).recordTrim(tail.start());
+      BucketBuffer buffer = buffers.get(tail.bucketId());
+      if (sender.isReader()) {
+        buffer.recordRelayTrim(tail.start());
+      } else {
+        buffer.recordTrim(tail.start());
+      }
     }
     PendingFetch pending = pendingFetches.get(sender);
-    if (endsFetch && pending != null && pending.requestId() == reply.requestId()) {
-      pendingFetches.remove(sender);
-      requestChanges();
+    if (pending != null && pending.requestId() == reply.requestId()) {
+      if (endsFetch) {
+        pendingFetches.remove(sender);
+        requestChanges();
+      } else if (!sender.region().equals(cluster.self().region())) {
+        renewFetchIfDue(sender, pending);
+      }
     }
     if (canPoll()) {
       listener.run();
+    }
+  }
+
+  private void renewFetchIfDue(Member source, PendingFetch pending) {
+    long nowMillis = cluster.environment().monotonicMillis();
+    if (nowMillis - pending.sendMillis() >= TICK_INTERVAL_MILLIS
+        && pending.bucketIds().equals(bucketIdsBySource.get(source))) {
+      pendingFetches.put(
+          source, new PendingFetch(pending.requestId(), nowMillis, pending.bucketIds()));
+      cluster
+          .transport()
+          .send(source, new RenewFetch(context.subscriptionId(), pending.requestId()));
     }
   }
 
@@ -196,7 +253,8 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   private void requestChanges() {
-    buffers.forEach(BucketBuffer::readLakeIfDue);
+    // A relay reads the lake for all of its subscribers when the merge nodes are silent.
+    buffers.forEach(buffer -> buffer.readLakeIfDue(hasLiveRelay ? RELAY_TIMEOUT_MILLIS : 0));
     long nowMillis = cluster.environment().monotonicMillis();
     pendingFetches
         .values()
@@ -206,7 +264,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
           PendingFetch pending = pendingFetches.get(source);
           if (pending == null || !pending.bucketIds().equals(bucketIds)) {
             pendingFetches.put(source, new PendingFetch(++lastRequestId, nowMillis, bucketIds));
-            cluster.transport().send(source, createFetch(bucketIds));
+            cluster.transport().send(source, createFetch(source, bucketIds));
           }
         });
   }
@@ -217,12 +275,16 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
         .toArray();
   }
 
-  private FetchChunks createFetch(BitSet bucketIds) {
+  private FetchChunks createFetch(Member source, BitSet bucketIds) {
     List<BucketRequest> requests = new ArrayList<>();
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
       BucketBuffer buffer = buffers.get(bucketId);
       if (bucketIds.get(bucketId) && !buffer.isFull()) {
-        requests.add(new BucketRequest(bucketId, buffer.getEnd(), buffer.needsLake()));
+        requests.add(
+            new BucketRequest(
+                bucketId,
+                buffer.getEnd(),
+                source.isReader() ? buffer.isBehindRelay() : buffer.needsLake()));
       }
     }
     return new FetchChunks(

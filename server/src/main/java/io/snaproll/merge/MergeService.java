@@ -2,7 +2,6 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
-import io.snaproll.merge.ChangeMessages.FetchChunks;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.runtime.Trigger;
@@ -42,8 +41,8 @@ public final class MergeService implements AutoCloseable {
     for (int bucketId = 0; bucketId < cluster.lake().config().bucketCount(); bucketId++) {
       buckets.add(new Bucket(context, factory, bucketId, this::addPipeline));
     }
-    changeServer = new ChangeServer(cluster, buckets);
-    cluster.transport().register(FetchChunks.class, executor, changeServer::receive);
+    changeServer = new ChangeServer(cluster, bucketId -> buckets.get(bucketId).findTail());
+    changeServer.start(executor);
     cluster
         .transport()
         .register(

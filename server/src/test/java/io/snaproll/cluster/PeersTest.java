@@ -27,7 +27,7 @@ class PeersTest {
     Lake lake = Lake.create(DirectoryStore.create(directory), LakeConfigs.create(1));
     try (SystemEnvironment environment = new SystemEnvironment(Throwable::printStackTrace)) {
       LogFollower follower = new Cluster(environment, network.connect(self), lake, self).log();
-      Peers peers = new Peers(environment, network.connect(self), follower, self);
+      Peers peers = new Peers(environment, network.connect(self), follower, new RelayLinks(), self);
       Member peer = createMember(2);
       Member lastSender = createMember(3);
 
@@ -46,16 +46,22 @@ class PeersTest {
         .send(
             self,
             new Peers.Heartbeat(
-                new Peers.Report(
-                    sender.incarnation(), 0, Peers.ServeProgress.NONE, Peers.MergeProgress.NONE),
+                new ProgressReports.Report(
+                    sender.incarnation(),
+                    0,
+                    true,
+                    Peers.ServeProgress.NONE,
+                    Peers.MergeProgress.NONE),
+                0,
                 recipientIncarnation,
                 ECHOED_MILLIS,
-                true,
+                RelayLinks.Interest.NONE,
+                UpstreamSelector.FeedState.HEALTHY,
                 new Peers.Connectivity(null, List.of(), List.of()),
                 List.of()));
   }
 
   private static Member createMember(int index) {
-    return new Member("node" + index, index, "local", index, List.of(Member.Role.SERVE));
+    return new Member("node" + index, index, "local", index, List.of(Member.Role.values()));
   }
 }

@@ -38,6 +38,7 @@ final class MergeGuardTest {
             fixture.client.cluster,
             1,
             ALL_SHARD_IDS,
+            () -> null,
             Runnable::run,
             Runnable::run,
             new FailureLog(fixture.client));

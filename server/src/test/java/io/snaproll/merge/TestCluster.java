@@ -115,7 +115,9 @@ final class TestCluster {
 
     private Node(String nodeId, Member.Role role, Lake nodeLake) throws IOException {
       kill(nodeId);
-      self = new Member(nodeId, random.nextLong(), nodeId, 1, List.of(role));
+      // In a region of its own, each serving node reads from the merge nodes.
+      String region = role == Member.Role.SERVE ? nodeId : Member.DEFAULT_REGION;
+      self = new Member(nodeId, random.nextLong(), nodeId, 1, List.of(role), false, region);
       cluster = new Cluster(this, this, nodeLake, self);
       feed = new ChangeFeed(cluster);
       nodes.put(nodeId, this);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member.Role;
+import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Counts the messages and log polls of large clusters that take 150 writes a second. */
 class ClusterSizeTest {
   private static final int WRITES_PER_SECOND = 150;
+  private static final int MAX_CORE_MESSAGE_RATE = 1_500;
   private static final int MEASURED_SECONDS = 2;
 
   private final Scheduler scheduler = new Scheduler(1, false);
@@ -26,7 +28,7 @@ class ClusterSizeTest {
       new Simulation(scheduler, Scenario.createFaultFree(LakeConfig.ALL_REPLICAS, 12, 60_000));
 
   @ParameterizedTest(name = "{0} nodes with all roles, {1} that ingest and merge, {2} that serve")
-  @CsvSource({"3, 0, 0, 1500", "0, 3, 4, 2000", "0, 3, 32, 7000", "64, 0, 0, 11000"})
+  @CsvSource({"3, 0, 0, 1500", "0, 3, 4, 2000", "0, 3, 32, 4000", "64, 0, 0, 11000"})
   void boundsTheTrafficOfEachNode(
       int fullNodeCount, int mergeNodeCount, int serveNodeCount, int maxMessageRate) {
     addMachines(simulation, fullNodeCount, Role.values());
@@ -52,7 +54,14 @@ class ClusterSizeTest {
         commitRate, messageRates, listingRates.getSum() - commitRate);
     assertThat(simulation.machines).allMatch(Machine::isReady);
     assertThat(messageRates.getMax()).isLessThan(maxMessageRate);
-    assertThat(listingRates.getSum() - commitRate).isLessThan(10 + simulation.machines.size());
+    int coreNodeCount = fullNodeCount + mergeNodeCount;
+    assertThat(listingRates.getSum() - commitRate).isLessThan(10 + coreNodeCount);
+    if (serveNodeCount > 0) {
+      int[] coreCounts = Arrays.copyOf(readCounts(simulation, messages), coreNodeCount);
+      var coreRates = computeRates(startMessageCounts, coreCounts);
+      System.out.printf("messages/s of the core: %s%n", coreRates);
+      assertThat(coreRates.getMax()).isLessThan(MAX_CORE_MESSAGE_RATE);
+    }
   }
 
   private static void addMachines(Simulation simulation, int count, Role... roles) {

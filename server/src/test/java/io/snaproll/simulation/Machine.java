@@ -38,6 +38,7 @@ final class Machine {
   private final Scheduler scheduler;
   private final String nodeId;
   private final List<Member.Role> roles;
+  private final String region;
   private final List<Disk> disks = new ArrayList<>();
   private Disk disk;
   private KeyIndexFactory indexFactory;
@@ -53,7 +54,8 @@ final class Machine {
   private boolean ready;
   private LakeState observedState;
 
-  Machine(Simulation simulation, int index, List<Member.Role> roles) {
+  Machine(Simulation simulation, int index, List<Member.Role> roles, String region) {
+    this.region = region;
     this.simulation = simulation;
     this.roles = roles;
     scheduler = simulation.scheduler;
@@ -278,7 +280,7 @@ final class Machine {
 
   private void startNode(SimulatedProcess started) {
     Scenario scenario = simulation.scenario;
-    Member self = new Member(nodeId, started.nextRandomLong(), nodeId, port, roles);
+    Member self = new Member(nodeId, started.nextRandomLong(), nodeId, port, roles, false, region);
     SimulatedStore store =
         new SimulatedStore(scheduler, scenario, simulation.storage, started, this::interceptStore);
     Lake lake = new Lake(store, scenario.config(), EventModel.SCHEMA);

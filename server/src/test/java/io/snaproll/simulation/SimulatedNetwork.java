@@ -22,6 +22,8 @@ import java.util.function.BiConsumer;
  * delays, reorders, loses and duplicates them, and cuts links in one direction at a time.
  */
 final class SimulatedNetwork {
+  private static final long REGION_DELAY_MICROS = 40 * MILLISECOND;
+
   private record Link(String sourceHost, String targetHost) {}
 
   private final Scheduler scheduler;
@@ -68,7 +70,8 @@ final class SimulatedNetwork {
             ? scheduler.drawDuration(10 * MILLISECOND, 15 * SECOND)
             : scheduler.random().nextLong(50, scenario.networkLatencyMicros());
     scheduler.schedule(
-        delayMicros, () -> endpointsByPort.get(recipient.port()).receive(sender, encoded));
+        delayMicros + (sender.region().equals(recipient.region()) ? 0 : REGION_DELAY_MICROS),
+        () -> endpointsByPort.get(recipient.port()).receive(sender, encoded));
     if (scheduler.drawChance(faultRate)) {
       transmit(sender, recipient, encoded);
     }

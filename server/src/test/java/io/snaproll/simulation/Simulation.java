@@ -1,5 +1,6 @@
 package io.snaproll.simulation;
 
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.Map;
  * only the calling thread and shares no mutable state, so runs can be parallel.
  */
 final class Simulation implements AutoCloseable {
+  private static final double READER_SCENARIO_RATE = 0.2;
   private static final long HOLD_INTERVAL_MICROS = 2 * Scheduler.SECOND;
   private static final long SCHEMA_CHANGE_INTERVAL_MICROS = 2 * Scheduler.SECOND;
 
@@ -68,7 +70,11 @@ final class Simulation implements AutoCloseable {
   }
 
   void addMachine(List<Role> roles) {
-    machines.add(new Machine(this, machines.size(), roles));
+    addMachine(roles, Member.DEFAULT_REGION);
+  }
+
+  void addMachine(List<Role> roles, String region) {
+    machines.add(new Machine(this, machines.size(), roles, region));
     machines.getLast().start();
   }
 
@@ -97,6 +103,12 @@ final class Simulation implements AutoCloseable {
         Arrays.stream(Role.values())
             .filter(role -> drawnRoles.contains(role) || listMachines(role).isEmpty())
             .toList());
+    if (scheduler.drawChance(READER_SCENARIO_RATE)) {
+      for (int count = scheduler.random().nextInt(2, 6); count > 0; count--) {
+        addMachine(
+            List.of(Role.SERVE), scheduler.drawChance(0.7) ? "remote" : Member.DEFAULT_REGION);
+      }
+    }
     repeatDuringFaults(scenario.writeIntervalMicros(), this::sendWrites);
     repeatDuringFaults(scenario.readIntervalMicros(), reads::sendRequests);
     repeatDuringFaults(HOLD_INTERVAL_MICROS, holds::sendRequest);

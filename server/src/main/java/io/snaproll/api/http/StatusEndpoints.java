@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/status} and the health checks. */
 final class StatusEndpoints {
-  record NodeStatus(String nodeId, String url, List<String> roles, boolean live, boolean drained) {}
+  record NodeStatus(
+      String nodeId,
+      String url,
+      List<String> roles,
+      String region,
+      boolean live,
+      boolean drained) {}
 
   record ShardStatus(int shardId, String nodeId, long snapshotId) {}
 
@@ -35,6 +41,7 @@ final class StatusEndpoints {
       String lakeId,
       String nodeId,
       @Nullable String leaderId,
+      @Nullable String upstreamId,
       long committedSnapshotId,
       @Nullable Long visibleSnapshotId,
       long oldestRetainedSnapshotId,
@@ -69,6 +76,7 @@ final class StatusEndpoints {
     }
     long visibleId = ServeService.getVisibleSnapshotId(cluster);
     long committedId = cluster.state().getLatest().id();
+    Member upstream = cluster.relayLinks().findUpstream();
     Verification verification = cluster.state().getLastVerification();
     return ApiResponse.ofJson(
         HttpResponseStatus.OK,
@@ -76,6 +84,7 @@ final class StatusEndpoints {
             cluster.lake().config().lakeId(),
             cluster.self().nodeId(),
             findLeaderId(cluster),
+            upstream == null ? null : upstream.nodeId(),
             committedId,
             visibleId < 0 ? null : visibleId,
             cluster.state().getOldestRetainedSnapshotId(),
@@ -103,6 +112,7 @@ final class StatusEndpoints {
         member.nodeId(),
         member.formatUrl(),
         member.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
+        member.region(),
         cluster.peers().isLive(member),
         cluster.state().getMembership().isDrained(member));
   }

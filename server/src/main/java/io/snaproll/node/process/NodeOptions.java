@@ -14,4 +14,5 @@ public record NodeOptions(
     ListenerSettings listener,
     int port,
     List<Member.Role> roles,
+    String region,
     @Nullable KafkaSettings kafka) {}

@@ -97,7 +97,8 @@ public final class NodeProcess {
             listener.advertiseHost(),
             options.port(),
             options.roles(),
-            security.clientTls() != null);
+            security.clientTls() != null,
+            options.region());
     int transportThreadCount = Math.clamp(environment.processorCount() / 2, 1, 4);
     Node node;
     try (TcpTransport transport =

@@ -45,7 +45,7 @@ final class InlineReader {
       Selection selection =
           options.fixesSnapshot()
               ? SnapshotSelector.select(cluster, options, served.snapshotId())
-              : new Selection(served.snapshotId(), served.commitTimeMillis());
+              : SnapshotSelector.selectServed(cluster, options, served);
       long snapshotId = selection.snapshotId();
       long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, selection);
       List<QueryResult> results =

@@ -2,14 +2,22 @@ package io.snaproll.query.coordinate;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LogFollower;
+import io.snaproll.cluster.StableSnapshots;
+import io.snaproll.cluster.StableSnapshots.Publication;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
 import io.snaproll.query.ReadOptions;
+import io.snaproll.rollup.replica.ServedShards;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the read options of a request into the one snapshot at which it is answered. */
+/**
+ * Turns the read options of a request into the one snapshot at which it is answered. A session
+ * carries that snapshot to its next node, so it gets one of the {@link StableSnapshots}, unless its
+ * min_snapshot is later. A read without min_snapshot, or with max_staleness_ms, gets the newest.
+ */
 final class SnapshotSelector {
   record Selection(long snapshotId, long commitTimeMillis) {}
 
@@ -42,8 +50,14 @@ final class SnapshotSelector {
       return new Selection(tag.snapshotId(), tag.commitTimeMillis());
     }
     long oldestId = Math.max(options.minSnapshot(), state.getOldestRetainedSnapshotId());
+    Publication stable = findStable(cluster, options);
+    // A node that lags forwards the read at a peer's snapshot, which its own history must not
+    // lower.
+    boolean isLocal =
+        appliedSnapshotId <= cluster.peers().getServeProgress(cluster.self()).snapshotId();
+    long newestId = stable != null && isLocal ? stable.snapshotId() : latestId;
     long snapshotId =
-        options.snapshot().orElse(Math.max(oldestId, Math.min(appliedSnapshotId, latestId)));
+        options.snapshot().orElse(Math.max(oldestId, Math.min(appliedSnapshotId, newestId)));
     OptionalLong commitTimeMillis = state.findQueryableCommitTime(snapshotId);
     if (commitTimeMillis.isEmpty()) {
       throw new RequestException(
@@ -51,6 +65,20 @@ final class SnapshotSelector {
           state.describeExpiry(snapshotId));
     }
     return new Selection(snapshotId, commitTimeMillis.getAsLong());
+  }
+
+  /** Selects without the lock of the lake's state, for a read that fixes no snapshot. */
+  static Selection selectServed(Cluster cluster, ReadOptions options, ServedShards served) {
+    Publication stable = findStable(cluster, options);
+    return stable != null && stable.snapshotId() < served.snapshotId()
+        ? new Selection(stable.snapshotId(), stable.commitTimeMillis())
+        : new Selection(served.snapshotId(), served.commitTimeMillis());
+  }
+
+  private static @Nullable Publication findStable(Cluster cluster, ReadOptions options) {
+    return options.minSnapshot() > 0 && options.maxStalenessMillis().isEmpty()
+        ? cluster.stableSnapshots().findStable(options.minSnapshot())
+        : null;
   }
 
   /** Returns the staleness of {@code selection}, or throws if it exceeds max_staleness_ms. */

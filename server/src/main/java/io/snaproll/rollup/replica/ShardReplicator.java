@@ -205,6 +205,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
   }
 
   private void publish(ServedShards updated) {
+    cluster.stableSnapshots().recordPublication(updated.snapshotId(), updated.commitTimeMillis());
     served = updated;
     reportProgress();
     waiters.advance(updated.snapshotId());

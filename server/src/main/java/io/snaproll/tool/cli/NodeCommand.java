@@ -1,6 +1,7 @@
 package io.snaproll.tool.cli;
 
 import io.snaproll.ingest.kafka.KafkaSettings;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.node.process.NodeOptions;
 import io.snaproll.node.process.NodeProcess;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Runs one node in the foreground.")
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand extends BaseCommand {
-  private static final Pattern NODE_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   @Mixin private final LakeOption lakeOption = new LakeOption();
 
@@ -48,16 +49,20 @@ final class NodeCommand extends BaseCommand {
       description = "Stages of the data flow to run.")
   private List<Role> roles;
 
+  @Option(
+      names = "--region",
+      paramLabel = "NAME",
+      defaultValue = Member.DEFAULT_REGION,
+      description = "Nodes of one region with only the serve role share one stream of changes.")
+  private String region;
+
   @Mixin private final ListenerOptions listenerOptions = new ListenerOptions();
   @Mixin private final KafkaOptions kafkaOptions = new KafkaOptions();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!NODE_ID.matcher(nodeId).matches()) {
-      throw new IllegalArgumentException(
-          "--node-id '%s' must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
-              .formatted(nodeId));
-    }
+    checkName("--node-id", nodeId);
+    checkName("--region", region);
     if (roles.isEmpty()) {
       throw new IllegalArgumentException("--roles must name ingest, merge or serve");
     }
@@ -77,7 +82,16 @@ final class NodeCommand extends BaseCommand {
             listenerOptions.loadSettings(),
             checkRange("--port", port, 1, LocalCluster.computeMaxFirstPort(1)),
             roles.stream().distinct().sorted().toList(),
+            region,
             kafka));
     return 0;
+  }
+
+  private static void checkName(String optionName, String value) {
+    if (!NAME.matcher(value).matches()) {
+      throw new IllegalArgumentException(
+          "%s '%s' must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"
+              .formatted(optionName, value));
+    }
   }
 }

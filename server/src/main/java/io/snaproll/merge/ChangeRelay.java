@@ -1,0 +1,92 @@
+package io.snaproll.merge;
+
+import io.snaproll.cluster.Cluster;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a reader, serves the change feed to other readers from one subscription of its own, which
+ * exists only while somebody fetches. It passes on chunks without applying them, so it works during
+ * a restore, and it never waits for a subscriber: one that falls behind its tails reads the lake.
+ * State belongs to the relay executor.
+ */
+final class ChangeRelay {
+  private static final long TICK_INTERVAL_MILLIS = 500;
+  private static final long IDLE_TIMEOUT_MILLIS = 3_000;
+
+  /** A new subscription starts this far back, where the readers of a failed relay have stopped. */
+  private static final long BACKLOG_MILLIS = 1_500;
+
+  private final Cluster cluster;
+  private final ChangeFeed feed;
+  private final Executor executor;
+  private final ChangeServer server;
+  private final long maxTailBytes;
+  private final List<ChangeTail> tails = new ArrayList<>();
+  private @Nullable ChangeSubscription subscription;
+
+  ChangeRelay(Cluster cluster, ChangeFeed feed) {
+    this.cluster = cluster;
+    this.feed = feed;
+    executor = cluster.environment().createExecutor("relay", 1);
+    maxTailBytes = BufferLimits.of(cluster.environment(), cluster.lake().config()).replicaBytes();
+    server = new ChangeServer(cluster, this::openTail);
+  }
+
+  void start() {
+    server.start(executor);
+    cluster.environment().repeat(TICK_INTERVAL_MILLIS, executor, this::closeIfIdle);
+  }
+
+  private ChangeTail openTail(int bucketId) {
+    if (subscription == null) {
+      long snapshotId = cluster.state().getLatest().id();
+      while (snapshotId > 0 && cluster.log().wasNewestWithin(snapshotId - 1, BACKLOG_MILLIS)) {
+        snapshotId--;
+      }
+      for (int id = 0; id < cluster.lake().config().bucketCount(); id++) {
+        tails.add(new ChangeTail(id, snapshotId));
+      }
+      BitSet shardIds = new BitSet();
+      shardIds.set(0, cluster.lake().config().shardCount());
+      subscription =
+          feed.subscribe(
+              shardIds, snapshotId + 1, cluster.relayLinks()::findRelay, executor, this::forward);
+    }
+    return tails.get(bucketId);
+  }
+
+  private void forward() {
+    if (subscription == null) {
+      return;
+    }
+    // The next fetch starts after the gap, and each reader resolves it for its own shards.
+    if (subscription.hasGap()) {
+      closeSubscription();
+      return;
+    }
+    long nowMillis = cluster.environment().monotonicMillis();
+    List<ChangeRange> ranges = subscription.takeRanges();
+    ranges.forEach(range -> tails.get(range.bucketId()).append(range, nowMillis));
+    server.answerPendingFetches();
+    ranges.forEach(
+        range -> tails.get(range.bucketId()).trim(range.start(), maxTailBytes, nowMillis));
+  }
+
+  private void closeIfIdle() {
+    if (server.getIdleMillis() > IDLE_TIMEOUT_MILLIS) {
+      closeSubscription();
+    }
+  }
+
+  private void closeSubscription() {
+    if (subscription != null) {
+      subscription.close();
+      subscription = null;
+      tails.clear();
+    }
+  }
+}
