@@ -29,8 +29,10 @@ import org.slf4j.LoggerFactory;
 final class CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
 
-  /** A segment is merged with its successors once they have half its size. */
-  private static final int MERGE_RATIO = 2;
+  // A segment is merged with its successors once they have about half its size. The share differs
+  // by shard, so that shards of equal size do not all rewrite their largest segments at once.
+  private static final int MIN_MERGE_PERCENT = 35;
+  private static final int MERGE_PERCENT_RANGE = 31;
 
   /** Below this size a segment costs its requests, not its bytes. */
   private static final long MIN_WEIGHT_BYTES = 8 * 1024;
@@ -220,13 +222,14 @@ final class CheckpointWriter {
   }
 
   /** Sizes at least halve along a chain, so its length and each cell's rewrites are logarithmic. */
-  private static int findFirstMerged(List<SegmentReference> chain) {
+  private static int findFirstMerged(int shardId, List<SegmentReference> chain) {
+    int mergePercent = MIN_MERGE_PERCENT + shardId % MERGE_PERCENT_RANGE;
     int first = chain.size();
     long laterBytes = 0;
     for (int i = chain.size() - 1; i >= 0; i--) {
       long weightBytes =
           Math.max(MIN_WEIGHT_BYTES, chain.get(i).sizeBytes() - chain.get(i).historyBytes());
-      first = laterBytes * MERGE_RATIO >= weightBytes ? i : first;
+      first = 100 * laterBytes >= mergePercent * weightBytes ? i : first;
       laterBytes += weightBytes;
     }
     return first;
@@ -322,7 +325,7 @@ final class CheckpointWriter {
     }
 
     void compactInherited(long parentId) throws IOException {
-      int firstMerged = findFirstMerged(inherited);
+      int firstMerged = findFirstMerged(shardId, inherited);
       if (firstMerged < inherited.size() - 1) {
         mergeSegments(firstMerged, inherited.size(), parentId);
       }

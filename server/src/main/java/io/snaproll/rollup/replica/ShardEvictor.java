@@ -197,8 +197,7 @@ final class ShardEvictor {
     try {
       catalog.getCheckpoints().listShard(shard.shardId());
       Retention retention = retentions.get();
-      Checkpoint checkpoint =
-          catalog.getWriter().writeChanges(shard, shard.snapshotId(), retention);
+      Checkpoint checkpoint = findOrWriteCheckpoint(shard, retention);
       var _ = catalog.getWriter().coverHolds(shard, retention);
       List<Segment> segments = catalog.getSegments().openShared(checkpoint);
       for (Segment segment : segments) {
@@ -215,6 +214,18 @@ final class ShardEvictor {
           memory.getEvictionExecutor(),
           () -> finishPreparation(new Prepared(index, -1, List.of())));
     }
+  }
+
+  /** Replicas run short at the same time, so each writes only if no checkpoint helps. */
+  private Checkpoint findOrWriteCheckpoint(Shard shard, Retention retention) throws IOException {
+    long listedId = catalog.getCheckpoints().findFloorId(shard.shardId(), shard.snapshotId());
+    Checkpoint listed =
+        listedId > shard.oldestSnapshotId()
+            ? catalog.getWriter().readAndMigrate(shard.shardId(), listedId)
+            : null;
+    return listed != null
+        ? listed
+        : catalog.getWriter().writeChanges(shard, shard.snapshotId(), retention);
   }
 
   private void finishPreparation(Prepared prepared) {
