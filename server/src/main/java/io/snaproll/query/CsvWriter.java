@@ -1,5 +1,6 @@
 package io.snaproll.query;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -21,20 +22,18 @@ public final class CsvWriter extends RowFormatter {
 
   private final Query query;
   private @Nullable RowSource source;
-  private Rows rows;
-  private int[] order;
+  private OrderedRows rows;
   private int nextOrderIndex;
 
   private long writtenRowCount;
 
-  /** Writes {@code rows} in {@code order}, and then the batches of {@code source}. */
-  CsvWriter(Query query, Rows rows, int[] order, @Nullable RowSource source) {
+  /** Writes {@code rows}, and then the batches of {@code source}. */
+  CsvWriter(Query query, OrderedRows rows, @Nullable RowSource source) {
     super(false);
     this.query = query;
     this.rows = rows;
-    this.order = order;
+    
     this.source = source;
-    startRows(query.shape().layout(), rows.keyValues());
     ResultColumn[] columns = query.shape().layout().columns();
     for (int i = 0; i < columns.length; i++) {
       appendText(columns[i].nameBytes());
@@ -52,9 +51,10 @@ public final class CsvWriter extends RowFormatter {
     while (hasMoreRows()
         && bufferedByteCount() < CHUNK_BYTE_COUNT
         && batchCount < MAX_CHUNK_BATCH_COUNT) {
-      if (nextOrderIndex < order.length) {
-        rows.formatRow(order[nextOrderIndex++], this);
-        writtenRowCount++;
+      if (nextOrderIndex < rows.order().length) {
+ int endIndex = appendRows(query.shape().layout(), rows, nextOrderIndex, CHUNK_BYTE_COUNT, null);
+ writtenRowCount += endIndex - nextOrderIndex;
+ nextOrderIndex = endIndex;
       } else {
         startBatch();
         batchCount++;
@@ -65,19 +65,17 @@ public final class CsvWriter extends RowFormatter {
   }
 
   private boolean hasMoreRows() {
-    return writtenRowCount < query.limit() && (nextOrderIndex < order.length || source != null);
+    return writtenRowCount < query.limit() && (nextOrderIndex < rows.order().length || source != null);
   }
 
   private void startBatch() {
-    RowSource.Batch batch = requireNonNull(source).readBatch();
+    OrderedRows batch = requireNonNull(source).readBatch();
     if (batch == null) {
       source = null;
       return;
     }
-    rows = batch.rows();
-    order = batch.order();
-    nextOrderIndex = 0;
-    startRows(query.shape().layout(), rows.keyValues());
+    int rowCount = (int) Math.min(batch.order().length, query.limit() - writtenRowCount);
+rows = new OrderedRows(batch.rows(), IntArrays.trim(batch.order(), rowCount)); nextOrderIndex = 0;
   }
 
   @Override

@@ -16,22 +16,6 @@ import org.jspecify.annotations.Nullable;
  * of alternatives; every other condition narrows the selection.
  */
 final class FilterBuilder {
-  /** A kind of condition, and the suffix that it adds to the dimension's name. */
-  enum Operator {
-    EQUAL(""),
-    AT_LEAST(".gte"),
-    ABOVE(".gt"),
-    AT_MOST(".lte"),
-    BELOW(".lt"),
-    IS_NULL(".is_null");
-
-    final String suffix;
-
-    Operator(String suffix) {
-      this.suffix = suffix;
-    }
-  }
-
   private final ColumnType type;
   private DimensionValue[] values = new DimensionValue[1];
   private int valueCount;
@@ -48,15 +32,21 @@ final class FilterBuilder {
    *
    * @throws IllegalArgumentException with the reason
    */
-  void addCondition(Operator operator, char[] text, int start, int end) {
+  void addCondition(FilterOperator operator, char[] text, int start, int end) {
     switch (operator) {
       case EQUAL -> addValues(text, start, end);
-      case AT_LEAST, ABOVE ->
-          lower = narrow(lower, parseValue(text, start, end), operator == Operator.AT_LEAST, 1);
-      case AT_MOST, BELOW ->
-          upper = narrow(upper, parseValue(text, start, end), operator == Operator.AT_MOST, -1);
+      case IS_NULL -> addCondition(operator, DimensionValue.ofNumber(ValueText.parse(ColumnType.BOOLEAN, text, start, end - start)));
+      default -> addCondition(operator, parseValue(text, start, end));
+    }
+  }
+
+  void addCondition(FilterOperator operator, DimensionValue operand) {
+    switch (operator) {
+      case EQUAL -> addValue(operand);
+      case AT_LEAST, ABOVE -> lower = narrow(lower, operand, operator == FilterOperator.AT_LEAST, 1);
+      case AT_MOST, BELOW -> upper = narrow(upper, operand, operator == FilterOperator.AT_MOST, -1);
       case IS_NULL -> {
-        if (ValueText.parse(ColumnType.BOOLEAN, text, start, end - start) != 0) {
+        if (operand.number() != 0) {
           addValue(DimensionValue.NULL);
         } else {
           hasRange = true;
@@ -65,9 +55,23 @@ final class FilterBuilder {
     }
   }
 
-  /** Returns the alternatives so far, whatever the other conditions. */
-  List<DimensionValue> listValues() {
-    return Arrays.asList(values).subList(0, valueCount);
+  /**
+   * Takes the alternatives of {@code admitted} if it has none itself. Returns false if it has
+   * another one, whatever the other conditions.
+   */
+  boolean tryRestrictTo(FilterBuilder admitted) {
+    if (valueCount == 0) {
+      values = admitted.values;
+      valueCount = admitted.valueCount;
+      return true;
+    }
+    List<DimensionValue> admittedValues = Arrays.asList(admitted.values);
+    for (int i = 0; i < valueCount; i++) {
+      if (!admittedValues.contains(values[i])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   DimensionFilter build() {

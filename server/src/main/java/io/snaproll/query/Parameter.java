@@ -12,38 +12,22 @@ import org.jspecify.annotations.Nullable;
  * @param dimension null unless the parameter is a filter, such as {@code day.gte}
  */
 record Parameter(
-    String name, Kind kind, @Nullable ResultColumn dimension, FilterBuilder.Operator operator) {
+    String name, Kind kind, @Nullable ResultColumn dimension, FilterOperator operator) {
   /** Each kind but {@link #FILTER} is one parameter, whose name is the kind's in lower case. */
   enum Kind {
-    GROUP_BY(false),
-    ORDER_BY(false),
-    LIMIT(false),
-    MIN_SNAPSHOT(true),
-    SNAPSHOT(true),
-    TAG(true),
-    MAX_STALENESS_MS(true),
-    FORMAT(true),
-    FILTER(false);
+    GROUP_BY, ORDER_BY, LIMIT, MIN_SNAPSHOT, SNAPSHOT, TAG, MAX_STALENESS_MS, FORMAT, FILTER }
 
-    /** Whether it belongs to the {@link ReadOptions}, and not to the cache key. */
-    final boolean isReadOption;
-
-    Kind(boolean isReadOption) {
-      this.isReadOption = isReadOption;
-    }
-  }
-
-  /** Returns the parameters by the length of their name; of two equal names the first counts. */
+/** Returns the parameters by the length of their name; of two equal names the first counts. */
   static Parameter[][] listByNameLength(List<ResultColumn> dimensions) {
     List<Parameter> parameters = new ArrayList<>();
     for (Kind kind : Kind.values()) {
       if (kind != Kind.FILTER) {
         parameters.add(
             new Parameter(
-                Ascii.toLowerCase(kind.name()), kind, null, FilterBuilder.Operator.EQUAL));
+                Ascii.toLowerCase(kind.name()), kind, null, FilterOperator.EQUAL));
       }
     }
-    for (FilterBuilder.Operator operator : FilterBuilder.Operator.values()) {
+    for (FilterOperator operator : FilterOperator.values()) {
       for (ResultColumn dimension : dimensions) {
         parameters.add(
             new Parameter(dimension.name() + operator.suffix, Kind.FILTER, dimension, operator));

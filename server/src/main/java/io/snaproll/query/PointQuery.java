@@ -93,27 +93,27 @@ public final class PointQuery {
   }
 
   /**
-   * Returns the result of a plan that {@link #isComplete}, which may be transient; see {@link
-   * QueryResult}.
+   * Returns the rows of a plan that {@link #isComplete}.
    *
+   * @param recycled null, or the rows of an earlier result, which nothing reads any more
    * @throws SnapshotUnavailableException if the snapshot has been released meanwhile
    */
-  public QueryResult execute() {
-    QueryResult result = tryFormat();
-    return result != null
-        ? result
-        : QueryResult.merge(
-            query, List.of(shards.execute(query, snapshotId, WorkLimits.NONE)), WorkLimits.NONE);
+  public OrderedRows execute(@Nullable Rows recycled) {
+    OrderedRows result = tryReadInOrder(recycled == null ? new Rows(query, WorkLimits.NONE) : recycled.recycle(query));
+    return result != null ? result : OrderedRows.merge(query, List.of(shards.execute(query, snapshotId, WorkLimits.NONE)), WorkLimits.NONE);
   }
 
-  /** Returns null unless the JSON can be formatted straight from the cells. */
-  @Nullable QueryResult tryFormat() {
-    return query.order().followsKeysAndTime()
-        ? new PointFormatter(query, collectKeys(), seriesCount).tryFormat(selections)
-        : null;
+  /** Returns null unless the order of the rows follows from that of the series and blocks. */
+  @Nullable OrderedRows tryReadInOrder(Rows rows) {
+    if (!query.order().followsKeysAndTime()) {
+      return null;
+    }
+    rows.setKeys(collectKeys(), seriesCount);
+    int[] order = new PointReader(query, rows).tryRead(selections);
+    return order == null ? null : new OrderedRows(rows, order);
   }
 
-  /** Stores the shard of each value that has one in {@code sources}, and returns those values. */
+/** Stores the shard of each value that has one in {@code sources}, and returns those values. */
   private static DimensionValue[] findSources(
       DimensionValue[] values, @Nullable Shard[] shardsById, Shard[] sources) {
     DimensionValue[] found = new DimensionValue[values.length];

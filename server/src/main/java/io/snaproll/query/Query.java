@@ -8,11 +8,8 @@ import io.snaproll.schema.View;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A validated query and the plan that follows from it. Immutable. */
+/** A validated query and the plan that follows from it, for HTTP, SQL and remote reads. Immutable. */
 public final class Query {
-  /** Starts the cache key of a query that keeps its rows; no view's name does. */
-  private static final String ROWS_PREFIX = "#";
-
   private final View view;
   private final @Nullable DimensionFilter[] filters;
   private final TimeRanges timeRanges;
@@ -20,53 +17,42 @@ public final class Query {
   private final boolean byTime;
   private final long limit;
   private final ReadOptions options;
-  private final String text;
-  private final String cacheKey;
+  private final QueryKey cacheKey;
   private final KeyPartition partition;
   private final boolean requiresGrant;
 
-  Query(
-      View view,
-      @Nullable DimensionFilter[] filters,
-      ResultShape shape,
-      long limit,
-      ReadOptions options,
-      String text,
-      String cacheKey,
-      boolean requiresGrant) {
+  Query(View view, @Nullable DimensionFilter[] filters, ResultShape shape, long limit, ReadOptions options, boolean requiresGrant) {
     this.view = view;
     this.shape = shape;
     this.filters = filters;
     this.limit = limit;
     this.options = options;
-    this.text = text;
-    this.cacheKey = cacheKey;
-    partition = KeyPartition.WHOLE;
     this.requiresGrant = requiresGrant;
+    cacheKey = new QueryKey(shape, filters, limit, false);
+    partition = KeyPartition.WHOLE;
     int timeIndex = view.timeDimensionIndex();
     timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
-    byTime = shape.keyDimensions().length < shape.groupBy().size();
+    byTime = shape.layout().timeType() != null;
   }
 
-  private Query(Query whole, KeyPartition partition) {
+  private Query(Query source, KeyPartition partition, QueryKey cacheKey) {
     this.partition = partition;
-    view = whole.view;
-    filters = whole.filters;
-    timeRanges = whole.timeRanges;
-    shape = whole.shape;
-    byTime = whole.byTime;
-    limit = whole.limit;
-    options = whole.options;
-    text = whole.text;
-    cacheKey = whole.cacheKey;
-    requiresGrant = whole.requiresGrant;
+    this.cacheKey = cacheKey;
+    view = source.view;
+    filters = source.filters;
+    timeRanges = source.timeRanges;
+    shape = source.shape;
+    byTime = source.byTime;
+    limit = source.limit;
+    options = source.options;
+    requiresGrant = source.requiresGrant;
   }
 
   /**
    * Returns this export for the rows of {@code newPartition} alone, which its text does not show.
    */
   public Query restrictTo(KeyPartition newPartition) {
-    return newPartition.equals(partition) ? this : new Query(this, newPartition);
+    return newPartition.equals(partition) ? this : new Query(this, newPartition, cacheKey);
   }
 
   public KeyPartition partition() {
@@ -81,13 +67,13 @@ public final class Query {
     return options;
   }
 
-  /** Returns a text that parses to this query, the caller's row filter included. */
+  /** Returns a text that parses to a query with these rows, the caller's row filter included. */
   public String text() {
-    return text;
+    return QueryText.format(this);
   }
 
-  /** Returns the text without the read options: equal keys give equal rows at one snapshot. */
-  public String cacheKey() {
+  /** Equal keys give equal rows at one snapshot. */
+ public QueryKey cacheKey() {
     return cacheKey;
   }
 
@@ -98,12 +84,35 @@ public final class Query {
 
   /** Returns this query for a caller that reads {@link QueryResult#getRows} instead of JSON. */
   public Query keepRows() {
-    return new Query(
-        view, filters, shape, limit, options, text, ROWS_PREFIX + cacheKey, requiresGrant);
+    return new Query(this, partition, new QueryKey(shape, filters, limit, true));
   }
 
-  boolean keepsRows() {
-    return cacheKey.startsWith(ROWS_PREFIX);
+  public boolean keepsRows() { return cacheKey.keepsRows(); }
+
+  /** Returns whether the rows are those of the parts of its one time range, one after another. */
+  public boolean isDivisibleByTime() {
+    return byTime && limit == Long.MAX_VALUE && timeRanges.size() == 1 && order().startsWithAscendingTime();
+  }
+
+  /** Returns the {@link #cacheKey} that the query would have without its filter on the time. */
+  public QueryKey createKeyWithoutTime() {
+    return new QueryKey(shape, replaceTimeFilter(null), limit, keepsRows());
+  }
+
+  /** Returns this query for a closed interval of times, instead of its own. */
+  public Query withTimeRange(long firstTime, long lastTime) {
+    DimensionFilter range = new DimensionFilter.Range(
+        new DimensionFilter.Bound(DimensionValue.ofNumber(firstTime), true),
+        new DimensionFilter.Bound(DimensionValue.ofNumber(lastTime), true));
+    return new Query(view, replaceTimeFilter(range), shape, limit, options, requiresGrant);
+  }
+
+  private @Nullable DimensionFilter[] replaceTimeFilter(@Nullable DimensionFilter filter) {
+    @Nullable DimensionFilter[] replaced = new DimensionFilter[filters.length];
+    for (int i = 0; i < replaced.length; i++) {
+      replaced[i] = i == view.timeDimensionIndex() ? filter : filters[i];
+    }
+    return replaced;
   }
 
   /** Returns the shards that can hold a matching group; contradictory filters leave none. */
@@ -135,7 +144,7 @@ public final class Query {
     return filters;
   }
 
-  TimeRanges timeRanges() {
+  public TimeRanges timeRanges() {
     return timeRanges;
   }
 

@@ -1,5 +1,7 @@
 package io.snaproll.query;
 
+import io.snaproll.schema.View;
+import io.snaproll.change.DimensionValue;
 import io.snaproll.access.RowFilter;
 import io.snaproll.common.RequestException;
 import io.snaproll.rollup.DimensionFilter;
@@ -12,12 +14,13 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the decoded parameters of one query and assembles the {@link Query}. */
-final class QueryBuilder {
+/** Assembles a {@link Query} from typed parts or from decoded parameters, and limits it to the rows that its caller may read. */
+public final class QueryBuilder {
 
   private final ViewColumns columns;
   private final @Nullable FilterBuilder[] filterBuilders;
-  private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.class);
+  private final @Nullable RowFilter rowFilter;
+private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.class);
   private @Nullable String groupBy;
   private String orderBy = "";
   private long limit = Long.MAX_VALUE;
@@ -26,22 +29,32 @@ final class QueryBuilder {
   private Optional<String> tag = Optional.empty();
   private OptionalLong maxStalenessMillis = OptionalLong.empty();
   private boolean csv;
-  private boolean requiresGrant;
+  
 
-  QueryBuilder(ViewColumns columns) {
+  QueryBuilder(ViewColumns columns, @Nullable RowFilter rowFilter) {
+this.rowFilter = rowFilter;
     this.columns = columns;
     filterBuilders = new FilterBuilder[columns.dimensions().size()];
   }
 
-  /** Returns the parameter of that name. */
-  Parameter addParameter(String name, String value) {
+  ViewColumns columns() { return columns; }
+
+public View view() {
+    return columns.view();
+  }
+
+  /** Conditions on one dimension combine as {@link FilterBuilder} describes. */
+  public void addCondition(int dimensionIndex, FilterOperator operator, DimensionValue operand) {
+    getFilterBuilder(columns.dimensions().get(dimensionIndex)).addCondition(operator, operand);
+  }
+
+  void addParameter(String name, String value) {
     Parameter parameter = columns.findParameter(name, 0, name.length());
     if (parameter == null) {
       throw createError(name, value, describeUnknownParameter(name));
     }
     addParameter(parameter, value.toCharArray(), 0, value.length());
-    return parameter;
-  }
+    }
 
   /** Adds a parameter whose value is a part of {@code text}. */
   void addParameter(Parameter parameter, char[] text, int start, int end) {
@@ -69,13 +82,8 @@ final class QueryBuilder {
     }
   }
 
-  /**
-   * Limits the query to the groups that {@code filter} admits, after all its parameters were added.
-   *
-   * @return whether that took the filter as one more parameter
-   */
-  boolean restrict(RowFilter filter) {
-    requiresGrant = true;
+  /** Limits the query to the groups that {@code filter} admits, after all its conditions were added. */
+private void restrict(RowFilter filter) {
     ResultColumn dimension = columns.findDimension(filter.column());
     if (dimension == null) {
       throw RequestException.forbidden(
@@ -85,25 +93,33 @@ final class QueryBuilder {
     FilterBuilder admitted = new FilterBuilder(dimension.type());
     try {
       char[] value = filter.valueText().toCharArray();
-      admitted.addCondition(FilterBuilder.Operator.EQUAL, value, 0, value.length);
+      admitted.addCondition(FilterOperator.EQUAL, value, 0, value.length);
     } catch (IllegalArgumentException e) {
       throw RequestException.forbidden(
           "the token's filter %s is invalid: %s".formatted(filter, e.getMessage()));
     }
-    FilterBuilder requested = filterBuilders[dimension.index()];
-    if (requested == null || requested.listValues().isEmpty()) {
-      addParameter(filter.column(), filter.valueText());
-      return true;
-    }
-    if (!admitted.listValues().containsAll(requested.listValues())) {
-      throw RequestException.forbidden(
+    if (!getFilterBuilder(dimension).tryRestrictTo(admitted)) {
+throw RequestException.forbidden(
           "the query names a value of %s outside the token's filter %s"
               .formatted(filter.column(), filter));
     }
-    return false;
+    }
+
+  /** Builds the query of the added parameters. */
+  Query build() {
+    return build(new ShapeSpec.Text(groupBy, orderBy), limit);
   }
 
-  Query build(String text, String cacheKey) {
+  /**
+   * Builds the query of the added conditions.
+   *
+   * @param rowLimit Long.MAX_VALUE for none
+   * @throws RequestException if the query is invalid, or names rows outside the caller's filter
+   */
+  public Query build(ShapeSpec shapeSpec, long rowLimit) {
+    if (rowFilter != null) {
+      restrict(rowFilter);
+    }
     if (snapshot.isPresent() && tag.isPresent()) {
       throw createError(
           "tag", tag.get(), "it cannot be combined with snapshot=" + snapshot.getAsLong());
@@ -116,9 +132,9 @@ final class QueryBuilder {
       }
     }
     ReadOptions options = new ReadOptions(minSnapshot, snapshot, tag, maxStalenessMillis, csv);
-    ResultShape shape = columns.getShape(groupBy, orderBy);
+    ResultShape shape = columns.getShape(shapeSpec);
     Query query =
-        new Query(columns.view(), filters, shape, limit, options, text, cacheKey, requiresGrant);
+        new Query(columns.view(), filters, shape, rowLimit, options, rowFilter != null);
     int unitIndex = columns.view().unitDimensionIndex();
     if (unitIndex >= 0 && !query.isConstantInRow(unitIndex)) {
       String unit = columns.dimensions().get(unitIndex).name();

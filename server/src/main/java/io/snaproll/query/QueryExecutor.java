@@ -1,5 +1,6 @@
 package io.snaproll.query;
 
+import org.jspecify.annotations.Nullable;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.LeaderSelector;
 import io.snaproll.rollup.SeriesFilter;
@@ -27,6 +28,10 @@ final class QueryExecutor {
 
   private static final long MAX_BYTES_PER_KEPT_ROW = 1_024;
 
+  private static final int MAX_CHEAP_RANKING_LIMIT = 100;
+  private static final int MAX_CHEAP_RANKING_BUCKET_COUNT = 128;
+  private static final int MAX_CHEAP_RANKING_SERIES_COUNT = 8_192;
+
   private final Query query;
   private final WorkLimits limits;
   private final SeriesFilter filter;
@@ -35,6 +40,9 @@ final class QueryExecutor {
 
   /** The row that a later row must precede to be within the limit, or -1. */
   private int cutoffRow = -1;
+
+/** The series that a ranking may still examine; negative once it has given up. */
+private long remainingSeriesCount = Long.MAX_VALUE;
 
   QueryExecutor(Query query, SeriesFilter filter, Rows rows, WorkLimits limits) {
     this.limits = limits;
@@ -76,6 +84,35 @@ final class QueryExecutor {
     return new PartialResult(executor.rows);
   }
 
+  /** Returns whether {@link #tryRankCheaply} can succeed for {@code query}, given suitable data. */
+  static boolean mayRankCheaply(Query query) {
+    RowOrder.Key measure = query.order().findLeadingMeasure();
+    return measure != null && measure.descending() && query.limit() <= MAX_CHEAP_RANKING_LIMIT
+        && !query.isByTime() && query.timeRanges().size() == 1
+        && query.filters()[query.view().shardDimensionIndex()] == null
+        && query.hasShardLocalRows() && query.hasSeriesLocalRows();
+  }
+
+  /** Returns null instead of taking much more than a millisecond. The query {@link #mayRankCheaply}. */
+  static @Nullable PartialResult tryRankCheaply(Query query, List<Shard> shards, long snapshotId) {
+    SeriesFilter filter = query.createSeriesFilter();
+    TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
+    for (TableReader reader : readers) {
+      if (!reader.isOnHeap() || reader.countTimeBuckets() > MAX_CHEAP_RANKING_BUCKET_COUNT) {
+        return null;
+      }
+    }
+    QueryExecutor executor = new QueryExecutor(query, filter, new Rows(query, WorkLimits.NONE), WorkLimits.NONE);
+    executor.remainingSeriesCount = MAX_CHEAP_RANKING_SERIES_COUNT;
+    executor.readShards(readers);
+    return executor.remainingSeriesCount < 0 ? null : new PartialResult(executor.rows);
+  }
+
+  private boolean tryExamineSeries(int count) {
+    remainingSeriesCount -= count;
+    return remainingSeriesCount >= 0;
+  }
+
   private void readShards(TableReader[] readers) {
     RowOrder.Key measure = query.order().findLeadingMeasure();
     if (!query.hasShardLocalRows() && readers.length == 1) {
@@ -107,7 +144,7 @@ final class QueryExecutor {
   private void readEachShard(TableReader[] readers) {
     for (TableReader reader : readers) {
       addCompleteRows(reader, reader.selectSeries(filter));
-      if (QueryResult.exceedsJsonLimit(query, rows.size())) {
+      if (OrderedRows.exceedsJsonLimit(query, rows.size())) {
         return; // These rows are enough for the merge to refuse the query.
       }
     }
@@ -143,6 +180,7 @@ final class QueryExecutor {
       TableReader reader = readers[order[rank]];
       long threshold = getThreshold(measure);
       leadersByRank.add(selector.findLeaders(reader, threshold));
+if (!tryExamineSeries(leadersByRank.getLast().series().length)) { return; }
       addCompleteRows(
           reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
     }
@@ -150,7 +188,7 @@ final class QueryExecutor {
       TableReader reader = readers[order[rank]];
       LeaderSelector.Leaders leaders = leadersByRank.get(rank);
       long threshold = getThreshold(measure);
-      if (leaders.otherBound() >= threshold) {
+      if (leaders.otherBound() >= threshold && tryExamineSeries(reader.estimateSeriesCount())) {
         addCompleteRows(reader, leaders.removeFrom(pruner.findCandidates(reader, threshold)));
       }
     }

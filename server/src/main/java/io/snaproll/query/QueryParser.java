@@ -40,69 +40,46 @@ public final class QueryParser {
   }
 
   /**
-   * Parses a query that reads only the groups that {@code filter} admits. The filter becomes an
-   * ordinary parameter of the query's text and cache key, so neither a cache nor another node needs
-   * to know the caller.
+   * Parses a query that reads only the groups that {@code filter} admits. The filter becomes an ordinary condition of the query, so neither a cache nor another node needs to know the caller.
    *
    * @param filter that of a seller, or null for a caller that reads every view
    * @throws RequestException FORBIDDEN if the view lacks the filter's column or the query names
    *     another value of it; for a view without a grant, the same as for an unknown one
    */
-  public Query parse(String viewAndParameters, @Nullable RowFilter filter) {
-    String text = viewAndParameters;
+  public Query parse(String text, @Nullable RowFilter filter) {
     boolean encoded = text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
     int end = findDelimiter(text, '?', 0, text.length());
-    String viewName = decode(text.substring(0, end), encoded);
-    ViewColumns columns = viewsByName.get(viewName);
-    if (filter != null && (columns == null || !schema.isGrantedToSellers(columns.view()))) {
-      throw createMissingGrantError(viewName, schema);
-    }
-    if (columns == null) {
-      throw new RequestException(
-          ErrorCode.NOT_FOUND,
-          "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
-    }
-    QueryBuilder builder = new QueryBuilder(columns);
+    QueryBuilder builder = startQuery(decode(text.substring(0, end), encoded), filter);
     char[] characters = text.toCharArray();
-    // The cache key is the start of the array, to which each of its parameters moves once it is
-    // read.
-    int keyLength = end;
     for (int start = end + 1; start < text.length(); start = end + 1) {
       end = findDelimiter(text, '&', start, text.length());
       if (end > start) {
         int nameEnd = findDelimiter(text, '=', start, end);
         int valueStart = Math.min(nameEnd + 1, end);
-        Parameter parameter = encoded ? null : columns.findParameter(text, start, nameEnd);
+        Parameter parameter = encoded ? null : builder.columns().findParameter(text, start, nameEnd);
         if (parameter != null) {
           builder.addParameter(parameter, characters, valueStart, end);
         } else {
-          parameter =
-              builder.addParameter(
-                  decode(text.substring(start, nameEnd), encoded),
-                  decode(text.substring(valueStart, end), encoded));
-        }
-        if (!parameter.kind().isReadOption) {
-          characters[keyLength++] = '&';
-          if (keyLength < start) {
-            System.arraycopy(characters, start, characters, keyLength, end - start);
-          }
-          keyLength += end - start;
+          builder.addParameter(decode(text.substring(start, nameEnd), encoded), decode(text.substring(valueStart, end), encoded));
         }
       }
     }
-    String cacheKey = new String(characters, 0, keyLength);
-    if (filter != null && builder.restrict(filter)) {
-      String parameter =
-          URLEncoder.encode(filter.column(), UTF_8)
-              + '='
-              + URLEncoder.encode(filter.valueText(), UTF_8);
-      cacheKey += '&' + parameter;
-      text += (text.indexOf('?') < 0 ? '?' : '&') + parameter;
-    }
-    return builder.build(text, cacheKey);
+    return builder.build();
   }
 
-  /** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
+  /** Starts a query of typed parts, with the checks of {@link #parse(String, RowFilter)}. */
+  public QueryBuilder startQuery(String viewName, @Nullable RowFilter filter) {
+    ViewColumns columns = viewsByName.get(viewName);
+    if (filter != null && (columns == null || !schema.isGrantedToSellers(columns.view()))) {
+      throw createMissingGrantError(viewName, schema);
+    }
+    if (columns == null) {
+      throw new RequestException(ErrorCode.NOT_FOUND, "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
+    }
+    return new QueryBuilder(columns, filter);
+  }
+
+/** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
   public static RequestException createMissingGrantError(String viewName, Schema schema) {
     return new RequestException(
         ErrorCode.NOT_FOUND,

@@ -1,5 +1,8 @@
 package io.snaproll.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.StringJoiner;
+import tools.jackson.core.io.JsonStringEncoder;
 import io.snaproll.common.RequestException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,11 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All that follows from a query's {@code group_by} and {@code order_by}. Immutable, and shared by
- * the queries that have the same two texts.
+ * the queries that have the same {@link ShapeSpec}.
  *
  * @param keyDimensions the {@code group_by} dimensions other than the time, which form a row's key
  * @param keyPositions for each dimension of the view, its index in {@code keyDimensions} or -1
  * @param jsonHeader the JSON that precedes the first row
+ * @param parameterText the two parameters as the start of a URL query string
  */
 record ResultShape(
     List<ResultColumn> groupBy,
@@ -20,16 +24,26 @@ record ResultShape(
     int[] keyDimensions,
     int[] keyPositions,
     RowOrder order,
-    byte[] jsonHeader) {
+    byte[] jsonHeader, String parameterText) {
   /**
-   * Parses the values of the two parameters; a null {@code groupByText} means every dimension.
+   * Resolves {@code spec}.
    *
-   * @throws RequestException if one of them is invalid
+   * @throws RequestException if its text is invalid
    */
-  static ResultShape parse(ViewColumns columns, @Nullable String groupByText, String orderByText) {
-    List<ResultColumn> groupBy =
-        groupByText == null ? columns.dimensions() : parseGroupBy(columns, groupByText);
-    RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
+  static ResultShape of(ViewColumns columns, ShapeSpec spec) {
+    return switch (spec) {
+      case ShapeSpec.Text(String groupByText, String orderByText) -> {
+        List<ResultColumn> groupBy = groupByText == null ? columns.dimensions() : parseGroupBy(columns, groupByText);
+        yield create(columns, groupBy, parseOrderBy(columns, groupBy, orderByText));
+      }
+      case ShapeSpec.Columns(List<Integer> groupBy, List<ShapeSpec.Order> orderBy) ->
+          create(columns, groupBy.stream().map(columns::getColumn).toList(),
+              orderBy.stream().map(order -> new RowOrder.Key(columns.getColumn(order.columnIndex()), order.descending())).toList());
+    };
+  }
+
+  private static ResultShape create(ViewColumns columns, List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
+RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
     int[] keyDimensions =
         groupBy.stream()
             .filter(column -> column.kind() == ResultColumn.Kind.KEY)
@@ -45,9 +59,25 @@ record ResultShape(
         layout,
         keyDimensions,
         keyPositions,
-        new RowOrder(parseOrderBy(columns, groupBy, orderByText), groupBy),
-        JsonWriter.formatHeader(List.of(layout.columns())));
+        new RowOrder(orderBy, groupBy), formatJsonHeader(List.of(layout.columns())), formatParameters(groupBy, orderBy)); }
+
+  private static String formatParameters(List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
+    StringJoiner order = new StringJoiner(",", "&order_by=", "").setEmptyValue("");
+    orderBy.forEach(key -> order.add((key.descending() ? "-" : "") + key.column().name()));
+    return "?group_by=" + ResultColumn.joinNames(groupBy) + order;
   }
+
+  private static byte[] formatJsonHeader(List<ResultColumn> columns) {
+    StringBuilder header = new StringBuilder("\"columns\":[");
+    for (int i = 0; i < columns.size(); i++) {
+      header.append(i == 0 ? "\"" : ",\"");
+      JsonStringEncoder.getInstance().quoteAsString(columns.get(i).name(), header);
+      header.append('"');
+    }
+    return header.append("],\"rows\":[").toString().getBytes(UTF_8);
+  }
+
+  
 
   private static List<ResultColumn> parseGroupBy(ViewColumns columns, String text) {
     List<ResultColumn> dimensions = new ArrayList<>();

@@ -1,5 +1,7 @@
 package io.snaproll.query;
 
+import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import static io.snaproll.change.Changes.NULL_TIME;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -17,7 +19,7 @@ import java.util.Map;
  * keys and times, which many rows share, is cached. Output collects in an array, because a ByteBuf
  * checks its state and bounds on each write. One thread at a time uses it.
  */
-abstract sealed class RowFormatter implements RowSink permits JsonWriter, CsvWriter {
+abstract sealed class RowFormatter  permits JsonWriter, CsvWriter {
   /** A value with its quotes and its separator. */
   private static final int MAX_CELL_LENGTH = ValueText.MAX_LENGTH + 3;
 
@@ -48,7 +50,7 @@ abstract sealed class RowFormatter implements RowSink permits JsonWriter, CsvWri
   abstract void appendText(byte[] text);
 
   /** Prepares for rows whose keys are consecutive tuples in {@code newKeyValues}. */
-  final void startRows(RowLayout layout, DimensionValue[] newKeyValues) {
+  private void startRows(RowLayout layout, DimensionValue[] newKeyValues) {
     keyValues = newKeyValues;
     firstKeyTag += 1L << Integer.SIZE;
     if (firstKeyTag == 0) {
@@ -67,58 +69,87 @@ abstract sealed class RowFormatter implements RowSink permits JsonWriter, CsvWri
    */
   final void reset() {
     length = 0;
-    keyValues = NO_VALUES;
     buffer = initialBuffer;
   }
 
-  /** Appends a line, or a JSON array and a comma. The row's sums start at {@code sumIndex}. */
-  @Override
-  public final void appendRow(RowLayout layout, int keyIndex, long time, Sums sums, int sumIndex) {
+  /**
+   * Appends a line, or a JSON array and a comma, for each row from {@code startIndex} on, until the
+   * buffer has {@code byteCount}. Returns the index to go on from.
+   *
+   * @param endOffsets null, or receives the end of each row in the buffer
+   */
+  final int appendRows(RowLayout layout, OrderedRows ordered, int startIndex, int byteCount, int @Nullable [] endOffsets) {
+    Rows rows = ordered.rows();
+    int[] order = ordered.order();
+    startRows(layout, rows.keyValues());
     int maxRowLength = layout.columns().length * MAX_CELL_LENGTH + TextCache.ACCESSED_LENGTH;
-    reserve(maxRowLength);
-    buffer[length] = '[';
-    int end = length + (isJson ? 1 : 0);
-    int leadingKeyCount = layout.leadingKeyCount();
-    if (leadingKeyCount > 0) {
-      end = writeKeys(layout, keyIndex, false, end, maxRowLength);
-    }
+    boolean hasLeadingKeys = layout.leadingKeyCount() > 0;
+    boolean hasTrailingKeys = layout.leadingKeyCount() < layout.keyTypes().length;
     ColumnType timeType = layout.timeType();
-    if (timeType != null) {
-      int slot = (int) (time >> layout.timeShift());
-      int start = end;
-      end = timeTexts.tryWrite(slot, time, buffer, start);
-      end = end > start ? end : formatTime(timeType, slot, time, start);
-    }
-    if (leadingKeyCount < layout.keyTypes().length) {
-      end = writeKeys(layout, keyIndex, true, end, maxRowLength);
-    }
-    int[] integerIndexes = layout.integerIndexes();
-    if (integerIndexes.length > 0 && !sums.hasCarries()) {
-      byte[] target = buffer;
-      for (int index : integerIndexes) {
-        end = IntegerText.format(sums.getValue(sumIndex + index), target, end);
-        target[end++] = ',';
+    Sums sums = rows.sums();
+    int[] integerIndexes = sums.hasCarries() ? IntArrays.EMPTY_ARRAY : layout.integerIndexes();
+    int bracketLength = isJson ? 1 : 0;
+    int index = startIndex;
+    while (index < order.length && (length < byteCount || index == startIndex)) {
+      int row = order[index];
+      reserve(maxRowLength);
+      buffer[length] = '[';
+      int end = length + bracketLength;
+      if (hasLeadingKeys) {
+        end = writeKeys(layout, rows.getKeyIndex(row), false, end, maxRowLength);
       }
-    } else {
-      end = formatMeasures(layout, sums, sumIndex, end);
+      if (timeType != null) {
+        end = writeTime(timeType, rows.getTime(row), layout.timeShift(), end);
+      }
+      if (hasTrailingKeys) {
+        end = writeKeys(layout, rows.getKeyIndex(row), true, end, maxRowLength);
+      }
+      end = integerIndexes.length > 0
+          ? writeIntegers(sums, rows.getSumIndex(row, 0), integerIndexes, buffer, end)
+          : formatMeasures(layout, sums, rows.getSumIndex(row, 0), end);
+      buffer[end - 1] = (byte) (isJson ? ']' : '\n');
+      buffer[end] = ',';
+      length = end + bracketLength;
+      if (endOffsets != null) {
+        endOffsets[index] = length;
+      }
+      index++;
     }
-    buffer[end - 1] = (byte) (isJson ? ']' : '\n');
-    buffer[end] = ',';
-    length = end + (isJson ? 1 : 0);
+    keyValues = NO_VALUES;
+    return index;
   }
 
-  final void appendByte(int value) {
+  private static int writeIntegers(Sums sums, int sumIndex, int[] indexes, byte[] target, int start) {
+    int end = start;
+    for (int index : indexes) {
+      end = IntegerText.format(sums.getValue(sumIndex + index), target, end);
+      target[end++] = ',';
+    }
+    return end;
+  }
+
+  private int writeTime(ColumnType type, long time, int timeShift, int start) {
+    int slot = (int) (time >> timeShift);
+    int end = timeTexts.tryWrite(slot, time, buffer, start);
+    return end > start ? end : formatTime(type, slot, time, start);
+  }
+
+final void appendByte(int value) {
     reserve(1);
     buffer[length++] = (byte) value;
   }
 
   final void appendBytes(byte[] bytes) {
-    reserve(bytes.length);
-    System.arraycopy(bytes, 0, buffer, length, bytes.length);
-    length += bytes.length;
+    appendBytes(bytes, 0, bytes.length);
   }
 
-  /** Removes the last buffered byte if it is a comma. */
+  final void appendBytes(byte[] bytes, int start, int end) {
+    reserve(end - start);
+    System.arraycopy(bytes, start, buffer, length, end - start);
+    length += end - start;
+  }
+
+/** Removes the last buffered byte if it is a comma. */
   final void removeTrailingComma() {
     length -= buffer[length - 1] == ',' ? 1 : 0;
   }
@@ -127,20 +158,17 @@ abstract sealed class RowFormatter implements RowSink permits JsonWriter, CsvWri
     return length;
   }
 
-  final void writeBufferedBytes(ByteBuf target) {
-    target.writeBytes(buffer, 0, length);
+  /** The array is valid until the next append. */
+  final byte[] buffer() {
+    return buffer;
   }
 
   final void flush(ByteBuf target) {
-    writeBufferedBytes(target);
+    target.writeBytes(buffer, 0, length);
     length = 0;
   }
 
-  final byte[] copyBufferedBytes() {
-    return Arrays.copyOf(buffer, length);
-  }
-
-  /** Writes the keys on one side of the time, and returns their end. */
+/** Writes the keys on one side of the time, and returns their end. */
   private int writeKeys(
       RowLayout layout, int keyIndex, boolean trailing, int start, int maxRowLength) {
     int slot = 2 * keyIndex + (trailing ? 1 : 0);

@@ -53,6 +53,10 @@ final class RowOrder {
     return !hasMeasure && (timePosition == keys.length || !keys[timePosition].descending);
   }
 
+  boolean startsWithAscendingTime() {
+    return timePosition == 0 && keys.length > 0 && !keys[0].descending;
+  }
+
   /** Compares two of the keys that {@code keyValues} holds as consecutive tuples. */
   int compareKeys(DimensionValue[] keyValues, int leftKeyIndex, int rightKeyIndex) {
     return compareKeys(keyValues, 0, keysWithoutTime.length, leftKeyIndex, rightKeyIndex);

@@ -4,9 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of an export, in batches that follow each other. One thread at a time uses it. */
 interface RowSource {
-  /** Some rows, and their indexes in the order of the result. */
-  record Batch(Rows rows, int[] order) {}
-
   /** Returns null after the last batch. A batch is valid until the next call. */
-  @Nullable Batch readBatch();
+  @Nullable OrderedRows readBatch();
 }

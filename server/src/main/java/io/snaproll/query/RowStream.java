@@ -85,13 +85,13 @@ final class RowStream implements RowSource {
    * @throws RequestException if the snapshot has expired meanwhile
    */
   @Override
-  public @Nullable Batch readBatch() {
+  public @Nullable OrderedRows readBatch() {
     if (nextPartIndex == parts.length) {
       return null;
     }
     Rows rows = readParts(nextPartIndex, nextPartIndex + 1, WorkLimits.NONE);
     nextPartIndex++;
-    return new Batch(rows, query.order().sort(rows, query.limit(), WorkLimits.NONE));
+    return new OrderedRows(rows, query.order().sort(rows, query.limit(), WorkLimits.NONE));
   }
 
   Rows readAllParts(WorkLimits limits) {

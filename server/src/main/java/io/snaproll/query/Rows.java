@@ -20,13 +20,14 @@ import java.util.function.IntPredicate;
  * memory is reserved as they grow. One thread fills the rows; after safe publication any number may
  * read them.
  */
-final class Rows implements RowSink {
+final class Rows  {
   private static final int RESERVATION_STEP_BYTES = 8 * 1024;
 
   /** A row's key index and time, and its share of the arrays of a sort. */
   private static final int ROW_OVERHEAD_BYTES = 28;
 
   private static final int KEY_VALUE_BYTES = 32;
+private static final int MAX_RECYCLED_ROW_COUNT = 1_024;
   private static final long MAX_EXPORT_PARTITION_BYTES = 96 << 20;
 
   /**
@@ -49,15 +50,29 @@ final class Rows implements RowSink {
   private long reservedBytes;
 
   Rows(Query query, WorkLimits limits) {
+    this(query, limits, IntArrays.EMPTY_ARRAY, LongArrays.EMPTY_ARRAY, new Sums());
+  }
+
+  private Rows(Query query, WorkLimits limits, int[] keyIndexes, long[] times, Sums sums) {
+    this.keyIndexes = keyIndexes;
+    this.times = times;
+    this.sums = sums;
     this.limits = limits;
     this.query = query;
     keyWidth = query.keyDimensions().length;
     accumulatorCount = query.view().accumulatorCount();
     bucketWidth = query.view().timeBucketWidth();
     keyValues = new DimensionValue[4 * keyWidth];
-    keyIndexes = IntArrays.EMPTY_ARRAY;
-    times = LongArrays.EMPTY_ARRAY;
-    sums = new Sums();
+    }
+
+  /** Returns empty rows that take over the arrays of these, which are still in the CPU caches. */
+  Rows recycle(Query nextQuery) {
+    if (sums.hasCarries() || times.length > MAX_RECYCLED_ROW_COUNT) {
+      return new Rows(nextQuery, WorkLimits.NONE);
+    }
+    sums.clear(0, size * accumulatorCount);
+    sums.reserve(times.length * nextQuery.view().accumulatorCount());
+    return new Rows(nextQuery, WorkLimits.NONE, keyIndexes, times, sums);
   }
 
   /**
@@ -119,12 +134,8 @@ final class Rows implements RowSink {
             source.keyValues, start, start + keyWidth, keyValues, end - keyWidth, end)) {
       addKey(Arrays.copyOfRange(source.keyValues, start, start + keyWidth));
     }
-    appendRow(
-        query.shape().layout(),
-        keyCount - 1,
-        source.times[row],
-        source.sums,
-        source.getSumIndex(row, 0));
+    int targetRow = addRow(keyCount - 1, source.times[row]);
+sums.setAll(getSumIndex(targetRow, 0), source.sums, source.getSumIndex(row, 0), accumulatorCount);
   }
 
   private void addKeyBytes(int firstKeyIndex) {
@@ -194,12 +205,6 @@ final class Rows implements RowSink {
   void setKeys(DimensionValue[] values, int count) {
     keyValues = values;
     keyCount = count;
-  }
-
-  @Override
-  public void appendRow(RowLayout layout, int keyIndex, long time, Sums source, int sumIndex) {
-    int row = addRow(keyIndex, time);
-    sums.setAll(getSumIndex(row, 0), source, sumIndex, accumulatorCount);
   }
 
   /** Appends a row whose sums are 0 and returns its index. */
@@ -275,12 +280,6 @@ final class Rows implements RowSink {
   /** Returns the values of all keys, tuple by tuple. */
   DimensionValue[] keyValues() {
     return keyValues;
-  }
-
-  /** Appends a row to a formatter that was started with {@link #keyValues}. */
-  void formatRow(int row, RowFormatter formatter) {
-    formatter.appendRow(
-        query.shape().layout(), keyIndexes[row], times[row], sums, getSumIndex(row, 0));
   }
 
   long getTime(int row) {

@@ -14,6 +14,22 @@ import org.jspecify.annotations.Nullable;
  * @param combinedTotals the totals over all shards; null unless none is left out
  */
 public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTotals) {
+  /** Returns a top N over all shards of the lake, or null unless these can rank it in about a millisecond. */
+  public @Nullable OrderedRows tryRankCheaply(Query query, long snapshotId) {
+    if (!QueryExecutor.mayRankCheaply(query)) {
+      return null;
+    }
+    List<Shard> shards = new ArrayList<>(shardsById.length);
+    for (Shard shard : shardsById) {
+      if (shard == null) {
+        return null;
+      }
+      shards.add(shard);
+    }
+    PartialResult ranked = shards.isEmpty() ? null : QueryExecutor.tryRankCheaply(query, shards, snapshotId);
+    return ranked == null ? null : OrderedRows.merge(query, List.of(ranked), WorkLimits.NONE);
+  }
+
   /**
    * Returns the part of the result that these shards hold.
    *

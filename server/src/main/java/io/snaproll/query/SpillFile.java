@@ -45,8 +45,7 @@ public final class SpillFile implements RowSource, AutoCloseable {
   }
 
   /** Copies the rows of one partition of the query. */
-  public void appendRun(QueryResult partition) {
-    Batch batch = partition.toBatch();
+  public void appendRun(OrderedRows batch) {
     try {
       RandomAccessFile target = openFile();
       if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_DISK_BYTES) {
@@ -68,13 +67,8 @@ public final class SpillFile implements RowSource, AutoCloseable {
     }
   }
 
-  /** Returns the merged rows of all runs. */
-  public QueryResult toResult() {
-    return QueryResult.ofSource(query, this);
-  }
-
   @Override
-  public @Nullable Batch readBatch() {
+  public @Nullable OrderedRows readBatch() {
     Rows merged = new Rows(query, WorkLimits.NONE);
     try {
       while (!runs.isEmpty() && merged.sizeBytes() < BLOCK_BYTES) {
@@ -85,7 +79,7 @@ public final class SpillFile implements RowSource, AutoCloseable {
     } catch (IOException e) {
       throw refuse(e);
     }
-    return merged.size() == 0 ? null : QueryResult.ofOrderedRows(query, merged).toBatch();
+    return merged.size() == 0 ? null : OrderedRows.of(merged);
   }
 
   @Override

@@ -15,10 +15,10 @@ record ViewColumns(
     List<ResultColumn> measures,
     Map<String, ResultColumn> columnsByName,
     Parameter[][] parametersByNameLength,
-    Map<ShapeText, ResultShape> shapesByText) {
+    Map<ShapeSpec, ResultShape> shapesBySpec) {
   private static final int MAX_CACHED_SHAPE_COUNT = 1_024;
 
-  private record ShapeText(@Nullable String groupBy, String orderBy) {}
+  
 
   static ViewColumns of(View view) {
     List<ResultColumn> dimensions =
@@ -38,21 +38,25 @@ record ViewColumns(
         new ConcurrentHashMap<>());
   }
 
-  /** Returns the result of {@link ResultShape#parse}; dashboards repeat a few shapes. */
-  ResultShape getShape(@Nullable String groupByText, String orderByText) {
-    ShapeText text = new ShapeText(groupByText, orderByText);
-    ResultShape shape = shapesByText.get(text);
+  /** Returns the result of {@link ResultShape#of}; dashboards repeat a few shapes. */
+  ResultShape getShape(ShapeSpec spec) {
+    ResultShape shape = shapesBySpec.get(spec);
     if (shape == null) {
-      shape = ResultShape.parse(this, groupByText, orderByText);
-      if (shapesByText.size() >= MAX_CACHED_SHAPE_COUNT) {
-        shapesByText.clear();
+      shape = ResultShape.of(this, spec);
+      if (shapesBySpec.size() >= MAX_CACHED_SHAPE_COUNT) {
+        shapesBySpec.clear();
       }
-      shapesByText.put(text, shape);
+      shapesBySpec.put(spec, shape);
     }
     return shape;
   }
 
-  /** Returns the parameter whose name is a part of {@code text}, or null. */
+  /** Columns are numbered through the dimensions and then the measures. */
+  ResultColumn getColumn(int index) {
+    return index < dimensions.size() ? dimensions.get(index) : measures.get(index - dimensions.size());
+  }
+
+/** Returns the parameter whose name is a part of {@code text}, or null. */
   @Nullable Parameter findParameter(String text, int start, int end) {
     if (end - start < parametersByNameLength.length) {
       for (Parameter parameter : parametersByNameLength[end - start]) {

@@ -135,6 +135,13 @@ final class Blocks {
       int[] slab, long location, int width, int fromRow, int toRow, long[] result) {
     sumRows(slab, location, width, fromRow, fromRow + 1, result);
     int start = fromRow * width;
+    if (!isWide(location)) {
+      int offset = getOffset(location) + start;
+      for (int i = width, end = (toRow - fromRow) * width; i < end; i++) {
+        result[i] = (long) slab[offset + i] - slab[offset + i - width];
+      }
+      return;
+    }
     for (int i = width; i < (toRow - fromRow) * width; i++) {
       result[i] = getTotal(slab, location, start + i) - getTotal(slab, location, start + i - width);
     }

@@ -60,7 +60,10 @@ final class HeapReader extends TableReader {
   }
 
   @Override
-  public long estimateCellCount() {
+  public int estimateSeriesCount() { return catalog.seriesCount(); }
+
+@Override
+public long estimateCellCount() {
     long count = 0;
     for (Slice slice : slices) {
       count += (long) slice.page().cellCount() * (slice.toSlot() - slice.fromSlot());

@@ -67,7 +67,10 @@ final class LayeredReader extends TableReader {
   }
 
   @Override
-  public long estimateCellCount() {
+  public int estimateSeriesCount() { return base.getFirstIndex(layerCount) + overlay.estimateSeriesCount(); }
+
+@Override
+public long estimateCellCount() {
     long count = 0;
     for (LayeredSlice slice : getSlices(false)) {
       for (LayeredSlice.Part part : slice.parts()) {

@@ -47,6 +47,14 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
   /** Counts the time buckets within the time ranges for which the table has a page. */
   public abstract long countTimeBuckets();
 
+  /** Returns whether the table has no mapped files, whose reads may wait for the disk. */
+  public final boolean isOnHeap() {
+    return this instanceof HeapReader;
+  }
+
+  /** Returns an upper bound of the number of series. */
+  public abstract int estimateSeriesCount();
+
   /** Estimates the cells of all series within the time ranges. */
   public abstract long estimateCellCount();
 

@@ -40,7 +40,7 @@ public final class MemoryAccount {
   }
 
   /**
-   * Returns the most that {@code pool} can hold beside the current rollups, once the other pools
+   * Returns the most that {@code pool} can hold beside the current rollups and caches, once the other pools
    * are back within their guaranteed shares.
    */
   public synchronized long getLimitBytes(MemoryPool pool) {
@@ -48,7 +48,7 @@ public final class MemoryAccount {
     for (MemoryPool other : MemoryPool.values()) {
       if (other != pool) {
         otherBytes +=
-            other == MemoryPool.ROLLUPS ? getReservedBytes(other) : getGuaranteedBytes(other);
+            other == MemoryPool.ROLLUPS || other == MemoryPool.CACHES ? getReservedBytes(other) : getGuaranteedBytes(other);
       }
     }
     return computeLimitBytes(pool, otherBytes);

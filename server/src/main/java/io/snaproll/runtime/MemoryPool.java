@@ -7,6 +7,9 @@ public enum MemoryPool {
   /** The shards that a node serves. */
   ROLLUPS(0, 1, Double.POSITIVE_INFINITY),
 
+/** The fixed capacity of the caches of answers. */
+CACHES(0, 1.0 / 64, Double.POSITIVE_INFINITY),
+
   /**
    * The bodies and parsed rows of event requests, until they are committed. Its limit keeps one
    * request's rows within an eighth of the heap, because merging them takes several times their

@@ -1,5 +1,7 @@
 package io.snaproll.sql;
 
+import io.snaproll.query.FilterOperator;
+import io.snaproll.query.QueryBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.snaproll.change.DimensionValue;
@@ -21,15 +23,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A condition of WHERE that the query path evaluates. It becomes URL parameters, in which each
- * value is formatted from its type, or percent-encoded if it is text. Immutable.
+ * A condition of WHERE that the query path evaluates. Immutable.
  *
  * @param operator IN, EQUALS_ANY, a comparison, IS_NULL, or NOT for IS NOT NULL
  * @param operands constants, whose types are comparable with the dimension's
  */
 record DimensionCondition(
     int dimensionIndex, Column dimension, Operator operator, List<Term> operands) {
-  private static final int MAX_QUERY_LENGTH = 1 << 20;
+  /** A condition with a value of the dimension's own type. */
+  record Comparison(FilterOperator operator, DimensionValue operand) {}
+
+  private static final Comparison IS_NULL = new Comparison(FilterOperator.IS_NULL, DimensionValue.ofNumber(1));
+  private static final Comparison IS_NOT_NULL = new Comparison(FilterOperator.IS_NULL, DimensionValue.ofNumber(0));
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
   private static final Set<Operator> CONSTANT_OPERATORS =
@@ -141,36 +146,34 @@ record DimensionCondition(
     return listValues(frame).stream().filter(Objects::nonNull).distinct().count() <= 1;
   }
 
-  /** Appends parameters, each of which starts with an ampersand. */
-  void appendParameters(Frame frame, boolean isUnit, StringBuilder query) {
-    int startLength = query.length();
+  /** Returns what {@link QueryBuilder#addCondition} takes. */
+List<Comparison> evaluate(Frame frame) { List<Comparison> comparisons = new ArrayList<>(1);
     switch (operator) {
-      case IS_NULL -> append(".is_null", "true", query);
-      case NOT -> append(".is_null", "false", query);
+      case IS_NULL -> comparisons.add(IS_NULL);
+      case NOT -> comparisons.add(IS_NOT_NULL);
       case IN, EQUALS_ANY -> {
         List<?> values = listValues(frame);
         for (int i = 0; i < values.size(); i++) {
           appendComparison(
-              values.get(i), operands.get(operator == Operator.IN ? i : 0).type(), query);
+              values.get(i), operands.get(operator == Operator.IN ? i : 0).type(), comparisons);
         }
       }
       default ->
-          appendComparison(operands.getFirst().evaluate(frame), operands.getFirst().type(), query);
+          appendComparison(operands.getFirst().evaluate(frame), operands.getFirst().type(), comparisons);
     }
-    if (query.length() > startLength) {
-      return;
+    if (comparisons.isEmpty()) {
+      // No value matches, which an empty range says.
+      DimensionValue anyValue = dimension.type().isVarchar() ? DimensionValue.ofText(new byte[0]) : DimensionValue.ofNumber(0);
+      comparisons.add(new Comparison(FilterOperator.ABOVE, anyValue));
+      comparisons.add(new Comparison(FilterOperator.BELOW, anyValue));
+      if (listsValues()) {
+        // The query path accepts a unit's list, here an empty one, but not its range.
+        comparisons.add(IS_NULL);
+      }
     }
-    // No value matches, which an empty range says.
-    String anyValue = dimension.type().isVarchar() ? "" : ValueText.format(dimension.type(), 0);
-    append(".gt", anyValue, query);
-    append(".lt", anyValue, query);
-    if (isUnit && listsValues()) {
-      // The query path accepts a unit's list, here an empty one, but not its range.
-      append(".is_null", "true", query);
-    }
-  }
+    return comparisons; }
 
-  private List<?> listValues(Frame frame) {
+private List<?> listValues(Frame frame) {
     if (operator == Operator.EQUALS_ANY) {
       return operands.getFirst().evaluate(frame) instanceof List<?> elements ? elements : List.of();
     }
@@ -182,39 +185,39 @@ record DimensionCondition(
   }
 
   /** Appends nothing if no value of the dimension can match. */
-  private void appendComparison(@Nullable Object value, SqlType type, StringBuilder query) {
+  private void appendComparison(@Nullable Object value, SqlType type, List<Comparison> comparisons) {
     ColumnType columnType = dimension.type();
     switch (value) {
       case null -> {}
       case DimensionValue text ->
-          append(getSuffix(true), URLEncoder.encode(Values.format(type, text), UTF_8), query);
-      case Boolean flag -> appendNumber(flag ? 1 : 0, true, query);
+          comparisons.add(new Comparison(getFilterOperator(true), text));
+      case Boolean flag -> appendNumber(flag ? 1 : 0, true, comparisons);
       case Long time when type.isTemporal() -> {
         SqlType target = SqlType.of(columnType);
         long floor = Times.convert(time, type, target);
-        appendNumber(floor, Times.convert(floor, target, type) == time, query);
+        appendNumber(floor, Times.convert(floor, target, type) == time, comparisons);
       }
       case Long integer when columnType.isInteger() && columnType.canHold(integer) ->
-          appendNumber(integer, true, query);
-      default -> appendUnscaled(Numbers.toDecimal(value).movePointRight(columnType.scale()), query);
+          appendNumber(integer, true, comparisons);
+      default -> appendUnscaled(Numbers.toDecimal(value).movePointRight(columnType.scale()), comparisons);
     }
   }
 
-  private void appendUnscaled(BigDecimal unscaled, StringBuilder query) {
+  private void appendUnscaled(BigDecimal unscaled, List<Comparison> comparisons) {
     BigDecimal floor = unscaled.setScale(0, RoundingMode.FLOOR);
     if (floor.compareTo(MIN_LONG) >= 0
         && floor.compareTo(MAX_LONG) <= 0
         && dimension.type().canHold(floor.longValue())) {
-      appendNumber(floor.longValue(), floor.compareTo(unscaled) == 0, query);
+      appendNumber(floor.longValue(), floor.compareTo(unscaled) == 0, comparisons);
     } else if (!listsValues() && isLowerBound() == (floor.signum() < 0)) {
-      append(".is_null", "false", query);
+      comparisons.add(IS_NOT_NULL);
     }
   }
 
   /** Unless {@code isExact}, the constant lies between {@code floor} and the next value. */
-  private void appendNumber(long floor, boolean isExact, StringBuilder query) {
+  private void appendNumber(long floor, boolean isExact, List<Comparison> comparisons) {
     if (isExact || !listsValues()) {
-      append(getSuffix(isExact), ValueText.format(dimension.type(), floor), query);
+      comparisons.add(new Comparison(getFilterOperator(isExact), DimensionValue.ofNumber(floor)));
     }
   }
 
@@ -222,21 +225,13 @@ record DimensionCondition(
     return operator == Operator.GREATER || operator == Operator.AT_LEAST;
   }
 
-  private String getSuffix(boolean isExact) {
+  private FilterOperator getFilterOperator(boolean isExact) {
     return switch (operator) {
-      case GREATER -> ".gt";
-      case AT_LEAST -> isExact ? ".gte" : ".gt";
-      case LESS -> isExact ? ".lt" : ".lte";
-      case AT_MOST -> ".lte";
-      default -> "";
+      case GREATER -> FilterOperator.ABOVE;
+      case AT_LEAST -> isExact ? FilterOperator.AT_LEAST : FilterOperator.ABOVE;
+      case LESS -> isExact ? FilterOperator.BELOW : FilterOperator.AT_MOST;
+      case AT_MOST -> FilterOperator.AT_MOST;
+      default -> FilterOperator.EQUAL;
     };
-  }
-
-  private void append(String suffix, String encodedValue, StringBuilder query) {
-    query.append('&').append(dimension.name()).append(suffix).append('=').append(encodedValue);
-    if (query.length() > MAX_QUERY_LENGTH) {
-      throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
-          "the values in WHERE take more than " + MAX_QUERY_LENGTH + " bytes");
-    }
   }
 }

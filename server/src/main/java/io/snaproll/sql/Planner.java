@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import io.snaproll.query.ShapeSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
@@ -69,15 +70,11 @@ final class Planner {
           dimensions.isEmpty()
               || !dimensions.equals(Set.copyOf(select.groupKeys()))
               || !aggregates.stream().allMatch(aggregate -> isAdditive(aggregate, view));
-      String order = regroups ? null : tryFormatOrder(view);
+      List<ShapeSpec.Order> order = regroups ? null : tryPushOrder(view);
       sorts &= order == null;
-      String prefix =
-          view.view().name()
-              + "?group_by="
-              + dimensions.stream().map(this::getColumnName).collect(Collectors.joining(","))
-              + (order == null || order.isEmpty() ? "" : "&order_by=" + order);
-      boolean takesLimit = order != null && residualConditions.isEmpty() && select.having() == null;
-      pushdown = new Pushdown(view, prefix, pushedConditions, needsOneUnit, takesLimit);
+      ShapeSpec.Columns shape = new ShapeSpec.Columns(dimensions.stream().map(slot -> ((Slot) slot).index()).toList(), requireNonNullElse(order, List.of()));
+boolean takesLimit = order != null && residualConditions.isEmpty() && select.having() == null;
+      pushdown = new Pushdown(view, shape, pushedConditions, needsOneUnit, takesLimit);
     }
     Residual residual = compileResidual(regroups, sorts);
     List<ResultColumn> columns =
@@ -170,19 +167,19 @@ final class Planner {
   }
 
   /** Returns null unless {@code order_by}, which puts NULL last, can express ORDER BY. */
-  private @Nullable String tryFormatOrder(ViewRelation view) {
+  private @Nullable List<ShapeSpec.Order> tryPushOrder(ViewRelation view) {
     Set<Slot> orderedSlots = new HashSet<>();
-    StringJoiner order = new StringJoiner(",");
+    List<ShapeSpec.Order> order = new ArrayList<>();
     for (OrderItem item : select.orderBy()) {
       if (!(removeSums(item.expression()) instanceof Slot slot)
           || (item.nullsFirst() && view.isNullable(slot.index()))) {
         return null;
       }
       if (orderedSlots.add(slot)) {
-        order.add((item.descending() ? "-" : "") + getColumnName(slot));
+        order.add(new ShapeSpec.Order(slot.index(), item.descending()));
       }
     }
-    return order.toString();
+    return order;
   }
 
   private String getColumnName(Expression slot) {

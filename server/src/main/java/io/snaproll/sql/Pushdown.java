@@ -1,40 +1,45 @@
 package io.snaproll.sql;
 
+import io.snaproll.query.Query;
+import io.snaproll.query.ShapeSpec;
+import io.snaproll.query.QueryBuilder;
 import java.util.List;
 
 /**
  * The part of a SELECT that the query path answers. Immutable.
  *
- * @param prefix the view's name, {@code group_by} and {@code order_by}
  * @param needsOneUnit whether measures are aggregated without grouping by the unit dimension
  * @param takesLimit whether the first rows of the query are the first rows of the result
  */
 record Pushdown(
     ViewRelation relation,
-    String prefix,
+    ShapeSpec.Columns shape,
     List<DimensionCondition> conditions,
     boolean needsOneUnit,
     boolean takesLimit) {
 
-  /** Returns the text for {@link ServeService#parse}. {@code endRow} is OFFSET plus LIMIT. */
-  String formatQuery(Frame frame, long endRow) {
+  private static final int MAX_VALUE_BYTES = 1 << 20;
+
+  /** Completes a query of the relation's view. {@code endRow} is OFFSET plus LIMIT. */
+  Query buildQuery(QueryBuilder builder, Frame frame, long endRow) {
     int unitIndex = relation.view().unitDimensionIndex();
-    StringBuilder query = new StringBuilder(2 * prefix.length() + 128).append(prefix);
     boolean hasOneUnit = false;
+    long valueBytes = 0;
     for (DimensionCondition condition : conditions) {
-      boolean isUnit = condition.dimensionIndex() == unitIndex;
-      condition.appendParameters(frame, isUnit, query);
-      hasOneUnit |= isUnit && condition.listsValues() && condition.hasAtMostOneValue(frame);
+      for (DimensionCondition.Comparison comparison : condition.evaluate(frame)) {
+        valueBytes += Integer.BYTES + comparison.operand().countTextBytes();
+        if (valueBytes > MAX_VALUE_BYTES) {
+          throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError("the values in WHERE take more than " + MAX_VALUE_BYTES + " bytes");
+        }
+        builder.addCondition(condition.dimensionIndex(), comparison.operator(), comparison.operand());
+      }
+      hasOneUnit |= condition.dimensionIndex() == unitIndex && condition.listsValues() && condition.hasAtMostOneValue(frame);
     }
-    if (needsOneUnit && !hasOneUnit) {
+if (needsOneUnit && !hasOneUnit) {
       String unit = relation.view().dimensions().get(unitIndex).name();
       throw SqlState.GROUPING_ERROR.createError(
           "the query would aggregate values of different units; group by %s or filter %s to one value"
               .formatted(unit, unit));
     }
-    if (takesLimit && endRow < Long.MAX_VALUE) {
-      query.append("&limit=").append(endRow);
-    }
-    return query.toString();
-  }
+    return builder.build(shape, takesLimit ? endRow : Long.MAX_VALUE); }
 }

@@ -1,5 +1,7 @@
 package io.snaproll.sql;
 
+import io.snaproll.schema.View;
+import io.snaproll.query.QueryBuilder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -171,14 +173,14 @@ public final class SqlService {
     ServeService serve = serveSupplier.get();
     List<Query> queries = List.of();
     if (plan.pushdown() != null) {
-      Query query = serve.parse(caller, plan.pushdown().formatQuery(frame, endRow));
-      if (query.view().id() != plan.pushdown().relation().view().id()) {
-        throw SqlState.UNAVAILABLE.createError(
-            "view " + query.view() + " has just been replaced; send the statement again");
+      View view = plan.pushdown().relation().view();
+      QueryBuilder builder = serve.startQuery(caller, view.name());
+      if (builder.view().id() != view.id()) {
+        throw SqlState.UNAVAILABLE.createError("view " + view + " has just been replaced; send the statement again");
       }
-      queries = List.of(query.keepRows());
+      queries = List.of(plan.pushdown().buildQuery(builder, frame, endRow).keepRows());
     }
-    return resumeOn(executor, serve.read(queries, options, executor, context))
+return resumeOn(executor, serve.read(queries, options, executor, context))
         .thenCompose(
             answer ->
                 resumeOn(

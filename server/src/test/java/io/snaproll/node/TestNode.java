@@ -105,7 +105,7 @@ public final class TestNode implements AutoCloseable {
   /** Returns the memory that requests hold. */
   public long getReservedBytes() {
     return Arrays.stream(MemoryPool.values())
-        .filter(pool -> pool != MemoryPool.ROLLUPS)
+        .filter(pool -> pool != MemoryPool.ROLLUPS && pool != MemoryPool.CACHES)
         .mapToLong(node.getCluster().memory()::getReservedBytes)
         .sum();
   }

@@ -265,9 +265,9 @@ final class QueryModelTest {
     Query query = fixture.parser.parse(text + "&format=csv");
     try (SpillFile file = new SpillFile(query, spillDirectory, NONE)) {
       for (KeyPartition partition : KeyPartition.WHOLE.split()) {
-        file.appendRun(fixture.runQuery(query.restrictTo(partition), snapshotId));
+        file.appendRun(fixture.runQuery(query.restrictTo(partition), snapshotId).getOrderedRows());
       }
-      assertThat(RollupFixture.formatCsv(file.toResult()))
+      assertThat(RollupFixture.formatCsv(QueryResult.ofSource(query, file)))
           .as("%s at snapshot %d", text, snapshotId)
           .isEqualTo(RollupFixture.formatCsv(fixture.runQuery(query, snapshotId)));
     }
@@ -277,20 +277,21 @@ final class QueryModelTest {
     combinedReadCount +=
         fixture.getShardSet().findCombinedTotals(query, snapshotId) == null ? 0 : 1;
     PointQuery plan = PointQuery.plan(query, fixture.getShardSet(), snapshotId);
-    QueryResult formatted = plan == null ? null : plan.tryFormat();
-    formattedRowCount += formatted == null ? 0 : formatted.rowCount();
+    OrderedRows formatted = plan == null ? null : plan.tryReadInOrder(new Rows(query, NONE));
+    formattedRowCount += formatted == null ? 0 : formatted.order().length;
   }
 
   private String runDistributed(String text, long snapshotId) {
     Query query = fixture.parser.parse(text);
-    List<Shard> shards = fixture.selectShards(query);
+    assertThat(fixture.parser.parse(query.text()).cacheKey()).as(text).isEqualTo(query.cacheKey());
+List<Shard> shards = fixture.selectShards(query);
     Collections.shuffle(shards, random);
     List<PartialResult> partials = new ArrayList<>();
     for (int start = 0, end; start < shards.size(); start = end) {
       end = random.nextInt(start, shards.size()) + 1;
       PartialResult partial =
           QueryExecutor.execute(
-              fixture.parser.parse(text), shards.subList(start, end), snapshotId, NONE);
+              fixture.parser.parse(query.text()), shards.subList(start, end), snapshotId, NONE);
       partials.add(
           random.nextBoolean() ? partial : PartialResult.decode(query, partial.encode(NONE), NONE));
     }

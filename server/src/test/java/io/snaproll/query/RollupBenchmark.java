@@ -43,7 +43,9 @@ final class RollupBenchmark {
     SHAPES.put("standard", new Shape(Distribution.SPARSE_ZIPF, 60_000, 400, 4, 1));
     SHAPES.put("zipf", new Shape(Distribution.DENSE_ZIPF, 60_000, 90, 4, 1));
     SHAPES.put("equal", new Shape(Distribution.DENSE_EQUAL, 60_000, 90, 1, 1));
+    SHAPES.put("equal-year", new Shape(Distribution.DENSE_EQUAL, 60_000, 400, 1, 1));
     SHAPES.put("production", new Shape(Distribution.DENSE_ZIPF, 60_000, 400, 4, 1));
+    SHAPES.put("mixed", new Shape(Distribution.DENSE_AND_ZIPF, 60_000, 400, 4, 1));
     SHAPES.put("sparse", new Shape(Distribution.SPARSE_EQUAL, 60_000, 760, 4, 1L << 32));
     SHAPES.put("currencies", new Shape(Distribution.SPARSE_ZIPF, 60_000, 400, 150, 1));
     SHAPES.put("large", new Shape(Distribution.SPARSE_ZIPF, 600_000, 760, 4, 1));
@@ -89,10 +91,10 @@ final class RollupBenchmark {
 
   private void run() throws IOException {
     readId = data.snapshotId;
-    timeQuery("top 10, 7 days, never asked", () -> TOP + 10 + formatRange(7, 0), false);
-    timeQuery("top 10, 7 days", () -> TOP + 10 + formatRange(7, 0));
-    timeQuery("top 10, 30 days", () -> TOP + 10 + formatRange(30, 0));
-    timeQuery("bottom 10, 7 days", () -> TOP.replace("-", "") + 10 + formatRange(7, 0));
+    timeQuery("top 10, 7 days, never asked", () -> TOP + 10 + BenchmarkData.formatRange(7, 0), false);
+    timeQuery("top 10, 7 days", () -> TOP + 10 + BenchmarkData.formatRange(7, 0));
+    timeQuery("top 10, 30 days", () -> TOP + 10 + BenchmarkData.formatRange(30, 0));
+    timeQuery("bottom 10, 7 days", () -> TOP.replace("-", "") + 10 + BenchmarkData.formatRange(7, 0));
     timeApply(60);
     readId = data.snapshotId;
     timeTiles("");
@@ -138,13 +140,13 @@ final class RollupBenchmark {
   }
 
   private void timeTiles(String prefix) {
-    timeQuery(prefix + "seller series", () -> drawSellers(1, "day,currency") + drawRange(30, 30));
-    timeQuery(prefix + "seller total", () -> drawSellers(1, "currency") + drawRange(1, 365));
+    timeQuery(prefix + "seller series", () -> drawSellers(1, "day,currency") + data.drawRange(30, 30));
+    timeQuery(prefix + "seller total", () -> drawSellers(1, "currency") + data.drawRange(1, 365));
     timeQuery(
-        prefix + "ten sellers", () -> drawSellers(10, "seller_id,currency") + drawRange(30, 30));
-    timeQuery(prefix + "marketplace series", () -> "group_by=day,currency" + drawRange(1, 90));
-    timeQuery(prefix + "marketplace total", () -> "group_by=currency" + drawRange(1, 90));
-    Supplier<String> ranking = () -> TOP + 10 + drawRange(1, 30);
+        prefix + "ten sellers", () -> drawSellers(10, "seller_id,currency") + data.drawRange(30, 30));
+    timeQuery(prefix + "marketplace series", () -> "group_by=day,currency" + data.drawRange(1, 90));
+    timeQuery(prefix + "marketplace total", () -> "group_by=currency" + data.drawRange(1, 90));
+    Supplier<String> ranking = () -> TOP + 10 + data.drawRange(1, 30);
     long nanos =
         measureCpuNanos(
             () -> IntStream.range(0, FIRST_RANKING_COUNT).forEach(_ -> runQuery(parse(ranking))));
@@ -152,21 +154,22 @@ final class RollupBenchmark {
         "%stop 10, first %d: mean %.1f us%n",
         prefix, FIRST_RANKING_COUNT, nanos / 1e3 / FIRST_RANKING_COUNT);
     timeQuery(prefix + "top 10, 1 to 30 days", ranking);
+    timeQuery(prefix + "top 10, 365 days", () -> TOP + 10 + data.drawRange(365, 365));
   }
 
   private void timeWideQueries() {
-    timeQuery("seller series, 1 day", () -> drawSellers(1, "day,currency") + drawRange(1, 1));
+    timeQuery("seller series, 1 day", () -> drawSellers(1, "day,currency") + data.drawRange(1, 1));
     timeQuery(
-        "seller series, 760 days", () -> drawSellers(1, "day,currency") + drawRange(760, 760));
-    timeQuery("seller total, 760 days", () -> drawSellers(1, "currency") + drawRange(760, 760));
+        "seller series, 760 days", () -> drawSellers(1, "day,currency") + data.drawRange(760, 760));
+    timeQuery("seller total, 760 days", () -> drawSellers(1, "currency") + data.drawRange(760, 760));
     timeQuery(
         "5,000 sellers, totals",
-        () -> drawSellers(5_000, "seller_id,currency") + drawRange(30, 30));
+        () -> drawSellers(5_000, "seller_id,currency") + data.drawRange(30, 30));
     timeQuery(
-        "5,000 sellers, by day", () -> drawSellers(5_000, "day,currency") + drawRange(30, 30));
-    timeQuery("top 10, 1 day", () -> TOP + 10 + drawRange(1, 1));
-    timeQuery("top 10, 760 days", () -> TOP + 10 + drawRange(760, 760));
-    timeQuery("top 1,000, 30 days", () -> TOP + 1_000 + drawRange(30, 30));
+        "5,000 sellers, by day", () -> drawSellers(5_000, "day,currency") + data.drawRange(30, 30));
+    timeQuery("top 10, 1 day", () -> TOP + 10 + data.drawRange(1, 1));
+    timeQuery("top 10, 760 days", () -> TOP + 10 + data.drawRange(760, 760));
+    timeQuery("top 1,000, 30 days", () -> TOP + 1_000 + data.drawRange(30, 30));
   }
 
   private void timeBulkOperations() {
@@ -207,7 +210,7 @@ final class RollupBenchmark {
     source = checkpoints.openArchived(readId);
     timeTiles("tagged: ");
     for (String text : List.of(drawSellers(1, "day,currency"), TOP + 10)) {
-      String query = "revenue?" + text + formatRange(30, 0);
+      String query = "revenue?" + text + BenchmarkData.formatRange(30, 0);
       checkpoints.replaceDisk();
       checkpoints.takeTraffic();
       timeStorage(
@@ -309,18 +312,6 @@ final class RollupBenchmark {
     return ids.limit(count)
         .mapToObj(Long::toString)
         .collect(Collectors.joining(",", "seller_id=", "&group_by=" + groupBy));
-  }
-
-  /** 80% of the ranges end today, and the others on any day that the history allows. */
-  private String drawRange(int minDayCount, int maxDayCount) {
-    int dayCount = data.random.nextInt(minDayCount, maxDayCount + 1);
-    int maxAge = Math.max(0, data.shape.dayCount() - dayCount);
-    return formatRange(dayCount, data.random.nextInt(5) == 0 ? data.random.nextInt(maxAge + 1) : 0);
-  }
-
-  private static String formatRange(int dayCount, int age) {
-    LocalDate last = LocalDate.ofEpochDay(TODAY - age);
-    return "&day.gte=" + last.minusDays(dayCount - 1L) + "&day.lte=" + last;
   }
 
   private static void evictCaches() {

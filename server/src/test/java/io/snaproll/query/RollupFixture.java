@@ -81,11 +81,11 @@ public final class RollupFixture {
     }
   }
 
-  void combineTotals() {
+  public void combineTotals() {
     combinedTotals = CombinedTotals.create(schema, List.of(shards), Long.MAX_VALUE);
   }
 
-  ShardSet getShardSet() {
+  public ShardSet getShardSet() {
     return new ShardSet(shards, combinedTotals);
   }
 
@@ -100,8 +100,8 @@ public final class RollupFixture {
   /** Takes the path that a node with all shards takes. */
   QueryResult runQuery(Query query, long readSnapshotId) {
     PointQuery plan = PointQuery.plan(query, getShardSet(), readSnapshotId);
-    return plan != null
-        ? plan.execute()
+    AnswerBuffer buffer = AnswerBuffer.startAnswer();
+return plan != null ? buffer.addResult(query, buffer.readRows(plan))
         : QueryResult.merge(
             query,
             List.of(getShardSet().execute(query, readSnapshotId, WorkLimits.NONE)),
@@ -138,7 +138,7 @@ public final class RollupFixture {
     return view.evaluate(batch, row, contribution) ? contribution : null;
   }
 
-  static String formatJson(QueryResult result) {
+  public static String formatJson(QueryResult result) {
     ByteBuf buffer = Unpooled.buffer();
     result.writeJson(buffer);
     String json = buffer.toString(UTF_8);

@@ -1,5 +1,7 @@
 package io.snaproll.sql;
 
+import io.snaproll.query.QueryParser;
+import io.snaproll.query.QueryBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.access.Caller;
@@ -46,7 +48,8 @@ class PlannerTest {
     Statement statement = StatementParser.parse(Lexer.split("SELECT " + sql).getFirst());
     Plan plan = new Prepared(statement, CATALOG, List.of()).plan;
     Frame frame = new Frame(Caller.LOCAL, List.of(), 0);
-    long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);
-    assertThat(plan.pushdown().formatQuery(frame, endRow)).isEqualTo("v?" + expected);
+    QueryBuilder builder = new QueryParser(SCHEMA).startQuery("v", null);
+long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);
+    assertThat(plan.pushdown().buildQuery(builder, frame, endRow).text()).isEqualTo("v?" + expected);
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.query.coordinate;
 
+import io.snaproll.query.QueryResult;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.KeyPartition;
@@ -97,7 +98,7 @@ final class Export {
             .runLongScan(
                 partitionContext,
                 _ -> {
-                  spillFile.appendRun(answer.results().getFirst());
+                  spillFile.appendRun(answer.results().getFirst().getOrderedRows());
                   return spillFile;
                 })
             .whenCompleteAsync(
@@ -111,7 +112,7 @@ final class Export {
                             answer.snapshotId(),
                             answer.commitTimeMillis(),
                             answer.stalenessMillis(),
-                            List.of(spillFile.toResult())));
+                            List.of(QueryResult.ofSource(query, spillFile))));
                   } else {
                     readPartition(remainingPartitions.pop());
                   }

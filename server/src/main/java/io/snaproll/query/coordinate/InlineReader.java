@@ -24,15 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class InlineReader {
   private final Cluster cluster;
   private final ShardReplicator replicator;
-  private final ResultCache resultCache = new ResultCache();
+  private final TileReader tileReader;
 
-  InlineReader(Cluster cluster, ShardReplicator replicator) {
+  InlineReader(Cluster cluster, ShardReplicator replicator, long maxCacheBytes) {
+tileReader = new TileReader(maxCacheBytes);
     this.cluster = cluster;
     this.replicator = replicator;
   }
 
-  /** The answer to a single query may be transient; see {@link QueryResult}. */
-  @Nullable Answer tryRead(List<Query> queries, ReadOptions options) {
+  /** The answer may be transient; see {@link QueryResult}. */
+  @Nullable Answer tryRead(List<Query> queries, ReadOptions options, int maxRankingCount) {
     ServedShards served = replicator.getServed();
     // The cache key omits the format, and a cached result has only its JSON.
     if (options.csv()
@@ -51,7 +52,7 @@ final class InlineReader {
       List<QueryResult> results =
           served.isRecent(snapshotId)
                   && ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)
-              ? tryGetResults(queries, served.toShardSet(), snapshotId)
+              ? tileReader.tryRead(queries, served.toShardSet(), snapshotId, maxRankingCount)
               : null;
       return results == null
           ? null
@@ -61,34 +62,4 @@ final class InlineReader {
     }
   }
 
-  /** Executes no query unless all are cheap. */
-  private @Nullable List<QueryResult> tryGetResults(
-      List<Query> queries, ShardSet shards, long snapshotId) {
-    QueryResult[] results = new QueryResult[queries.size()];
-    @Nullable PointQuery[] plans = new PointQuery[results.length];
-    for (int i = 0; i < results.length; i++) {
-      QueryResult cached = resultCache.find(queries.get(i), snapshotId);
-      if (cached != null) {
-        results[i] = cached;
-      } else {
-        PointQuery plan = PointQuery.plan(queries.get(i), shards, snapshotId);
-        if (plan == null || !plan.isComplete()) {
-          return null;
-        }
-        plans[i] = plan;
-      }
-    }
-    for (int i = 0; i < results.length; i++) {
-      PointQuery plan = plans[i];
-      if (plan != null) {
-        QueryResult result = plan.execute();
-        if (results.length > 1) {
-          result.retainJson();
-        }
-        resultCache.offer(queries.get(i), snapshotId, result);
-        results[i] = result;
-      }
-    }
-    return Arrays.asList(results);
   }
-}

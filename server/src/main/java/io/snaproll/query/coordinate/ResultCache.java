@@ -1,63 +1,79 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryResult;
-import it.unimi.dsi.fastutil.HashCommon;
 import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import io.snaproll.query.QueryKey;
+import io.snaproll.query.QueryResult;
+import io.snaproll.query.RowTexts;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
 
 /**
- * The formatted results of popular cheap queries. A result is found only at its own snapshot, so no
- * answer is staler for it. The cache is direct-mapped, and admits a query the second time in a row
- * that it misses its slot at one snapshot, because a copy costs nearly as much as an execution.
- * Threads share it without synchronization: entries are immutable, and a lost update costs one
- * execution.
+ * The JSON of popular cheap queries at one snapshot, so no answer is staler for it: whole results,
+ * and the rows of fixed periods, which serve any range of times. A copy costs nearly as much as an
+ * execution, so a key is admitted only after several misses. It never evicts; once it is full it
+ * admits nothing. Thread-safe.
  */
 final class ResultCache {
-  private static final int SLOT_COUNT = 2_048;
-  private static final int MAX_ROW_COUNT = 512;
+  private static final int COUNTER_COUNT = 2_048;
+  private static final int COUNT_MASK = 15;
   private static final int MAX_JSON_BYTES = 48 * 1024;
-  private static final int MAX_KEY_LENGTH = 1_024;
 
-  private record Entry(long snapshotId, String key, QueryResult result) {}
+  /** One period of a query without its filter on the time. */
+  record PeriodKey(QueryKey series, long periodIndex) {}
 
-  private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
+  private final long snapshotId;
+  private final AtomicLong availableBytes;
+  private final Map<QueryKey, QueryResult> results = new ConcurrentHashMap<>(256);
+  private final Map<PeriodKey, RowTexts> periods = new ConcurrentHashMap<>(64);
 
-  /**
-   * For each slot, the tag of the query that missed it last, and then that of its entry, so that a
-   * miss loads no other cache line.
-   */
-  private final int[] tags = new int[2 * SLOT_COUNT];
+  /** A key's hash with its count in the low bits. A lost update only delays an admission. */
+  private final int[] missCounters;
 
-  @Nullable QueryResult find(Query query, long snapshotId) {
-    String key = query.cacheKey();
-    int slot = getSlot(key);
-    Entry entry = tags[2 * slot + 1] == computeTag(key, snapshotId) ? entries[slot] : null;
-    return entry != null && entry.snapshotId() == snapshotId && entry.key().equals(key)
-        ? entry.result()
-        : null;
+  ResultCache(long snapshotId, long maxBytes) {
+    this.snapshotId = snapshotId;
+    availableBytes = new AtomicLong(maxBytes);
+missCounters = new int[maxBytes > 0 ? COUNTER_COUNT : 1];
   }
 
-  /** Offers the result of a query that {@link #find} missed. */
-  void offer(Query query, long snapshotId, QueryResult result) {
-    String key = query.cacheKey();
-    int slot = getSlot(key);
-    int tag = computeTag(key, snapshotId);
-    if (tags[2 * slot] != tag) {
-      tags[2 * slot] = tag;
-    } else if (result.rowCount() <= MAX_ROW_COUNT
-        && result.estimateJsonBytes() <= MAX_JSON_BYTES
-        && key.length() <= MAX_KEY_LENGTH) {
+  long snapshotId() {
+    return snapshotId;
+  }
+
+  @Nullable QueryResult findResult(QueryKey key) {
+    return results.get(key);
+  }
+
+  @Nullable RowTexts findPeriod(PeriodKey key) {
+    return periods.get(key);
+  }
+
+  /**
+   * Counts a miss, and returns whether the cache has room and {@code key} has missed {@code
+   * minCount} times, which is at most 15, since another key took its counter.
+   */
+  boolean recordMiss(QueryKey key, int minCount) {
+    int index = key.hashCode() & (missCounters.length - 1);
+    int tag = key.hashCode() & ~COUNT_MASK;
+    int counter = missCounters[index];
+    int count = (counter & ~COUNT_MASK) == tag ? (counter & COUNT_MASK) + 1 : 1;
+    if (count <= COUNT_MASK) {
+      missCounters[index] = tag | count;
+    }
+    return count >= minCount && availableBytes.get() > 0;
+  }
+
+  void addResult(QueryKey key, QueryResult result) {
+    if (result.estimateJsonBytes() <= MAX_JSON_BYTES && availableBytes.addAndGet(-result.estimateSizeBytes()) >= 0) {
       result.retainJson();
-      entries[slot] = new Entry(snapshotId, key, result);
-      tags[2 * slot + 1] = tag;
+      results.put(key, result);
     }
   }
 
-  private static int computeTag(String key, long snapshotId) {
-    return key.hashCode() + (int) snapshotId;
-  }
-
-  private static int getSlot(String key) {
-    return HashCommon.mix(key.hashCode()) & (SLOT_COUNT - 1);
+  void addPeriod(PeriodKey key, RowTexts rows) {
+    if (availableBytes.addAndGet(-rows.estimateSizeBytes() - key.series.estimateSizeBytes()) >= 0) {
+      periods.put(key, rows);
+    }
   }
 }

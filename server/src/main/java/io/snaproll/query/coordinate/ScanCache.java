@@ -1,5 +1,7 @@
 package io.snaproll.query.coordinate;
 
+import io.snaproll.query.QueryKey;
+import java.util.concurrent.atomic.AtomicLong;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -25,15 +27,19 @@ final class ScanCache {
   private static final int MAX_ENTRY_COUNT = 4_096;
   private static final int MAX_RETAINED_ROW_COUNT = 2_000;
 
-  private record Key(String queryText, long snapshotId) {}
+  private record Key(QueryKey query, long snapshotId) {}
 
   private record Entry(long startMillis, long minSnapshot, CompletableFuture<Answer> answer) {}
 
   private final Cluster cluster;
   private final Map<Key, Entry> entriesByKey = new ConcurrentHashMap<>();
 
-  ScanCache(Cluster cluster) {
-    this.cluster = cluster;
+  private final long maxBytes;
+
+  /** What was admitted since the last sweep; an entry outlives at most one. */
+  private final AtomicLong admittedBytes = new AtomicLong();
+
+  ScanCache(Cluster cluster, long maxBytes) { this.cluster = cluster; this.maxBytes = maxBytes;
   }
 
   void start() {
@@ -42,7 +48,7 @@ final class ScanCache {
         .repeat(
             MAX_AGE_MILLIS,
             cluster.environment().createExecutor("scan-cache", 1),
-            () -> entriesByKey.values().removeIf(this::isExpired));
+            () -> { entriesByKey.values().removeIf(this::isExpired); admittedBytes.set(0); });
   }
 
   /**
@@ -127,14 +133,17 @@ final class ScanCache {
     var _ =
         answer.whenComplete(
             (completed, failure) -> {
-              if (failure != null || !isSmall(completed.results().getFirst())) {
+              if (failure != null || !tryAdmit(completed.results().getFirst())) {
                 entriesByKey.remove(key, entry);
               }
             });
     return answer;
   }
 
-  private static Answer retainJson(Answer answer) {
+  private boolean tryAdmit(QueryResult result) {
+return isSmall(result) && admittedBytes.addAndGet(result.estimateSizeBytes()) <= maxBytes / 2; }
+
+private static Answer retainJson(Answer answer) {
     answer.results().stream().filter(ScanCache::isSmall).forEach(QueryResult::retainJson);
     return answer;
   }

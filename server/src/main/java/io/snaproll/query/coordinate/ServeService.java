@@ -1,5 +1,6 @@
 package io.snaproll.query.coordinate;
 
+import io.snaproll.query.QueryBuilder;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The serve role: this node's rollup shards, and answers to any query. Thread-safe. */
 public final class ServeService {
+  private static final int MAX_INLINE_RANKING_COUNT = 2;
+  private static final int CACHE_HEAP_DIVISOR = 128;
+  private static final long MAX_CACHE_BYTES = 16 << 20;
+
   private final Cluster cluster;
   private final long checkpointIntervalMillis;
   private final ReadableViews views;
@@ -59,8 +64,10 @@ public final class ServeService {
             new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog, memory),
             diskReserve);
     checkpointer = new Checkpointer(cluster, catalog, replicator);
-    inlineReader = new InlineReader(cluster, replicator);
-    scanCache = new ScanCache(cluster);
+    long cacheBytes = Math.min(MAX_CACHE_BYTES, cluster.environment().heapBytes() / CACHE_HEAP_DIVISOR);
+    cluster.memory().openReservation(MemoryPool.CACHES, this).setSizeBytes(2 * cacheBytes);
+    inlineReader = new InlineReader(cluster, replicator, cacheBytes);
+    scanCache = new ScanCache(cluster, cacheBytes);
     ScanPool scanPool = new ScanPool(cluster.environment());
     ArchivedShards archivedShards =
         new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
@@ -80,11 +87,17 @@ public final class ServeService {
 
   /**
    * Parses a view's name followed by a URL query string, into a query that reads only what {@code
-   * caller} may. Every protocol gets its queries here.
+   * caller} may. 
    */
   public Query parse(Caller caller, String queryText) {
     caller.checkPermission(Permission.QUERY);
     return views.getParser().parse(queryText, caller.filter());
+  }
+
+  /** Starts a query of typed parts, which reads only what {@code caller} may. */
+  public QueryBuilder startQuery(Caller caller, String viewName) {
+    caller.checkPermission(Permission.QUERY);
+    return views.getParser().startQuery(viewName, caller.filter());
   }
 
   /**
@@ -96,11 +109,7 @@ public final class ServeService {
   public CompletableFuture<Answer> read(
       List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
     Answer inline = tryReadInline(queries, options);
-    if (inline != null) {
-      inline.results().forEach(QueryResult::retainJson);
-      return CompletableFuture.completedFuture(inline);
-    }
-    return readOrExport(queries, options, executor, context);
+    return inline != null ? retain(inline) : readOrExport(queries, options, executor, context);
   }
 
   /**
@@ -145,7 +154,8 @@ public final class ServeService {
   }
 
   private @Nullable Answer tryReadInline(List<Query> queries, ReadOptions options) {
-    Answer answer = inlineReader.tryRead(queries, options);
+    // A ranking by itself first tries the scan cache, which a page at one snapshot cannot use.
+    Answer answer = inlineReader.tryRead(queries, options, queries.size() > 1 ? MAX_INLINE_RANKING_COUNT : 0);
     return answer != null && views.canRead(queries, answer.snapshotId()) ? answer : null;
   }
 
@@ -167,13 +177,23 @@ public final class ServeService {
                 .start();
     CompletableFuture<Answer> read =
         queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())
-            ? scanCache.read(queries.getFirst(), options, executor, reader)
+            ? scanCache.read(queries.getFirst(), options, executor, () -> rankOrRead(queries, options, reader))
             : reader.get();
-    return read.thenApply(
+return read.thenApply(
         answer -> {
           views.checkReadable(queries, answer.snapshotId());
           return answer;
         });
+  }
+
+  private CompletableFuture<Answer> rankOrRead(List<Query> queries, ReadOptions options, Supplier<CompletableFuture<Answer>> reader) {
+    Answer ranking = inlineReader.tryRead(queries, options, 1);
+    return ranking != null ? retain(ranking) : reader.get();
+  }
+
+  private static CompletableFuture<Answer> retain(Answer inline) {
+    inline.results().forEach(QueryResult::retainJson);
+    return CompletableFuture.completedFuture(inline);
   }
 
   /** Returns the newest snapshot at which every shard can be read, or -1. */

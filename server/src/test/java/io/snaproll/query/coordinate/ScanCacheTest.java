@@ -38,7 +38,7 @@ class ScanCacheTest {
     Member self = new Member("node", 1, "local", 0, List.of(Member.Role.SERVE));
     cluster = new Cluster(environment, new LocalTransport.Network().connect(self), lake, self);
     parser = new QueryParser(lake.schema());
-    cache = new ScanCache(cluster);
+    cache = new ScanCache(cluster, 1 << 20);
     for (int i = 0; i < 3; i++) {
       appendEntry(0);
     }

@@ -1,0 +1,16 @@
+package io.snaproll.query;
+
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+
+/** The grouping and the order that a caller asks for. Immutable. */
+public sealed interface ShapeSpec {
+  /** The values of the two parameters; a null {@code groupBy} means every dimension. */
+  record Text(@Nullable String groupBy, String orderBy) implements ShapeSpec {}
+
+  /** Each list has distinct columns, which are numbered through the dimensions and then the measures. */
+  record Columns(List<Integer> groupBy, List<Order> orderBy) implements ShapeSpec {}
+
+  /** A measure or a column of the grouping; NULL is last in either direction. */
+  record Order(int columnIndex, boolean descending) {}
+}
