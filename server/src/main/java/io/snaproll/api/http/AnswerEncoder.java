@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class AnswerEncoder {
   private static final long MAX_BUFFERED_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 56 * 1024;
+private static final int MAX_ENVELOPE_BYTES = 160;
+private static final String RESULT_SEPARATOR = "},{";
 
   /** The text that precedes the rows of a JSON answer. */
   private record Envelope(
@@ -63,12 +65,13 @@ final class AnswerEncoder {
   }
 
   /** Returns whether the JSON of {@code answer} is too large for one buffer. */
-  static boolean needsStream(Answer answer) {
-    long byteCount = 0;
+  static boolean needsStream(Answer answer) { return estimateBodyBytes(answer) > MAX_BUFFERED_BYTES; }
+
+private static long estimateBodyBytes(Answer answer) { long byteCount = MAX_ENVELOPE_BYTES;
     for (int i = 0; i < answer.results().size(); i++) {
-      byteCount += answer.results().get(i).estimateJsonBytes();
+      byteCount += answer.results().get(i).estimateJsonBytes() + RESULT_SEPARATOR.length();
     }
-    return byteCount > MAX_BUFFERED_BYTES;
+    return byteCount;
   }
 
   static ApiResponse streamSingle(Answer answer, WorkLimits limits) {
@@ -79,14 +82,14 @@ final class AnswerEncoder {
 
   static ApiResponse encodeSingle(Answer answer, ByteBufAllocator allocator) {
     Envelope envelope = getEnvelope(answer);
-    ByteBuf body = ResponseSender.allocateBody(allocator).writeBytes(envelope.jsonPrefix());
+    ByteBuf body = ResponseSender.allocateBody(allocator, (int) estimateBodyBytes(answer)).writeBytes(envelope.jsonPrefix());
     answer.results().getFirst().writeJson(body);
     return new ApiResponse(
         HttpResponseStatus.OK, envelope.headerLines(), body.writeByte('}'), null);
   }
 
   static ApiResponse encodePage(Answer answer, ByteBufAllocator allocator) {
-    ByteBuf body = ResponseSender.allocateBody(allocator);
+    ByteBuf body = ResponseSender.allocateBody(allocator, (int) estimateBodyBytes(answer));
     createPageStream(answer).writeUntil(body, Integer.MAX_VALUE);
     return new ApiResponse(HttpResponseStatus.OK, getEnvelope(answer).headerLines(), body, null);
   }
@@ -156,7 +159,7 @@ final class AnswerEncoder {
         rowIndex = result.writeJson(target, rowIndex, byteCount);
         if (rowIndex == result.rowCount()) {
           rowIndex = 0;
-          target.writeCharSequence(++resultIndex < results.size() ? "},{" : suffix, ISO_8859_1);
+          target.writeCharSequence(++resultIndex < results.size() ? RESULT_SEPARATOR : suffix, ISO_8859_1);
         }
       } while (resultIndex < results.size() && target.readableBytes() < byteCount);
       return resultIndex < results.size();

@@ -1,5 +1,6 @@
 package io.snaproll.api.http;
 
+import tools.jackson.databind.ObjectReader;
 import com.google.common.collect.Iterators;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpRequest;
@@ -35,8 +36,10 @@ record ApiRequest(
     ByteBufAllocator allocator,
     Supplier<RequestContext> context) {
 
-  /**
-   * Reads the body once. Each chunk is dropped, and released from {@code limits}, as it is read.
+  private static final ObjectReader BODY_READER = Json.MAPPER.readerFor(JsonNode.class).with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+
+/**
+ * Reads the body once. Each chunk is dropped, and released from {@code limits}, as it is read.
    */
   InputStream openBody(WorkLimits limits) {
     Iterator<InputStream> chunks =
@@ -56,10 +59,7 @@ record ApiRequest(
     JsonNode body;
     try {
       body =
-          Json.MAPPER
-              .reader()
-              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readTree(openBody(WorkLimits.NONE));
+          bodyChunks.size() == 1 ? BODY_READER.readTree(bodyChunks.getFirst()) : BODY_READER.readTree(openBody(WorkLimits.NONE));
     } catch (JacksonException e) {
       throw RequestException.invalid("the body is not valid JSON: " + e.getOriginalMessage());
     }

@@ -115,9 +115,9 @@ final class QueryEndpoints {
   }
 
   private static List<String> readQueryTexts(JsonNode queries) {
-    if (!queries.isArray()
-        || queries.isEmpty()
-        || !queries.valueStream().allMatch(JsonNode::isString)) {
+    List<String> texts = new ArrayList<>();
+for (JsonNode query : queries) { if (query.isString()) { texts.add(query.stringValue()); } }
+if (!queries.isArray() || queries.isEmpty() || texts.size() < queries.size()) {
       throw RequestException.invalid("queries must be a non-empty array of strings");
     }
     if (queries.size() > MAX_PAGE_QUERY_COUNT) {
@@ -126,7 +126,7 @@ final class QueryEndpoints {
           "queries has %d elements; the limit is %d"
               .formatted(queries.size(), MAX_PAGE_QUERY_COUNT));
     }
-    return queries.valueStream().map(JsonNode::stringValue).toList();
+    return texts;
   }
 
   private static long getPageMinSnapshot(ReadOptions options) {
