@@ -1,10 +1,9 @@
 package io.snaproll.query;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the JSON of the results of one answer, until they are copied to its response. Each thread
@@ -61,7 +60,8 @@ public final class AnswerBuffer {
 
   /** Takes over {@code rows}, and formats them unless the query keeps them or they are large. */
   public QueryResult addResult(Query query, OrderedRows rows) {
-    if (query.keepsRows() || QueryResult.estimateJsonBytes(query, rows) > QueryResult.MAX_RETAINED_JSON_BYTES) {
+    if (query.keepsRows()
+        || QueryResult.estimateJsonBytes(query, rows) > QueryResult.MAX_RETAINED_JSON_BYTES) {
       return QueryResult.ofRows(query, rows);
     }
     int start = startResult(query);
@@ -70,7 +70,9 @@ public final class AnswerBuffer {
     return finishResult(query, start, rows.order().length);
   }
 
-  /** Copies the rows in the query's one time range from {@code parts}, which ascend and cover it. */
+  /**
+   * Copies the rows in the query's one time range from {@code parts}, which ascend and cover it.
+   */
   public QueryResult addResult(Query query, RowTexts[] parts) {
     int start = startResult(query);
     int rowCount = 0;
@@ -94,7 +96,8 @@ public final class AnswerBuffer {
       times[i] = rows.rows().getTime(rows.order()[i]);
     }
     spareRows = rows.rows();
-    return new RowTexts(Arrays.copyOfRange(writer.buffer(), start, writer.bufferedByteCount()), endOffsets, times);
+    return new RowTexts(
+        Arrays.copyOfRange(writer.buffer(), start, writer.bufferedByteCount()), endOffsets, times);
   }
 
   private int startResult(Query query) {
@@ -105,6 +108,7 @@ public final class AnswerBuffer {
 
   private QueryResult finishResult(Query query, int start, int rowCount) {
     writer.endRows();
-    return QueryResult.ofJson(query, new Range(this, answerCount, start, writer.bufferedByteCount()), rowCount);
+    return QueryResult.ofJson(
+        query, new Range(this, answerCount, start, writer.bufferedByteCount()), rowCount);
   }
 }

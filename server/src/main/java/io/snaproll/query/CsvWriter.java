@@ -1,9 +1,9 @@
 package io.snaproll.query;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,7 @@ public final class CsvWriter extends RowFormatter {
     super(false);
     this.query = query;
     this.rows = rows;
-    
+
     this.source = source;
     ResultColumn[] columns = query.shape().layout().columns();
     for (int i = 0; i < columns.length; i++) {
@@ -52,9 +52,10 @@ public final class CsvWriter extends RowFormatter {
         && bufferedByteCount() < CHUNK_BYTE_COUNT
         && batchCount < MAX_CHUNK_BATCH_COUNT) {
       if (nextOrderIndex < rows.order().length) {
- int endIndex = appendRows(query.shape().layout(), rows, nextOrderIndex, CHUNK_BYTE_COUNT, null);
- writtenRowCount += endIndex - nextOrderIndex;
- nextOrderIndex = endIndex;
+        int endIndex =
+            appendRows(query.shape().layout(), rows, nextOrderIndex, CHUNK_BYTE_COUNT, null);
+        writtenRowCount += endIndex - nextOrderIndex;
+        nextOrderIndex = endIndex;
       } else {
         startBatch();
         batchCount++;
@@ -65,7 +66,8 @@ public final class CsvWriter extends RowFormatter {
   }
 
   private boolean hasMoreRows() {
-    return writtenRowCount < query.limit() && (nextOrderIndex < rows.order().length || source != null);
+    return writtenRowCount < query.limit()
+        && (nextOrderIndex < rows.order().length || source != null);
   }
 
   private void startBatch() {
@@ -75,7 +77,8 @@ public final class CsvWriter extends RowFormatter {
       return;
     }
     int rowCount = (int) Math.min(batch.order().length, query.limit() - writtenRowCount);
-rows = new OrderedRows(batch.rows(), IntArrays.trim(batch.order(), rowCount)); nextOrderIndex = 0;
+    rows = new OrderedRows(batch.rows(), IntArrays.trim(batch.order(), rowCount));
+    nextOrderIndex = 0;
   }
 
   @Override

@@ -35,7 +35,11 @@ final class FilterBuilder {
   void addCondition(FilterOperator operator, char[] text, int start, int end) {
     switch (operator) {
       case EQUAL -> addValues(text, start, end);
-      case IS_NULL -> addCondition(operator, DimensionValue.ofNumber(ValueText.parse(ColumnType.BOOLEAN, text, start, end - start)));
+      case IS_NULL ->
+          addCondition(
+              operator,
+              DimensionValue.ofNumber(
+                  ValueText.parse(ColumnType.BOOLEAN, text, start, end - start)));
       default -> addCondition(operator, parseValue(text, start, end));
     }
   }
@@ -43,7 +47,8 @@ final class FilterBuilder {
   void addCondition(FilterOperator operator, DimensionValue operand) {
     switch (operator) {
       case EQUAL -> addValue(operand);
-      case AT_LEAST, ABOVE -> lower = narrow(lower, operand, operator == FilterOperator.AT_LEAST, 1);
+      case AT_LEAST, ABOVE ->
+          lower = narrow(lower, operand, operator == FilterOperator.AT_LEAST, 1);
       case AT_MOST, BELOW -> upper = narrow(upper, operand, operator == FilterOperator.AT_MOST, -1);
       case IS_NULL -> {
         if (operand.number() != 0) {

@@ -5,14 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.FastThreadLocal;
-import io.snaproll.change.DimensionValue;
-import java.util.List;
 import tools.jackson.core.io.JsonStringEncoder;
 
 /** Writes the {@code columns} and {@code rows} members of JSON answers. */
 final class JsonWriter extends RowFormatter {
-private static final int FLUSH_BYTE_COUNT = 7 * 1024;
-private static final byte[] NULL = "null".getBytes(US_ASCII);
+  private static final int FLUSH_BYTE_COUNT = 7 * 1024;
+  private static final byte[] NULL = "null".getBytes(US_ASCII);
 
   private static final FastThreadLocal<JsonWriter> WRITERS =
       new FastThreadLocal<>() {
@@ -27,7 +25,8 @@ private static final byte[] NULL = "null".getBytes(US_ASCII);
   }
 
   /** Implements {@link QueryResult#writeJson(ByteBuf, int, int)}. */
-  static int write(ResultShape shape, OrderedRows rows, int startIndex, ByteBuf target, int byteCount) {
+  static int write(
+      ResultShape shape, OrderedRows rows, int startIndex, ByteBuf target, int byteCount) {
     JsonWriter writer = WRITERS.get();
     writer.reset();
     if (startIndex == 0) {
@@ -45,7 +44,7 @@ private static final byte[] NULL = "null".getBytes(US_ASCII);
     return index;
   }
 
-@Override
+  @Override
   void appendNull() {
     appendBytes(NULL);
   }

@@ -1,12 +1,12 @@
 package io.snaproll.query;
 
-import java.util.stream.IntStream;
-import io.snaproll.runtime.WorkLimits;
+import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
-import io.snaproll.change.DimensionValue;
+import io.snaproll.runtime.WorkLimits;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Some rows, and the indexes of those that are in a result, in its order. */
 public record OrderedRows(Rows rows, int[] order) {
@@ -23,7 +23,7 @@ public record OrderedRows(Rows rows, int[] order) {
    * @throws RequestException if the format is JSON and the result has too many rows for it
    */
   public static OrderedRows merge(Query query, List<PartialResult> partials, WorkLimits limits) {
-Rows rows =
+    Rows rows =
         partials.size() == 1
             ? partials.getFirst().readRows(limits)
             : combine(query, partials, limits);
@@ -33,9 +33,10 @@ Rows rows =
           "the result has more than %d rows; use format=csv, a limit or a narrower filter"
               .formatted(MAX_JSON_ROW_COUNT));
     }
-    return new OrderedRows(rows, query.order().sort(rows, query.limit(), limits)); }
+    return new OrderedRows(rows, query.order().sort(rows, query.limit(), limits));
+  }
 
-static boolean exceedsJsonLimit(Query query, int rowCount) {
+  static boolean exceedsJsonLimit(Query query, int rowCount) {
     return !query.options().csv() && Math.min(rowCount, query.limit()) > MAX_JSON_ROW_COUNT;
   }
 

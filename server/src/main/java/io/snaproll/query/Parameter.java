@@ -15,16 +15,24 @@ record Parameter(
     String name, Kind kind, @Nullable ResultColumn dimension, FilterOperator operator) {
   /** Each kind but {@link #FILTER} is one parameter, whose name is the kind's in lower case. */
   enum Kind {
-    GROUP_BY, ORDER_BY, LIMIT, MIN_SNAPSHOT, SNAPSHOT, TAG, MAX_STALENESS_MS, FORMAT, FILTER }
+    GROUP_BY,
+    ORDER_BY,
+    LIMIT,
+    MIN_SNAPSHOT,
+    SNAPSHOT,
+    TAG,
+    MAX_STALENESS_MS,
+    FORMAT,
+    FILTER
+  }
 
-/** Returns the parameters by the length of their name; of two equal names the first counts. */
+  /** Returns the parameters by the length of their name; of two equal names the first counts. */
   static Parameter[][] listByNameLength(List<ResultColumn> dimensions) {
     List<Parameter> parameters = new ArrayList<>();
     for (Kind kind : Kind.values()) {
       if (kind != Kind.FILTER) {
         parameters.add(
-            new Parameter(
-                Ascii.toLowerCase(kind.name()), kind, null, FilterOperator.EQUAL));
+            new Parameter(Ascii.toLowerCase(kind.name()), kind, null, FilterOperator.EQUAL));
       }
     }
     for (FilterOperator operator : FilterOperator.values()) {

@@ -99,8 +99,13 @@ public final class PointQuery {
    * @throws SnapshotUnavailableException if the snapshot has been released meanwhile
    */
   public OrderedRows execute(@Nullable Rows recycled) {
-    OrderedRows result = tryReadInOrder(recycled == null ? new Rows(query, WorkLimits.NONE) : recycled.recycle(query));
-    return result != null ? result : OrderedRows.merge(query, List.of(shards.execute(query, snapshotId, WorkLimits.NONE)), WorkLimits.NONE);
+    OrderedRows result =
+        tryReadInOrder(
+            recycled == null ? new Rows(query, WorkLimits.NONE) : recycled.recycle(query));
+    return result != null
+        ? result
+        : OrderedRows.merge(
+            query, List.of(shards.execute(query, snapshotId, WorkLimits.NONE)), WorkLimits.NONE);
   }
 
   /** Returns null unless the order of the rows follows from that of the series and blocks. */
@@ -113,7 +118,7 @@ public final class PointQuery {
     return order == null ? null : new OrderedRows(rows, order);
   }
 
-/** Stores the shard of each value that has one in {@code sources}, and returns those values. */
+  /** Stores the shard of each value that has one in {@code sources}, and returns those values. */
   private static DimensionValue[] findSources(
       DimensionValue[] values, @Nullable Shard[] shardsById, Shard[] sources) {
     DimensionValue[] found = new DimensionValue[values.length];

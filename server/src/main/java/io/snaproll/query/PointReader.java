@@ -1,20 +1,18 @@
 package io.snaproll.query;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.CellConsumer;
 import io.snaproll.rollup.CellScanner;
 import io.snaproll.rollup.SeriesSelection;
-import io.snaproll.runtime.WorkLimits;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the cells of a few series in the order of the result, without sorting rows. It
- * orders the series by their keys and their blocks by time, and interleaves the blocks that cover
- * the same times. One thread owns it, for one query.
+ * Reads the cells of a few series in the order of the result, without sorting rows. It orders the
+ * series by their keys and their blocks by time, and interleaves the blocks that cover the same
+ * times. One thread owns it, for one query.
  */
 final class PointReader implements CellConsumer {
   /** The cells of one series in one page, whose rows start at {@code nextRow}. */
@@ -42,7 +40,7 @@ final class PointReader implements CellConsumer {
   private final DimensionValue[] keyValues;
   private final Rows rows;
 
-/** The positions of the series, in the order of their keys. */
+  /** The positions of the series, in the order of their keys. */
   private final int[] order;
 
   /** By position, the first index in {@code order} of a series with the same key. */
@@ -55,7 +53,7 @@ final class PointReader implements CellConsumer {
   private Block[] blocks = {};
 
   private int blockCount;
-  
+
   /** {@code rows} are empty, and have the key of each series. */
   PointReader(Query query, Rows rows) {
     this.query = query;
@@ -82,7 +80,8 @@ final class PointReader implements CellConsumer {
     for (int rank = 0; !byTime && rank < order.length; rank++) {
       rows.addRow(order[rank], 0);
     }
-    CellScanner.scan(selections, byTime, getBuffer(CellScanner.computeBufferLength(width, byTime)), this);
+    CellScanner.scan(
+        selections, byTime, getBuffer(CellScanner.computeBufferLength(width, byTime)), this);
     if (!byTime) {
       return orderTotals();
     }
@@ -108,13 +107,15 @@ final class PointReader implements CellConsumer {
     return buffer;
   }
 
-/** Returns whether all keys are distinct. */
+  /** Returns whether all keys are distinct. */
   private boolean rankSeries() {
     RowOrder rowOrder = query.order();
     for (int position = 1; position < order.length; position++) {
       int low = 0;
       int high = position;
-      for (int middle = Math.max(position / 2, position - NEAR_SERIES_COUNT); low < high; middle = (low + high) >>> 1) {
+      for (int middle = Math.max(position / 2, position - NEAR_SERIES_COUNT);
+          low < high;
+          middle = (low + high) >>> 1) {
         if (rowOrder.compareKeys(keyValues, order[middle], position) <= 0) {
           low = middle + 1;
         } else {
@@ -188,7 +189,8 @@ final class PointReader implements CellConsumer {
     for (int from = 0, to = 0, count = 0; from < blockCount; from = to) {
       Block first = blocks[from];
       int slotMask = 0;
-      while (to < blockCount && blocks[to].startTime == first.startTime
+      while (to < blockCount
+          && blocks[to].startTime == first.startTime
           && leadingRanks[blocks[to].position] == leadingRanks[first.position]) {
         slotMask |= blocks[to++].slotMask;
       }
@@ -197,7 +199,10 @@ final class PointReader implements CellConsumer {
     return rowIndexes;
   }
 
-  /** Appends the rows of some blocks to the {@code start} in {@code rowIndexes}, and returns the end. */
+  /**
+   * Appends the rows of some blocks to the {@code start} in {@code rowIndexes}, and returns the
+   * end.
+   */
   private int interleaveBlocks(int from, int to, int slotMask, int[] rowIndexes, int start) {
     int end = start;
     for (int slots = slotMask; slots != 0; slots &= slots - 1) {

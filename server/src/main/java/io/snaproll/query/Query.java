@@ -8,7 +8,9 @@ import io.snaproll.schema.View;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A validated query and the plan that follows from it, for HTTP, SQL and remote reads. Immutable. */
+/**
+ * A validated query and the plan that follows from it, for HTTP, SQL and remote reads. Immutable.
+ */
 public final class Query {
   private final View view;
   private final @Nullable DimensionFilter[] filters;
@@ -21,7 +23,13 @@ public final class Query {
   private final KeyPartition partition;
   private final boolean requiresGrant;
 
-  Query(View view, @Nullable DimensionFilter[] filters, ResultShape shape, long limit, ReadOptions options, boolean requiresGrant) {
+  Query(
+      View view,
+      @Nullable DimensionFilter[] filters,
+      ResultShape shape,
+      long limit,
+      ReadOptions options,
+      boolean requiresGrant) {
     this.view = view;
     this.shape = shape;
     this.filters = filters;
@@ -73,7 +81,7 @@ public final class Query {
   }
 
   /** Equal keys give equal rows at one snapshot. */
- public QueryKey cacheKey() {
+  public QueryKey cacheKey() {
     return cacheKey;
   }
 
@@ -87,11 +95,16 @@ public final class Query {
     return new Query(this, partition, new QueryKey(shape, filters, limit, true));
   }
 
-  public boolean keepsRows() { return cacheKey.keepsRows(); }
+  public boolean keepsRows() {
+    return cacheKey.keepsRows();
+  }
 
   /** Returns whether the rows are those of the parts of its one time range, one after another. */
   public boolean isDivisibleByTime() {
-    return byTime && limit == Long.MAX_VALUE && timeRanges.size() == 1 && order().startsWithAscendingTime();
+    return byTime
+        && limit == Long.MAX_VALUE
+        && timeRanges.size() == 1
+        && order().startsWithAscendingTime();
   }
 
   /** Returns the {@link #cacheKey} that the query would have without its filter on the time. */
@@ -101,9 +114,10 @@ public final class Query {
 
   /** Returns this query for a closed interval of times, instead of its own. */
   public Query withTimeRange(long firstTime, long lastTime) {
-    DimensionFilter range = new DimensionFilter.Range(
-        new DimensionFilter.Bound(DimensionValue.ofNumber(firstTime), true),
-        new DimensionFilter.Bound(DimensionValue.ofNumber(lastTime), true));
+    DimensionFilter range =
+        new DimensionFilter.Range(
+            new DimensionFilter.Bound(DimensionValue.ofNumber(firstTime), true),
+            new DimensionFilter.Bound(DimensionValue.ofNumber(lastTime), true));
     return new Query(view, replaceTimeFilter(range), shape, limit, options, requiresGrant);
   }
 

@@ -1,12 +1,12 @@
 package io.snaproll.query;
 
-import io.snaproll.schema.View;
-import io.snaproll.change.DimensionValue;
 import io.snaproll.access.RowFilter;
+import io.snaproll.change.DimensionValue;
 import io.snaproll.common.RequestException;
 import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
+import io.snaproll.schema.View;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,13 +14,16 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Assembles a {@link Query} from typed parts or from decoded parameters, and limits it to the rows that its caller may read. */
+/**
+ * Assembles a {@link Query} from typed parts or from decoded parameters, and limits it to the rows
+ * that its caller may read.
+ */
 public final class QueryBuilder {
 
   private final ViewColumns columns;
   private final @Nullable FilterBuilder[] filterBuilders;
   private final @Nullable RowFilter rowFilter;
-private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.class);
+  private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.class);
   private @Nullable String groupBy;
   private String orderBy = "";
   private long limit = Long.MAX_VALUE;
@@ -29,17 +32,18 @@ private final Set<Parameter.Kind> seenKinds = EnumSet.noneOf(Parameter.Kind.clas
   private Optional<String> tag = Optional.empty();
   private OptionalLong maxStalenessMillis = OptionalLong.empty();
   private boolean csv;
-  
 
   QueryBuilder(ViewColumns columns, @Nullable RowFilter rowFilter) {
-this.rowFilter = rowFilter;
+    this.rowFilter = rowFilter;
     this.columns = columns;
     filterBuilders = new FilterBuilder[columns.dimensions().size()];
   }
 
-  ViewColumns columns() { return columns; }
+  ViewColumns columns() {
+    return columns;
+  }
 
-public View view() {
+  public View view() {
     return columns.view();
   }
 
@@ -54,7 +58,7 @@ public View view() {
       throw createError(name, value, describeUnknownParameter(name));
     }
     addParameter(parameter, value.toCharArray(), 0, value.length());
-    }
+  }
 
   /** Adds a parameter whose value is a part of {@code text}. */
   void addParameter(Parameter parameter, char[] text, int start, int end) {
@@ -82,8 +86,10 @@ public View view() {
     }
   }
 
-  /** Limits the query to the groups that {@code filter} admits, after all its conditions were added. */
-private void restrict(RowFilter filter) {
+  /**
+   * Limits the query to the groups that {@code filter} admits, after all its conditions were added.
+   */
+  private void restrict(RowFilter filter) {
     ResultColumn dimension = columns.findDimension(filter.column());
     if (dimension == null) {
       throw RequestException.forbidden(
@@ -99,11 +105,11 @@ private void restrict(RowFilter filter) {
           "the token's filter %s is invalid: %s".formatted(filter, e.getMessage()));
     }
     if (!getFilterBuilder(dimension).tryRestrictTo(admitted)) {
-throw RequestException.forbidden(
+      throw RequestException.forbidden(
           "the query names a value of %s outside the token's filter %s"
               .formatted(filter.column(), filter));
     }
-    }
+  }
 
   /** Builds the query of the added parameters. */
   Query build() {
@@ -133,8 +139,7 @@ throw RequestException.forbidden(
     }
     ReadOptions options = new ReadOptions(minSnapshot, snapshot, tag, maxStalenessMillis, csv);
     ResultShape shape = columns.getShape(shapeSpec);
-    Query query =
-        new Query(columns.view(), filters, shape, rowLimit, options, rowFilter != null);
+    Query query = new Query(columns.view(), filters, shape, rowLimit, options, rowFilter != null);
     int unitIndex = columns.view().unitDimensionIndex();
     if (unitIndex >= 0 && !query.isConstantInRow(unitIndex)) {
       String unit = columns.dimensions().get(unitIndex).name();

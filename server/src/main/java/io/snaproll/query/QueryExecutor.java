@@ -1,6 +1,5 @@
 package io.snaproll.query;
 
-import org.jspecify.annotations.Nullable;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.LeaderSelector;
 import io.snaproll.rollup.SeriesFilter;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one query on local shards, in the calling thread and without blocking. */
 final class QueryExecutor {
@@ -41,8 +41,8 @@ final class QueryExecutor {
   /** The row that a later row must precede to be within the limit, or -1. */
   private int cutoffRow = -1;
 
-/** The series that a ranking may still examine; negative once it has given up. */
-private long remainingSeriesCount = Long.MAX_VALUE;
+  /** The series that a ranking may still examine; negative once it has given up. */
+  private long remainingSeriesCount = Long.MAX_VALUE;
 
   QueryExecutor(Query query, SeriesFilter filter, Rows rows, WorkLimits limits) {
     this.limits = limits;
@@ -87,13 +87,19 @@ private long remainingSeriesCount = Long.MAX_VALUE;
   /** Returns whether {@link #tryRankCheaply} can succeed for {@code query}, given suitable data. */
   static boolean mayRankCheaply(Query query) {
     RowOrder.Key measure = query.order().findLeadingMeasure();
-    return measure != null && measure.descending() && query.limit() <= MAX_CHEAP_RANKING_LIMIT
-        && !query.isByTime() && query.timeRanges().size() == 1
+    return measure != null
+        && measure.descending()
+        && query.limit() <= MAX_CHEAP_RANKING_LIMIT
+        && !query.isByTime()
+        && query.timeRanges().size() <= 1
         && query.filters()[query.view().shardDimensionIndex()] == null
-        && query.hasShardLocalRows() && query.hasSeriesLocalRows();
+        && query.hasShardLocalRows()
+        && query.hasSeriesLocalRows();
   }
 
-  /** Returns null instead of taking much more than a millisecond. The query {@link #mayRankCheaply}. */
+  /**
+   * Returns null instead of taking much more than a millisecond. The query {@link #mayRankCheaply}.
+   */
   static @Nullable PartialResult tryRankCheaply(Query query, List<Shard> shards, long snapshotId) {
     SeriesFilter filter = query.createSeriesFilter();
     TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
@@ -102,7 +108,8 @@ private long remainingSeriesCount = Long.MAX_VALUE;
         return null;
       }
     }
-    QueryExecutor executor = new QueryExecutor(query, filter, new Rows(query, WorkLimits.NONE), WorkLimits.NONE);
+    QueryExecutor executor =
+        new QueryExecutor(query, filter, new Rows(query, WorkLimits.NONE), WorkLimits.NONE);
     executor.remainingSeriesCount = MAX_CHEAP_RANKING_SERIES_COUNT;
     executor.readShards(readers);
     return executor.remainingSeriesCount < 0 ? null : new PartialResult(executor.rows);
@@ -180,7 +187,9 @@ private long remainingSeriesCount = Long.MAX_VALUE;
       TableReader reader = readers[order[rank]];
       long threshold = getThreshold(measure);
       leadersByRank.add(selector.findLeaders(reader, threshold));
-if (!tryExamineSeries(leadersByRank.getLast().series().length)) { return; }
+      if (!tryExamineSeries(leadersByRank.getLast().series().length)) {
+        return;
+      }
       addCompleteRows(
           reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
     }

@@ -1,12 +1,11 @@
 package io.snaproll.query;
 
-import java.util.Objects;
 import io.snaproll.change.DimensionValue;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.HashCommon;
 import io.snaproll.rollup.DimensionFilter;
-import java.util.List;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What decides the result of a query at one snapshot, whichever protocol and text it came from. A
@@ -57,8 +56,11 @@ public final class QueryKey {
   @Override
   @SuppressWarnings("ReferenceEquality")
   public boolean equals(Object object) {
-    if (!(object instanceof QueryKey other) || hash != other.hash || shape != other.shape
-        || limit != other.limit || keepsRows != other.keepsRows) {
+    if (!(object instanceof QueryKey other)
+        || hash != other.hash
+        || shape != other.shape
+        || limit != other.limit
+        || keepsRows != other.keepsRows) {
       return false;
     }
     for (int i = 0; i < filters.length; i++) {
@@ -75,7 +77,8 @@ public final class QueryKey {
   }
 
   private static boolean areEqual(@Nullable DimensionFilter left, @Nullable DimensionFilter right) {
-    return left instanceof DimensionFilter.ValueList leftList && right instanceof DimensionFilter.ValueList rightList
+    return (left instanceof DimensionFilter.ValueList leftList
+            && right instanceof DimensionFilter.ValueList rightList)
         ? Arrays.equals(leftList.values(), rightList.values())
         : Objects.equals(left, right);
   }

@@ -1,14 +1,11 @@
 package io.snaproll.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.access.RowFilter;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
-import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +37,8 @@ public final class QueryParser {
   }
 
   /**
-   * Parses a query that reads only the groups that {@code filter} admits. The filter becomes an ordinary condition of the query, so neither a cache nor another node needs to know the caller.
+   * Parses a query that reads only the groups that {@code filter} admits. The filter becomes an
+   * ordinary condition of the query, so neither a cache nor another node needs to know the caller.
    *
    * @param filter that of a seller, or null for a caller that reads every view
    * @throws RequestException FORBIDDEN if the view lacks the filter's column or the query names
@@ -56,11 +54,14 @@ public final class QueryParser {
       if (end > start) {
         int nameEnd = findDelimiter(text, '=', start, end);
         int valueStart = Math.min(nameEnd + 1, end);
-        Parameter parameter = encoded ? null : builder.columns().findParameter(text, start, nameEnd);
+        Parameter parameter =
+            encoded ? null : builder.columns().findParameter(text, start, nameEnd);
         if (parameter != null) {
           builder.addParameter(parameter, characters, valueStart, end);
         } else {
-          builder.addParameter(decode(text.substring(start, nameEnd), encoded), decode(text.substring(valueStart, end), encoded));
+          builder.addParameter(
+              decode(text.substring(start, nameEnd), encoded),
+              decode(text.substring(valueStart, end), encoded));
         }
       }
     }
@@ -74,12 +75,14 @@ public final class QueryParser {
       throw createMissingGrantError(viewName, schema);
     }
     if (columns == null) {
-      throw new RequestException(ErrorCode.NOT_FOUND, "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
     }
     return new QueryBuilder(columns, filter);
   }
 
-/** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
+  /** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
   public static RequestException createMissingGrantError(String viewName, Schema schema) {
     return new RequestException(
         ErrorCode.NOT_FOUND,

@@ -1,18 +1,17 @@
 package io.snaproll.query;
 
-import com.google.common.collect.Range;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import java.util.Objects;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
 import io.snaproll.runtime.WorkLimits;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ordered and limited rows of a query, or only their JSON or their source. Immutable, except
- * that a result of an {@link AnswerBuffer} is <em>transient</em> until {@link #retainJson}: only its
- * thread may use it, and only until that starts another answer.
+ * that a result of an {@link AnswerBuffer} is <em>transient</em> until {@link #retainJson}: only
+ * its thread may use it, and only until that starts another answer.
  */
 public final class QueryResult {
   /** A larger result keeps its rows, which share their keys, instead of its JSON. */
@@ -27,7 +26,8 @@ public final class QueryResult {
   private AnswerBuffer.@Nullable Range bufferedJson;
   private volatile byte @Nullable [] retainedJson;
 
-  private QueryResult(Query query, int rowCount, @Nullable OrderedRows rows, @Nullable RowSource stream) {
+  private QueryResult(
+      Query query, int rowCount, @Nullable OrderedRows rows, @Nullable RowSource stream) {
     this.query = query;
     this.rowCount = rowCount;
     this.rows = rows;
@@ -58,7 +58,9 @@ public final class QueryResult {
   /** Like {@link OrderedRows#merge}, but a streamed export stays a stream. */
   public static QueryResult merge(Query query, List<PartialResult> partials, WorkLimits limits) {
     RowSource stream = partials.size() == 1 ? partials.getFirst().stream() : null;
-    return stream != null ? ofSource(query, stream) : ofRows(query, OrderedRows.merge(query, partials, limits));
+    return stream != null
+        ? ofSource(query, stream)
+        : ofRows(query, OrderedRows.merge(query, partials, limits));
   }
 
   /** Returns the number of rows that are in memory. */
@@ -103,21 +105,30 @@ public final class QueryResult {
     if (json != null) {
       return json.length;
     }
-    return bufferedJson != null ? bufferedJson.end() - bufferedJson.start() : estimateJsonBytes(query, getOrderedRows());
+    return bufferedJson != null
+        ? bufferedJson.end() - bufferedJson.start()
+        : estimateJsonBytes(query, getOrderedRows());
   }
 
   public static long estimateJsonBytes(Query query, OrderedRows ordered) {
     Rows source = ordered.rows();
     return query.shape().jsonHeader().length
-        + ordered.order().length * query.shape().layout().estimateMaxRowBytes(source.keyValues(), source.keyCount());
+        + ordered.order().length
+            * query.shape().layout().estimateMaxRowBytes(source.keyValues(), source.keyCount());
   }
 
   /** Estimates the heap that a cache holds with this result, after {@link #retainJson}. */
   public long estimateSizeBytes() {
-    return OBJECT_BYTES + query.cacheKey().estimateSizeBytes() + estimateJsonBytes() + (rows == null ? 0 : rows.rows().sizeBytes());
+    return OBJECT_BYTES
+        + query.cacheKey().estimateSizeBytes()
+        + estimateJsonBytes()
+        + (rows == null ? 0 : rows.rows().sizeBytes());
   }
 
-  /** Formats the JSON once unless it is large, for a result that will be written later or many times. */
+  /**
+   * Formats the JSON once unless it is large, for a result that will be written later or many
+   * times.
+   */
   public void retainJson() {
     if (retainedJson != null || query.keepsRows()) {
       return;
@@ -140,6 +151,9 @@ public final class QueryResult {
 
   /** Returns a writer that is positioned before the header row, for a query with format=csv. */
   public CsvWriter createCsvWriter() {
-    return new CsvWriter(query, stream == null ? getOrderedRows() : OrderedRows.of(new Rows(query, WorkLimits.NONE)), stream);
+    return new CsvWriter(
+        query,
+        stream == null ? getOrderedRows() : OrderedRows.of(new Rows(query, WorkLimits.NONE)),
+        stream);
   }
 }

@@ -1,16 +1,19 @@
 package io.snaproll.query;
 
-import io.snaproll.change.DimensionValue;
-import io.snaproll.schema.Column;
-import org.jspecify.annotations.Nullable;
-import java.net.URLEncoder;
-import io.snaproll.rollup.DimensionFilter;
-import io.snaproll.schema.View;
-import io.snaproll.schema.ValueText;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
 
-/** Writes a {@link Query} in the syntax of {@link QueryParser}, which is also its form between nodes. */
+import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.DimensionFilter;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.ValueText;
+import io.snaproll.schema.View;
+import java.net.URLEncoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link Query} in the syntax of {@link QueryParser}, which is also its form between
+ * nodes.
+ */
 final class QueryText {
   private final StringBuilder text;
 
@@ -45,10 +48,16 @@ final class QueryText {
       }
       case DimensionFilter.Range(var lower, var upper) -> {
         if (lower != null) {
-          appendCondition(dimension, lower.inclusive() ? FilterOperator.AT_LEAST : FilterOperator.ABOVE, lower.value());
+          appendCondition(
+              dimension,
+              lower.inclusive() ? FilterOperator.AT_LEAST : FilterOperator.ABOVE,
+              lower.value());
         }
         if (upper != null) {
-          appendCondition(dimension, upper.inclusive() ? FilterOperator.AT_MOST : FilterOperator.BELOW, upper.value());
+          appendCondition(
+              dimension,
+              upper.inclusive() ? FilterOperator.AT_MOST : FilterOperator.BELOW,
+              upper.value());
         }
         if (lower == null && upper == null) {
           appendName(dimension, FilterOperator.IS_NULL).append(false);
@@ -61,9 +70,11 @@ final class QueryText {
     if (value.isNull()) {
       appendName(dimension, FilterOperator.IS_NULL).append(true);
     } else {
-      appendName(dimension, operator).append(dimension.type().isVarchar()
-          ? URLEncoder.encode(new String(value.text(), UTF_8), UTF_8)
-          : ValueText.format(dimension.type(), value.number()));
+      appendName(dimension, operator)
+          .append(
+              dimension.type().isVarchar()
+                  ? URLEncoder.encode(new String(value.text(), UTF_8), UTF_8)
+                  : ValueText.format(dimension.type(), value.number()));
     }
   }
 

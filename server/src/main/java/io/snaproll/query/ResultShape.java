@@ -1,13 +1,13 @@
 package io.snaproll.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.StringJoiner;
-import tools.jackson.core.io.JsonStringEncoder;
+
 import io.snaproll.common.RequestException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.StringJoiner;
+import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * All that follows from a query's {@code group_by} and {@code order_by}. Immutable, and shared by
@@ -24,7 +24,8 @@ record ResultShape(
     int[] keyDimensions,
     int[] keyPositions,
     RowOrder order,
-    byte[] jsonHeader, String parameterText) {
+    byte[] jsonHeader,
+    String parameterText) {
   /**
    * Resolves {@code spec}.
    *
@@ -33,17 +34,26 @@ record ResultShape(
   static ResultShape of(ViewColumns columns, ShapeSpec spec) {
     return switch (spec) {
       case ShapeSpec.Text(String groupByText, String orderByText) -> {
-        List<ResultColumn> groupBy = groupByText == null ? columns.dimensions() : parseGroupBy(columns, groupByText);
+        List<ResultColumn> groupBy =
+            groupByText == null ? columns.dimensions() : parseGroupBy(columns, groupByText);
         yield create(columns, groupBy, parseOrderBy(columns, groupBy, orderByText));
       }
       case ShapeSpec.Columns(List<Integer> groupBy, List<ShapeSpec.Order> orderBy) ->
-          create(columns, groupBy.stream().map(columns::getColumn).toList(),
-              orderBy.stream().map(order -> new RowOrder.Key(columns.getColumn(order.columnIndex()), order.descending())).toList());
+          create(
+              columns,
+              groupBy.stream().map(columns::getColumn).toList(),
+              orderBy.stream()
+                  .map(
+                      order ->
+                          new RowOrder.Key(
+                              columns.getColumn(order.columnIndex()), order.descending()))
+                  .toList());
     };
   }
 
-  private static ResultShape create(ViewColumns columns, List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
-RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
+  private static ResultShape create(
+      ViewColumns columns, List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
+    RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
     int[] keyDimensions =
         groupBy.stream()
             .filter(column -> column.kind() == ResultColumn.Kind.KEY)
@@ -59,7 +69,10 @@ RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
         layout,
         keyDimensions,
         keyPositions,
-        new RowOrder(orderBy, groupBy), formatJsonHeader(List.of(layout.columns())), formatParameters(groupBy, orderBy)); }
+        new RowOrder(orderBy, groupBy),
+        formatJsonHeader(List.of(layout.columns())),
+        formatParameters(groupBy, orderBy));
+  }
 
   private static String formatParameters(List<ResultColumn> groupBy, List<RowOrder.Key> orderBy) {
     StringJoiner order = new StringJoiner(",", "&order_by=", "").setEmptyValue("");
@@ -76,8 +89,6 @@ RowLayout layout = RowLayout.of(columns.view(), groupBy, columns.measures());
     }
     return header.append("],\"rows\":[").toString().getBytes(UTF_8);
   }
-
-  
 
   private static List<ResultColumn> parseGroupBy(ViewColumns columns, String text) {
     List<ResultColumn> dimensions = new ArrayList<>();

@@ -1,7 +1,5 @@
 package io.snaproll.query;
 
-import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import static io.snaproll.change.Changes.NULL_TIME;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -9,17 +7,19 @@ import io.netty.buffer.ByteBuf;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats comma-separated rows; a subclass supplies its format's text and NULL syntax. The text of
  * keys and times, which many rows share, is cached. Output collects in an array, because a ByteBuf
  * checks its state and bounds on each write. One thread at a time uses it.
  */
-abstract sealed class RowFormatter  permits JsonWriter, CsvWriter {
+abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
   /** A value with its quotes and its separator. */
   private static final int MAX_CELL_LENGTH = ValueText.MAX_LENGTH + 3;
 
@@ -78,7 +78,12 @@ abstract sealed class RowFormatter  permits JsonWriter, CsvWriter {
    *
    * @param endOffsets null, or receives the end of each row in the buffer
    */
-  final int appendRows(RowLayout layout, OrderedRows ordered, int startIndex, int byteCount, int @Nullable [] endOffsets) {
+  final int appendRows(
+      RowLayout layout,
+      OrderedRows ordered,
+      int startIndex,
+      int byteCount,
+      int @Nullable [] endOffsets) {
     Rows rows = ordered.rows();
     int[] order = ordered.order();
     startRows(layout, rows.keyValues());
@@ -104,9 +109,10 @@ abstract sealed class RowFormatter  permits JsonWriter, CsvWriter {
       if (hasTrailingKeys) {
         end = writeKeys(layout, rows.getKeyIndex(row), true, end, maxRowLength);
       }
-      end = integerIndexes.length > 0
-          ? writeIntegers(sums, rows.getSumIndex(row, 0), integerIndexes, buffer, end)
-          : formatMeasures(layout, sums, rows.getSumIndex(row, 0), end);
+      end =
+          integerIndexes.length > 0
+              ? writeIntegers(sums, rows.getSumIndex(row, 0), integerIndexes, buffer, end)
+              : formatMeasures(layout, sums, rows.getSumIndex(row, 0), end);
       buffer[end - 1] = (byte) (isJson ? ']' : '\n');
       buffer[end] = ',';
       length = end + bracketLength;
@@ -119,7 +125,8 @@ abstract sealed class RowFormatter  permits JsonWriter, CsvWriter {
     return index;
   }
 
-  private static int writeIntegers(Sums sums, int sumIndex, int[] indexes, byte[] target, int start) {
+  private static int writeIntegers(
+      Sums sums, int sumIndex, int[] indexes, byte[] target, int start) {
     int end = start;
     for (int index : indexes) {
       end = IntegerText.format(sums.getValue(sumIndex + index), target, end);
@@ -134,7 +141,7 @@ abstract sealed class RowFormatter  permits JsonWriter, CsvWriter {
     return end > start ? end : formatTime(type, slot, time, start);
   }
 
-final void appendByte(int value) {
+  final void appendByte(int value) {
     reserve(1);
     buffer[length++] = (byte) value;
   }
@@ -149,7 +156,7 @@ final void appendByte(int value) {
     length += end - start;
   }
 
-/** Removes the last buffered byte if it is a comma. */
+  /** Removes the last buffered byte if it is a comma. */
   final void removeTrailingComma() {
     length -= buffer[length - 1] == ',' ? 1 : 0;
   }
@@ -168,7 +175,7 @@ final void appendByte(int value) {
     length = 0;
   }
 
-/** Writes the keys on one side of the time, and returns their end. */
+  /** Writes the keys on one side of the time, and returns their end. */
   private int writeKeys(
       RowLayout layout, int keyIndex, boolean trailing, int start, int maxRowLength) {
     int slot = 2 * keyIndex + (trailing ? 1 : 0);

@@ -1,7 +1,5 @@
 package io.snaproll.query;
 
-import java.util.List;
-
 /**
  * The JSON of rows in ascending order of time, from which any range of times can be copied.
  * Immutable.

@@ -20,14 +20,14 @@ import java.util.function.IntPredicate;
  * memory is reserved as they grow. One thread fills the rows; after safe publication any number may
  * read them.
  */
-final class Rows  {
+final class Rows {
   private static final int RESERVATION_STEP_BYTES = 8 * 1024;
 
   /** A row's key index and time, and its share of the arrays of a sort. */
   private static final int ROW_OVERHEAD_BYTES = 28;
 
   private static final int KEY_VALUE_BYTES = 32;
-private static final int MAX_RECYCLED_ROW_COUNT = 1_024;
+  private static final int MAX_RECYCLED_ROW_COUNT = 1_024;
   private static final long MAX_EXPORT_PARTITION_BYTES = 96 << 20;
 
   /**
@@ -63,7 +63,7 @@ private static final int MAX_RECYCLED_ROW_COUNT = 1_024;
     accumulatorCount = query.view().accumulatorCount();
     bucketWidth = query.view().timeBucketWidth();
     keyValues = new DimensionValue[4 * keyWidth];
-    }
+  }
 
   /** Returns empty rows that take over the arrays of these, which are still in the CPU caches. */
   Rows recycle(Query nextQuery) {
@@ -135,7 +135,8 @@ private static final int MAX_RECYCLED_ROW_COUNT = 1_024;
       addKey(Arrays.copyOfRange(source.keyValues, start, start + keyWidth));
     }
     int targetRow = addRow(keyCount - 1, source.times[row]);
-sums.setAll(getSumIndex(targetRow, 0), source.sums, source.getSumIndex(row, 0), accumulatorCount);
+    sums.setAll(
+        getSumIndex(targetRow, 0), source.sums, source.getSumIndex(row, 0), accumulatorCount);
   }
 
   private void addKeyBytes(int firstKeyIndex) {

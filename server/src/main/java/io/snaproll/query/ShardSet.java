@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param combinedTotals the totals over all shards; null unless none is left out
  */
 public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTotals) {
-  /** Returns a top N over all shards of the lake, or null unless these can rank it in about a millisecond. */
+  /**
+   * Returns a top N over all shards of the lake, or null unless these can rank it in about a
+   * millisecond.
+   */
   public @Nullable OrderedRows tryRankCheaply(Query query, long snapshotId) {
     if (!QueryExecutor.mayRankCheaply(query)) {
       return null;
@@ -26,7 +29,8 @@ public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTot
       }
       shards.add(shard);
     }
-    PartialResult ranked = shards.isEmpty() ? null : QueryExecutor.tryRankCheaply(query, shards, snapshotId);
+    PartialResult ranked =
+        shards.isEmpty() ? null : QueryExecutor.tryRankCheaply(query, shards, snapshotId);
     return ranked == null ? null : OrderedRows.merge(query, List.of(ranked), WorkLimits.NONE);
   }
 

@@ -18,8 +18,6 @@ record ViewColumns(
     Map<ShapeSpec, ResultShape> shapesBySpec) {
   private static final int MAX_CACHED_SHAPE_COUNT = 1_024;
 
-  
-
   static ViewColumns of(View view) {
     List<ResultColumn> dimensions =
         IntStream.range(0, view.dimensions().size())
@@ -53,10 +51,12 @@ record ViewColumns(
 
   /** Columns are numbered through the dimensions and then the measures. */
   ResultColumn getColumn(int index) {
-    return index < dimensions.size() ? dimensions.get(index) : measures.get(index - dimensions.size());
+    return index < dimensions.size()
+        ? dimensions.get(index)
+        : measures.get(index - dimensions.size());
   }
 
-/** Returns the parameter whose name is a part of {@code text}, or null. */
+  /** Returns the parameter whose name is a part of {@code text}, or null. */
   @Nullable Parameter findParameter(String text, int start, int end) {
     if (end - start < parametersByNameLength.length) {
       for (Parameter parameter : parametersByNameLength[end - start]) {

@@ -60,10 +60,12 @@ final class HeapReader extends TableReader {
   }
 
   @Override
-  public int estimateSeriesCount() { return catalog.seriesCount(); }
+  public int estimateSeriesCount() {
+    return catalog.seriesCount();
+  }
 
-@Override
-public long estimateCellCount() {
+  @Override
+  public long estimateCellCount() {
     long count = 0;
     for (Slice slice : slices) {
       count += (long) slice.page().cellCount() * (slice.toSlot() - slice.fromSlot());

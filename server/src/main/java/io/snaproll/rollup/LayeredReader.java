@@ -67,10 +67,12 @@ final class LayeredReader extends TableReader {
   }
 
   @Override
-  public int estimateSeriesCount() { return base.getFirstIndex(layerCount) + overlay.estimateSeriesCount(); }
+  public int estimateSeriesCount() {
+    return base.getFirstIndex(layerCount) + overlay.estimateSeriesCount();
+  }
 
-@Override
-public long estimateCellCount() {
+  @Override
+  public long estimateCellCount() {
     long count = 0;
     for (LayeredSlice slice : getSlices(false)) {
       for (LayeredSlice.Part part : slice.parts()) {

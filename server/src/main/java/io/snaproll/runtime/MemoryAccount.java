@@ -40,15 +40,17 @@ public final class MemoryAccount {
   }
 
   /**
-   * Returns the most that {@code pool} can hold beside the current rollups and caches, once the other pools
-   * are back within their guaranteed shares.
+   * Returns the most that {@code pool} can hold beside the current rollups and caches, once the
+   * other pools are back within their guaranteed shares.
    */
   public synchronized long getLimitBytes(MemoryPool pool) {
     long otherBytes = 0;
     for (MemoryPool other : MemoryPool.values()) {
       if (other != pool) {
         otherBytes +=
-            other == MemoryPool.ROLLUPS || other == MemoryPool.CACHES ? getReservedBytes(other) : getGuaranteedBytes(other);
+            other == MemoryPool.ROLLUPS || other == MemoryPool.CACHES
+                ? getReservedBytes(other)
+                : getGuaranteedBytes(other);
       }
     }
     return computeLimitBytes(pool, otherBytes);

@@ -4,11 +4,11 @@ import java.util.Locale;
 
 /** A purpose for which a {@link MemoryAccount} hands out heap, with its shares of the heap. */
 public enum MemoryPool {
+  /** The fixed capacity of the caches of answers, which a node reserves when it starts. */
+  CACHES(0, 1.0 / 64, Double.POSITIVE_INFINITY),
+
   /** The shards that a node serves. */
   ROLLUPS(0, 1, Double.POSITIVE_INFINITY),
-
-/** The fixed capacity of the caches of answers. */
-CACHES(0, 1.0 / 64, Double.POSITIVE_INFINITY),
 
   /**
    * The bodies and parsed rows of event requests, until they are committed. Its limit keeps one

@@ -1,20 +1,16 @@
 package io.snaproll.sql;
 
+import io.snaproll.change.DimensionValue;
 import io.snaproll.query.FilterOperator;
 import io.snaproll.query.QueryBuilder;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.snaproll.change.DimensionValue;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
-import io.snaproll.schema.ValueText;
 import io.snaproll.sql.Expression.Call;
 import io.snaproll.sql.Expression.Literal;
 import io.snaproll.sql.Expression.Parameter;
 import io.snaproll.sql.Expression.Slot;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -33,8 +29,10 @@ record DimensionCondition(
   /** A condition with a value of the dimension's own type. */
   record Comparison(FilterOperator operator, DimensionValue operand) {}
 
-  private static final Comparison IS_NULL = new Comparison(FilterOperator.IS_NULL, DimensionValue.ofNumber(1));
-  private static final Comparison IS_NOT_NULL = new Comparison(FilterOperator.IS_NULL, DimensionValue.ofNumber(0));
+  private static final Comparison IS_NULL =
+      new Comparison(FilterOperator.IS_NULL, DimensionValue.ofNumber(1));
+  private static final Comparison IS_NOT_NULL =
+      new Comparison(FilterOperator.IS_NULL, DimensionValue.ofNumber(0));
   private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
   private static final Set<Operator> CONSTANT_OPERATORS =
@@ -147,7 +145,8 @@ record DimensionCondition(
   }
 
   /** Returns what {@link QueryBuilder#addCondition} takes. */
-List<Comparison> evaluate(Frame frame) { List<Comparison> comparisons = new ArrayList<>(1);
+  List<Comparison> evaluate(Frame frame, boolean isUnit) {
+    List<Comparison> comparisons = new ArrayList<>(1);
     switch (operator) {
       case IS_NULL -> comparisons.add(IS_NULL);
       case NOT -> comparisons.add(IS_NOT_NULL);
@@ -159,21 +158,26 @@ List<Comparison> evaluate(Frame frame) { List<Comparison> comparisons = new Arra
         }
       }
       default ->
-          appendComparison(operands.getFirst().evaluate(frame), operands.getFirst().type(), comparisons);
+          appendComparison(
+              operands.getFirst().evaluate(frame), operands.getFirst().type(), comparisons);
     }
     if (comparisons.isEmpty()) {
       // No value matches, which an empty range says.
-      DimensionValue anyValue = dimension.type().isVarchar() ? DimensionValue.ofText(new byte[0]) : DimensionValue.ofNumber(0);
+      DimensionValue anyValue =
+          dimension.type().isVarchar()
+              ? DimensionValue.ofText(new byte[0])
+              : DimensionValue.ofNumber(0);
       comparisons.add(new Comparison(FilterOperator.ABOVE, anyValue));
       comparisons.add(new Comparison(FilterOperator.BELOW, anyValue));
-      if (listsValues()) {
+      if (isUnit && listsValues()) {
         // The query path accepts a unit's list, here an empty one, but not its range.
         comparisons.add(IS_NULL);
       }
     }
-    return comparisons; }
+    return comparisons;
+  }
 
-private List<?> listValues(Frame frame) {
+  private List<?> listValues(Frame frame) {
     if (operator == Operator.EQUALS_ANY) {
       return operands.getFirst().evaluate(frame) instanceof List<?> elements ? elements : List.of();
     }
@@ -185,12 +189,12 @@ private List<?> listValues(Frame frame) {
   }
 
   /** Appends nothing if no value of the dimension can match. */
-  private void appendComparison(@Nullable Object value, SqlType type, List<Comparison> comparisons) {
+  private void appendComparison(
+      @Nullable Object value, SqlType type, List<Comparison> comparisons) {
     ColumnType columnType = dimension.type();
     switch (value) {
       case null -> {}
-      case DimensionValue text ->
-          comparisons.add(new Comparison(getFilterOperator(true), text));
+      case DimensionValue text -> comparisons.add(new Comparison(getFilterOperator(true), text));
       case Boolean flag -> appendNumber(flag ? 1 : 0, true, comparisons);
       case Long time when type.isTemporal() -> {
         SqlType target = SqlType.of(columnType);
@@ -199,7 +203,8 @@ private List<?> listValues(Frame frame) {
       }
       case Long integer when columnType.isInteger() && columnType.canHold(integer) ->
           appendNumber(integer, true, comparisons);
-      default -> appendUnscaled(Numbers.toDecimal(value).movePointRight(columnType.scale()), comparisons);
+      default ->
+          appendUnscaled(Numbers.toDecimal(value).movePointRight(columnType.scale()), comparisons);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.snaproll.sql;
 
-import io.snaproll.query.ShapeSpec;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import io.snaproll.query.ShapeSpec;
 import io.snaproll.sql.Expression.Call;
 import io.snaproll.sql.Expression.Literal;
 import io.snaproll.sql.Expression.Name;
@@ -14,9 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +70,11 @@ final class Planner {
               || !aggregates.stream().allMatch(aggregate -> isAdditive(aggregate, view));
       List<ShapeSpec.Order> order = regroups ? null : tryPushOrder(view);
       sorts &= order == null;
-      ShapeSpec.Columns shape = new ShapeSpec.Columns(dimensions.stream().map(slot -> ((Slot) slot).index()).toList(), requireNonNullElse(order, List.of()));
-boolean takesLimit = order != null && residualConditions.isEmpty() && select.having() == null;
+      ShapeSpec.Columns shape =
+          new ShapeSpec.Columns(
+              dimensions.stream().map(slot -> ((Slot) slot).index()).toList(),
+              requireNonNullElse(order, List.of()));
+      boolean takesLimit = order != null && residualConditions.isEmpty() && select.having() == null;
       pushdown = new Pushdown(view, shape, pushedConditions, needsOneUnit, takesLimit);
     }
     Residual residual = compileResidual(regroups, sorts);

@@ -1,8 +1,8 @@
 package io.snaproll.sql;
 
 import io.snaproll.query.Query;
-import io.snaproll.query.ShapeSpec;
 import io.snaproll.query.QueryBuilder;
+import io.snaproll.query.ShapeSpec;
 import java.util.List;
 
 /**
@@ -26,20 +26,24 @@ record Pushdown(
     boolean hasOneUnit = false;
     long valueBytes = 0;
     for (DimensionCondition condition : conditions) {
-      for (DimensionCondition.Comparison comparison : condition.evaluate(frame)) {
+      boolean isUnit = condition.dimensionIndex() == unitIndex;
+      for (DimensionCondition.Comparison comparison : condition.evaluate(frame, isUnit)) {
         valueBytes += Integer.BYTES + comparison.operand().countTextBytes();
         if (valueBytes > MAX_VALUE_BYTES) {
-          throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError("the values in WHERE take more than " + MAX_VALUE_BYTES + " bytes");
+          throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+              "the values in WHERE take more than " + MAX_VALUE_BYTES + " bytes");
         }
-        builder.addCondition(condition.dimensionIndex(), comparison.operator(), comparison.operand());
+        builder.addCondition(
+            condition.dimensionIndex(), comparison.operator(), comparison.operand());
       }
-      hasOneUnit |= condition.dimensionIndex() == unitIndex && condition.listsValues() && condition.hasAtMostOneValue(frame);
+      hasOneUnit |= isUnit && condition.listsValues() && condition.hasAtMostOneValue(frame);
     }
-if (needsOneUnit && !hasOneUnit) {
+    if (needsOneUnit && !hasOneUnit) {
       String unit = relation.view().dimensions().get(unitIndex).name();
       throw SqlState.GROUPING_ERROR.createError(
           "the query would aggregate values of different units; group by %s or filter %s to one value"
               .formatted(unit, unit));
     }
-    return builder.build(shape, takesLimit ? endRow : Long.MAX_VALUE); }
+    return builder.build(shape, takesLimit ? endRow : Long.MAX_VALUE);
+  }
 }

@@ -1,7 +1,5 @@
 package io.snaproll.sql;
 
-import io.snaproll.schema.View;
-import io.snaproll.query.QueryBuilder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -13,6 +11,7 @@ import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.query.Query;
+import io.snaproll.query.QueryBuilder;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.coordinate.ScanPool;
@@ -24,6 +23,7 @@ import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -176,11 +176,12 @@ public final class SqlService {
       View view = plan.pushdown().relation().view();
       QueryBuilder builder = serve.startQuery(caller, view.name());
       if (builder.view().id() != view.id()) {
-        throw SqlState.UNAVAILABLE.createError("view " + view + " has just been replaced; send the statement again");
+        throw SqlState.UNAVAILABLE.createError(
+            "view " + view + " has just been replaced; send the statement again");
       }
       queries = List.of(plan.pushdown().buildQuery(builder, frame, endRow).keepRows());
     }
-return resumeOn(executor, serve.read(queries, options, executor, context))
+    return resumeOn(executor, serve.read(queries, options, executor, context))
         .thenCompose(
             answer ->
                 resumeOn(

@@ -36,8 +36,9 @@ public final class BenchmarkData {
     DENSE_ZIPF,
     /** A group for each seller and day, all in one currency and with the same mean revenue. */
     DENSE_EQUAL,
-/** One order of each seller on each day, beside {@link #SPARSE_ZIPF} with twice the orders. */
-DENSE_AND_ZIPF }
+    /** One order of each seller on each day, beside {@link #SPARSE_ZIPF} with twice the orders. */
+    DENSE_AND_ZIPF
+  }
 
   /** The id of the seller of rank r is r times {@code idStride}. */
   public record Shape(
@@ -100,9 +101,11 @@ DENSE_AND_ZIPF }
         }
       }
       case DENSE_AND_ZIPF -> {
- for (int i = 1; i <= shape.sellerCount * 3 / 2; i++) { addOrder(i <= shape.sellerCount ? i : drawRank(), day); }
-}
-case DENSE_ZIPF, DENSE_EQUAL -> {
+        for (int i = 1; i <= shape.sellerCount * 3 / 2; i++) {
+          addOrder(i <= shape.sellerCount ? i : drawRank(), day);
+        }
+      }
+      case DENSE_ZIPF, DENSE_EQUAL -> {
         for (int rank = 1; rank <= shape.sellerCount; rank++) {
           double meanCents = 50_000.0 * (equal ? 1 : (double) shape.sellerCount / rank);
           addRow(rank, day, getCurrency(rank), (long) (meanCents * random.nextDouble(0.2, 1.8)));
@@ -112,10 +115,14 @@ case DENSE_ZIPF, DENSE_EQUAL -> {
   }
 
   private void addOrder(long day) {
-    addOrder(drawRank(), day); }
+    addOrder(drawRank(), day);
+  }
 
-private void addOrder(int rank, long day) {
-boolean anyCurrency = (shape.distribution == Distribution.SPARSE_ZIPF || shape.distribution == Distribution.DENSE_AND_ZIPF) && random.nextInt(20) == 0;
+  private void addOrder(int rank, long day) {
+    boolean anyCurrency =
+        (shape.distribution == Distribution.SPARSE_ZIPF
+                || shape.distribution == Distribution.DENSE_AND_ZIPF)
+            && random.nextInt(20) == 0;
     int currency = anyCurrency ? random.nextInt(shape.currencyCount) : getCurrency(rank);
     addRow(rank, day, currency, 100 + random.nextLong(500L << random.nextInt(8)));
   }

@@ -284,7 +284,7 @@ final class QueryModelTest {
   private String runDistributed(String text, long snapshotId) {
     Query query = fixture.parser.parse(text);
     assertThat(fixture.parser.parse(query.text()).cacheKey()).as(text).isEqualTo(query.cacheKey());
-List<Shard> shards = fixture.selectShards(query);
+    List<Shard> shards = fixture.selectShards(query);
     Collections.shuffle(shards, random);
     List<PartialResult> partials = new ArrayList<>();
     for (int start = 0, end; start < shards.size(); start = end) {

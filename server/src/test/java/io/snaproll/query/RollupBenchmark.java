@@ -2,7 +2,6 @@ package io.snaproll.query;
 
 import static io.snaproll.query.BenchmarkData.COMMITS_PER_SECOND;
 import static io.snaproll.query.BenchmarkData.COMMIT_EVENT_COUNT;
-import static io.snaproll.query.BenchmarkData.TODAY;
 
 import com.google.common.io.MoreFiles;
 import com.sun.management.ThreadMXBean;
@@ -16,7 +15,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,10 +89,12 @@ final class RollupBenchmark {
 
   private void run() throws IOException {
     readId = data.snapshotId;
-    timeQuery("top 10, 7 days, never asked", () -> TOP + 10 + BenchmarkData.formatRange(7, 0), false);
+    timeQuery(
+        "top 10, 7 days, never asked", () -> TOP + 10 + BenchmarkData.formatRange(7, 0), false);
     timeQuery("top 10, 7 days", () -> TOP + 10 + BenchmarkData.formatRange(7, 0));
     timeQuery("top 10, 30 days", () -> TOP + 10 + BenchmarkData.formatRange(30, 0));
-    timeQuery("bottom 10, 7 days", () -> TOP.replace("-", "") + 10 + BenchmarkData.formatRange(7, 0));
+    timeQuery(
+        "bottom 10, 7 days", () -> TOP.replace("-", "") + 10 + BenchmarkData.formatRange(7, 0));
     timeApply(60);
     readId = data.snapshotId;
     timeTiles("");
@@ -140,10 +140,12 @@ final class RollupBenchmark {
   }
 
   private void timeTiles(String prefix) {
-    timeQuery(prefix + "seller series", () -> drawSellers(1, "day,currency") + data.drawRange(30, 30));
+    timeQuery(
+        prefix + "seller series", () -> drawSellers(1, "day,currency") + data.drawRange(30, 30));
     timeQuery(prefix + "seller total", () -> drawSellers(1, "currency") + data.drawRange(1, 365));
     timeQuery(
-        prefix + "ten sellers", () -> drawSellers(10, "seller_id,currency") + data.drawRange(30, 30));
+        prefix + "ten sellers",
+        () -> drawSellers(10, "seller_id,currency") + data.drawRange(30, 30));
     timeQuery(prefix + "marketplace series", () -> "group_by=day,currency" + data.drawRange(1, 90));
     timeQuery(prefix + "marketplace total", () -> "group_by=currency" + data.drawRange(1, 90));
     Supplier<String> ranking = () -> TOP + 10 + data.drawRange(1, 30);
@@ -161,7 +163,8 @@ final class RollupBenchmark {
     timeQuery("seller series, 1 day", () -> drawSellers(1, "day,currency") + data.drawRange(1, 1));
     timeQuery(
         "seller series, 760 days", () -> drawSellers(1, "day,currency") + data.drawRange(760, 760));
-    timeQuery("seller total, 760 days", () -> drawSellers(1, "currency") + data.drawRange(760, 760));
+    timeQuery(
+        "seller total, 760 days", () -> drawSellers(1, "currency") + data.drawRange(760, 760));
     timeQuery(
         "5,000 sellers, totals",
         () -> drawSellers(5_000, "seller_id,currency") + data.drawRange(30, 30));

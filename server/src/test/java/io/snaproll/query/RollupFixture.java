@@ -101,7 +101,8 @@ public final class RollupFixture {
   QueryResult runQuery(Query query, long readSnapshotId) {
     PointQuery plan = PointQuery.plan(query, getShardSet(), readSnapshotId);
     AnswerBuffer buffer = AnswerBuffer.startAnswer();
-return plan != null ? buffer.addResult(query, buffer.readRows(plan))
+    return plan != null
+        ? buffer.addResult(query, buffer.readRows(plan))
         : QueryResult.merge(
             query,
             List.of(getShardSet().execute(query, readSnapshotId, WorkLimits.NONE)),

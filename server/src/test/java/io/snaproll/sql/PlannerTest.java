@@ -1,10 +1,10 @@
 package io.snaproll.sql;
 
-import io.snaproll.query.QueryParser;
-import io.snaproll.query.QueryBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.access.Caller;
+import io.snaproll.query.QueryBuilder;
+import io.snaproll.query.QueryParser;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import java.util.List;
@@ -49,7 +49,8 @@ class PlannerTest {
     Plan plan = new Prepared(statement, CATALOG, List.of()).plan;
     Frame frame = new Frame(Caller.LOCAL, List.of(), 0);
     QueryBuilder builder = new QueryParser(SCHEMA).startQuery("v", null);
-long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);
-    assertThat(plan.pushdown().buildQuery(builder, frame, endRow).text()).isEqualTo("v?" + expected);
+    long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);
+    assertThat(plan.pushdown().buildQuery(builder, frame, endRow).text())
+        .isEqualTo("v?" + expected);
   }
 }

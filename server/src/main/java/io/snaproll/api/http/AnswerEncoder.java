@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class AnswerEncoder {
   private static final long MAX_BUFFERED_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 56 * 1024;
-private static final int MAX_ENVELOPE_BYTES = 160;
-private static final String RESULT_SEPARATOR = "},{";
+  private static final int MAX_ENVELOPE_BYTES = 160;
+  private static final String RESULT_SEPARATOR = "},{";
 
   /** The text that precedes the rows of a JSON answer. */
   private record Envelope(
@@ -65,9 +65,12 @@ private static final String RESULT_SEPARATOR = "},{";
   }
 
   /** Returns whether the JSON of {@code answer} is too large for one buffer. */
-  static boolean needsStream(Answer answer) { return estimateBodyBytes(answer) > MAX_BUFFERED_BYTES; }
+  static boolean needsStream(Answer answer) {
+    return estimateBodyBytes(answer) > MAX_BUFFERED_BYTES;
+  }
 
-private static long estimateBodyBytes(Answer answer) { long byteCount = MAX_ENVELOPE_BYTES;
+  private static long estimateBodyBytes(Answer answer) {
+    long byteCount = MAX_ENVELOPE_BYTES;
     for (int i = 0; i < answer.results().size(); i++) {
       byteCount += answer.results().get(i).estimateJsonBytes() + RESULT_SEPARATOR.length();
     }
@@ -82,7 +85,9 @@ private static long estimateBodyBytes(Answer answer) { long byteCount = MAX_ENVE
 
   static ApiResponse encodeSingle(Answer answer, ByteBufAllocator allocator) {
     Envelope envelope = getEnvelope(answer);
-    ByteBuf body = ResponseSender.allocateBody(allocator, (int) estimateBodyBytes(answer)).writeBytes(envelope.jsonPrefix());
+    ByteBuf body =
+        ResponseSender.allocateBody(allocator, (int) estimateBodyBytes(answer))
+            .writeBytes(envelope.jsonPrefix());
     answer.results().getFirst().writeJson(body);
     return new ApiResponse(
         HttpResponseStatus.OK, envelope.headerLines(), body.writeByte('}'), null);
@@ -159,7 +164,8 @@ private static long estimateBodyBytes(Answer answer) { long byteCount = MAX_ENVE
         rowIndex = result.writeJson(target, rowIndex, byteCount);
         if (rowIndex == result.rowCount()) {
           rowIndex = 0;
-          target.writeCharSequence(++resultIndex < results.size() ? RESULT_SEPARATOR : suffix, ISO_8859_1);
+          target.writeCharSequence(
+              ++resultIndex < results.size() ? RESULT_SEPARATOR : suffix, ISO_8859_1);
         }
       } while (resultIndex < results.size() && target.readableBytes() < byteCount);
       return resultIndex < results.size();

@@ -1,6 +1,5 @@
 package io.snaproll.api.http;
 
-import tools.jackson.databind.ObjectReader;
 import com.google.common.collect.Iterators;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpRequest;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 
 /**
  * A complete HTTP request, with its caller and the event loop of its connection.
@@ -36,10 +36,11 @@ record ApiRequest(
     ByteBufAllocator allocator,
     Supplier<RequestContext> context) {
 
-  private static final ObjectReader BODY_READER = Json.MAPPER.readerFor(JsonNode.class).with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+  private static final ObjectReader BODY_READER =
+      Json.MAPPER.readerFor(JsonNode.class).with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
-/**
- * Reads the body once. Each chunk is dropped, and released from {@code limits}, as it is read.
+  /**
+   * Reads the body once. Each chunk is dropped, and released from {@code limits}, as it is read.
    */
   InputStream openBody(WorkLimits limits) {
     Iterator<InputStream> chunks =
@@ -59,7 +60,9 @@ record ApiRequest(
     JsonNode body;
     try {
       body =
-          bodyChunks.size() == 1 ? BODY_READER.readTree(bodyChunks.getFirst()) : BODY_READER.readTree(openBody(WorkLimits.NONE));
+          bodyChunks.size() == 1
+              ? BODY_READER.readTree(bodyChunks.getFirst())
+              : BODY_READER.readTree(openBody(WorkLimits.NONE));
     } catch (JacksonException e) {
       throw RequestException.invalid("the body is not valid JSON: " + e.getOriginalMessage());
     }

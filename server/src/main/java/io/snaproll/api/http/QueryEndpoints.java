@@ -116,8 +116,12 @@ final class QueryEndpoints {
 
   private static List<String> readQueryTexts(JsonNode queries) {
     List<String> texts = new ArrayList<>();
-for (JsonNode query : queries) { if (query.isString()) { texts.add(query.stringValue()); } }
-if (!queries.isArray() || queries.isEmpty() || texts.size() < queries.size()) {
+    for (JsonNode query : queries) {
+      if (query.isString()) {
+        texts.add(query.stringValue());
+      }
+    }
+    if (!queries.isArray() || queries.isEmpty() || texts.size() < queries.size()) {
       throw RequestException.invalid("queries must be a non-empty array of strings");
     }
     if (queries.size() > MAX_PAGE_QUERY_COUNT) {

@@ -1,10 +1,10 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.QueryResult;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.KeyPartition;
 import io.snaproll.query.Query;
+import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.query.SpillFile;
 import io.snaproll.runtime.RequestContext;

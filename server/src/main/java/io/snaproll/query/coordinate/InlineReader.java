@@ -2,17 +2,14 @@ package io.snaproll.query.coordinate;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
-import io.snaproll.query.PointQuery;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
-import io.snaproll.query.ShardSet;
 import io.snaproll.query.coordinate.SnapshotSelector.Selection;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.replica.ServedShards;
 import io.snaproll.rollup.replica.ShardReplicator;
 import io.snaproll.rollup.segment.MissingExtentException;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +24,7 @@ final class InlineReader {
   private final TileReader tileReader;
 
   InlineReader(Cluster cluster, ShardReplicator replicator, long maxCacheBytes) {
-tileReader = new TileReader(maxCacheBytes);
+    tileReader = new TileReader(maxCacheBytes);
     this.cluster = cluster;
     this.replicator = replicator;
   }
@@ -61,5 +58,4 @@ tileReader = new TileReader(maxCacheBytes);
       return null;
     }
   }
-
-  }
+}

@@ -1,13 +1,12 @@
 package io.snaproll.query.coordinate;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
 import io.snaproll.query.QueryKey;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.RowTexts;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON of popular cheap queries at one snapshot, so no answer is staler for it: whole results,
@@ -34,7 +33,7 @@ final class ResultCache {
   ResultCache(long snapshotId, long maxBytes) {
     this.snapshotId = snapshotId;
     availableBytes = new AtomicLong(maxBytes);
-missCounters = new int[maxBytes > 0 ? COUNTER_COUNT : 1];
+    missCounters = new int[maxBytes > 0 ? COUNTER_COUNT : 1];
   }
 
   long snapshotId() {
@@ -65,7 +64,8 @@ missCounters = new int[maxBytes > 0 ? COUNTER_COUNT : 1];
   }
 
   void addResult(QueryKey key, QueryResult result) {
-    if (result.estimateJsonBytes() <= MAX_JSON_BYTES && availableBytes.addAndGet(-result.estimateSizeBytes()) >= 0) {
+    if (result.estimateJsonBytes() <= MAX_JSON_BYTES
+        && availableBytes.addAndGet(-result.estimateSizeBytes()) >= 0) {
       result.retainJson();
       results.put(key, result);
     }

@@ -1,11 +1,10 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.QueryKey;
-import java.util.concurrent.atomic.AtomicLong;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.Query;
+import io.snaproll.query.QueryKey;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.runtime.RequestContext;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,9 @@ final class ScanCache {
   /** What was admitted since the last sweep; an entry outlives at most one. */
   private final AtomicLong admittedBytes = new AtomicLong();
 
-  ScanCache(Cluster cluster, long maxBytes) { this.cluster = cluster; this.maxBytes = maxBytes;
+  ScanCache(Cluster cluster, long maxBytes) {
+    this.cluster = cluster;
+    this.maxBytes = maxBytes;
   }
 
   void start() {
@@ -48,7 +50,10 @@ final class ScanCache {
         .repeat(
             MAX_AGE_MILLIS,
             cluster.environment().createExecutor("scan-cache", 1),
-            () -> { entriesByKey.values().removeIf(this::isExpired); admittedBytes.set(0); });
+            () -> {
+              entriesByKey.values().removeIf(this::isExpired);
+              admittedBytes.set(0);
+            });
   }
 
   /**
@@ -141,9 +146,10 @@ final class ScanCache {
   }
 
   private boolean tryAdmit(QueryResult result) {
-return isSmall(result) && admittedBytes.addAndGet(result.estimateSizeBytes()) <= maxBytes / 2; }
+    return isSmall(result) && admittedBytes.addAndGet(result.estimateSizeBytes()) <= maxBytes / 2;
+  }
 
-private static Answer retainJson(Answer answer) {
+  private static Answer retainJson(Answer answer) {
     answer.results().stream().filter(ScanCache::isSmall).forEach(QueryResult::retainJson);
     return answer;
   }

@@ -1,12 +1,12 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.QueryBuilder;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.Query;
+import io.snaproll.query.QueryBuilder;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.ReadOptions;
 import io.snaproll.rollup.Shard;
@@ -64,7 +64,8 @@ public final class ServeService {
             new ShardReplay.Context(cluster, new ChangeFeed(cluster), catalog, memory),
             diskReserve);
     checkpointer = new Checkpointer(cluster, catalog, replicator);
-    long cacheBytes = Math.min(MAX_CACHE_BYTES, cluster.environment().heapBytes() / CACHE_HEAP_DIVISOR);
+    long cacheBytes =
+        Math.min(MAX_CACHE_BYTES, cluster.environment().heapBytes() / CACHE_HEAP_DIVISOR);
     cluster.memory().openReservation(MemoryPool.CACHES, this).setSizeBytes(2 * cacheBytes);
     inlineReader = new InlineReader(cluster, replicator, cacheBytes);
     scanCache = new ScanCache(cluster, cacheBytes);
@@ -87,7 +88,7 @@ public final class ServeService {
 
   /**
    * Parses a view's name followed by a URL query string, into a query that reads only what {@code
-   * caller} may. 
+   * caller} may.
    */
   public Query parse(Caller caller, String queryText) {
     caller.checkPermission(Permission.QUERY);
@@ -155,7 +156,8 @@ public final class ServeService {
 
   private @Nullable Answer tryReadInline(List<Query> queries, ReadOptions options) {
     // A ranking by itself first tries the scan cache, which a page at one snapshot cannot use.
-    Answer answer = inlineReader.tryRead(queries, options, queries.size() > 1 ? MAX_INLINE_RANKING_COUNT : 0);
+    Answer answer =
+        inlineReader.tryRead(queries, options, queries.size() > 1 ? MAX_INLINE_RANKING_COUNT : 0);
     return answer != null && views.canRead(queries, answer.snapshotId()) ? answer : null;
   }
 
@@ -177,16 +179,18 @@ public final class ServeService {
                 .start();
     CompletableFuture<Answer> read =
         queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())
-            ? scanCache.read(queries.getFirst(), options, executor, () -> rankOrRead(queries, options, reader))
+            ? scanCache.read(
+                queries.getFirst(), options, executor, () -> rankOrRead(queries, options, reader))
             : reader.get();
-return read.thenApply(
+    return read.thenApply(
         answer -> {
           views.checkReadable(queries, answer.snapshotId());
           return answer;
         });
   }
 
-  private CompletableFuture<Answer> rankOrRead(List<Query> queries, ReadOptions options, Supplier<CompletableFuture<Answer>> reader) {
+  private CompletableFuture<Answer> rankOrRead(
+      List<Query> queries, ReadOptions options, Supplier<CompletableFuture<Answer>> reader) {
     Answer ranking = inlineReader.tryRead(queries, options, 1);
     return ranking != null ? retain(ranking) : reader.get();
   }

@@ -1,17 +1,18 @@
 package io.snaproll.query.coordinate;
 
+import static io.snaproll.change.Changes.NULL_TIME;
+
 import io.snaproll.query.AnswerBuffer;
-import org.jspecify.annotations.Nullable;
+import io.snaproll.query.OrderedRows;
+import io.snaproll.query.PointQuery;
 import io.snaproll.query.Query;
+import io.snaproll.query.QueryKey;
 import io.snaproll.query.QueryResult;
 import io.snaproll.query.RowTexts;
-import io.snaproll.query.QueryKey;
 import io.snaproll.query.ShardSet;
-import io.snaproll.query.PointQuery;
-import io.snaproll.query.OrderedRows;
 import java.util.Arrays;
-import static io.snaproll.change.Changes.NULL_TIME;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the results of cheap queries from local shards, or takes them from the {@link
@@ -43,8 +44,10 @@ final class TileReader {
    * Returns null unless all queries are cheap, in which case it has executed none but rankings. The
    * results may be transient; see {@link QueryResult}.
    */
-  @Nullable List<QueryResult> tryRead(List<Query> queries, ShardSet shards, long snapshotId, int maxRankingCount) {
-    return new Read(queries, shards, getCache(snapshotId), AnswerBuffer.startAnswer()).tryGetResults(maxRankingCount);
+  @Nullable List<QueryResult> tryRead(
+      List<Query> queries, ShardSet shards, long snapshotId, int maxRankingCount) {
+    return new Read(queries, shards, getCache(snapshotId), AnswerBuffer.startAnswer())
+        .tryGetResults(maxRankingCount);
   }
 
   private ResultCache getCache(long snapshotId) {
@@ -58,7 +61,8 @@ final class TileReader {
   }
 
   /** The queries of one answer. One thread owns it. */
-  private record Read(List<Query> queries, ShardSet shards, ResultCache cache, AnswerBuffer buffer) {
+  private record Read(
+      List<Query> queries, ShardSet shards, ResultCache cache, AnswerBuffer buffer) {
     @Nullable List<QueryResult> tryGetResults(int maxRankingCount) {
       QueryResult[] results = new QueryResult[queries.size()];
       @Nullable PointQuery[] plans = new PointQuery[results.length];
@@ -81,7 +85,10 @@ final class TileReader {
       }
       for (int i = 0; i < results.length; i++) {
         PointQuery plan = plans[i];
-        results[i] = plan == null ? results[firstIndexes[i]] : addResult(queries.get(i), buffer.readRows(plan), RESULT_MISS_COUNT);
+        results[i] =
+            plan == null
+                ? results[firstIndexes[i]]
+                : addResult(queries.get(i), buffer.readRows(plan), RESULT_MISS_COUNT);
       }
       return Arrays.asList(results);
     }
@@ -115,7 +122,9 @@ final class TileReader {
 
     private @Nullable QueryResult findCached(Query query) {
       QueryResult result = cache.findResult(query.cacheKey());
-      return result == null && query.isDivisibleByTime() && !query.keepsRows() ? tryJoinPeriods(query) : result;
+      return result == null && query.isDivisibleByTime() && !query.keepsRows()
+          ? tryJoinPeriods(query)
+          : result;
     }
 
     /** Returns null unless the query's series are popular, and each period of them is cheap. */
@@ -125,12 +134,15 @@ final class TileReader {
       long lastTime = query.timeRanges().getLastTime(0);
       long periodCount = Math.floorDiv(lastTime, periodWidth) - firstIndex + 1;
       QueryKey seriesKey = query.createKeyWithoutTime();
-      if (periodCount > MAX_PERIOD_COUNT || lastTime == NULL_TIME || !cache.recordMiss(seriesKey, PERIOD_MISS_COUNT)) {
+      if (periodCount > MAX_PERIOD_COUNT
+          || lastTime == NULL_TIME
+          || !cache.recordMiss(seriesKey, PERIOD_MISS_COUNT)) {
         return null;
       }
       RowTexts[] periods = new RowTexts[(int) periodCount];
       for (int i = 0; i < periods.length; i++) {
-        RowTexts period = tryGetPeriod(query, new ResultCache.PeriodKey(seriesKey, firstIndex + i), periodWidth);
+        RowTexts period =
+            tryGetPeriod(query, new ResultCache.PeriodKey(seriesKey, firstIndex + i), periodWidth);
         if (period == null) {
           return null;
         }
@@ -139,7 +151,8 @@ final class TileReader {
       return buffer.addResult(query, periods);
     }
 
-    private @Nullable RowTexts tryGetPeriod(Query query, ResultCache.PeriodKey key, long periodWidth) {
+    private @Nullable RowTexts tryGetPeriod(
+        Query query, ResultCache.PeriodKey key, long periodWidth) {
       RowTexts period = cache.findPeriod(key);
       if (period != null) {
         return period;

@@ -1,24 +1,24 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.runtime.WorkLimits;
+import com.sun.management.ThreadMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.snaproll.query.BenchmarkData;
 import io.snaproll.query.Query;
 import io.snaproll.query.QueryResult;
-import java.util.stream.Stream;
-import io.netty.buffer.ByteBuf;
 import io.snaproll.query.ShardSet;
-import java.util.stream.Collectors;
-import io.snaproll.query.BenchmarkData;
-import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
-import java.util.stream.LongStream;
+import io.snaproll.runtime.WorkLimits;
 import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Measures the tiles of the production workload in one thread, from their text to their JSON and
- * with the caches. A snapshot is applied after each 6,700 tiles, as on a node that answers 333,000 a
- * second. {@code bin/bench-rollup tiles} runs it.
+ * with the caches. A snapshot is applied after each 6,700 tiles, as on a node that answers 333,000
+ * a second. {@code bin/bench-rollup tiles} runs it.
  */
 final class TileBenchmark {
   private static final int TILES_PER_SNAPSHOT = 6_700;
@@ -26,7 +26,10 @@ final class TileBenchmark {
   private static final int SELLER_COUNT = 60_000;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
-  private final BenchmarkData data = new BenchmarkData(new BenchmarkData.Shape(BenchmarkData.Distribution.DENSE_AND_ZIPF, SELLER_COUNT, DAY_COUNT, 4, 1));
+  private final BenchmarkData data =
+      new BenchmarkData(
+          new BenchmarkData.Shape(
+              BenchmarkData.Distribution.DENSE_AND_ZIPF, SELLER_COUNT, DAY_COUNT, 4, 1));
   private final TileReader reader = new TileReader(16 << 20);
   private final ByteBuf output = Unpooled.directBuffer(1 << 20);
   private long scanNanos;
@@ -74,7 +77,11 @@ final class TileBenchmark {
       scanNanos -= THREADS.getCurrentThreadCpuTime();
       results = new ArrayList<>();
       for (Query query : queries) {
-        results.add(QueryResult.merge(query, List.of(shards.execute(query, data.snapshotId, WorkLimits.NONE)), WorkLimits.NONE));
+        results.add(
+            QueryResult.merge(
+                query,
+                List.of(shards.execute(query, data.snapshotId, WorkLimits.NONE)),
+                WorkLimits.NONE));
       }
       scanNanos += THREADS.getCurrentThreadCpuTime();
     }
@@ -87,8 +94,12 @@ final class TileBenchmark {
   private List<List<String>> drawRequests(boolean inPages) {
     List<List<String>> pages = new ArrayList<>();
     for (int count = 0; count < TILES_PER_SNAPSHOT; count += pages.getLast().size()) {
-      long sellerId = data.random.nextInt(10) < 3 ? 1 : Math.min(SELLER_COUNT, data.drawSellerId() + 1);
-      pages.add(Stream.generate(() -> "revenue?" + drawTile(sellerId)).limit(inPages ? data.random.nextInt(4, 9) : 1).toList());
+      long sellerId =
+          data.random.nextInt(10) < 3 ? 1 : Math.min(SELLER_COUNT, data.drawSellerId() + 1);
+      pages.add(
+          Stream.generate(() -> "revenue?" + drawTile(sellerId))
+              .limit(inPages ? data.random.nextInt(4, 9) : 1)
+              .toList());
     }
     return pages;
   }
@@ -96,15 +107,25 @@ final class TileBenchmark {
   private String drawTile(long sellerId) {
     int perMille = data.random.nextInt(1_000);
     if (perMille < 800) {
-      return "seller_id=" + sellerId + (perMille < 600 ? "&group_by=day,currency" + data.drawRange(30, 30) : "&group_by=currency" + data.drawRange(1, 365));
+      return "seller_id="
+          + sellerId
+          + (perMille < 600
+              ? "&group_by=day,currency" + data.drawRange(30, 30)
+              : "&group_by=currency" + data.drawRange(1, 365));
     }
     if (perMille < 840) {
-      return LongStream.concat(LongStream.of(sellerId), LongStream.generate(data::drawSellerId)).distinct().limit(10)
-          .mapToObj(Long::toString).collect(Collectors.joining(",", "seller_id=", "&group_by=seller_id,currency" + data.drawRange(30, 30)));
+      return LongStream.concat(LongStream.of(sellerId), LongStream.generate(data::drawSellerId))
+          .distinct()
+          .limit(10)
+          .mapToObj(Long::toString)
+          .collect(
+              Collectors.joining(
+                  ",", "seller_id=", "&group_by=seller_id,currency" + data.drawRange(30, 30)));
     }
     return perMille < 990
         ? (perMille < 915 ? "group_by=day,currency" : "group_by=currency") + data.drawRange(1, 90)
-        : "group_by=seller_id&order_by=-net_cents&limit=10&currency=C" + data.random.nextInt(4) + data.drawRange(1, 30);
+        : "group_by=seller_id&order_by=-net_cents&limit=10&currency=C"
+            + data.random.nextInt(4)
+            + data.drawRange(1, 30);
   }
-
-  }
+}
