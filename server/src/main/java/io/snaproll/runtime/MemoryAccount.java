@@ -16,7 +16,8 @@ import java.util.Map;
  * so its limit falls as the pool fills and a new owner always finds some memory. Thread-safe.
  */
 public final class MemoryAccount {
-  private static final double CAPACITY_FRACTION = 0.8;
+  /** The buffers of the merge and the snapshot that is being applied take a quarter of the heap. */
+  private static final double CAPACITY_FRACTION = 0.7;
 
   private static final class Usage {
     final Object2LongOpenHashMap<Object> bytesByOwner = new Object2LongOpenHashMap<>();

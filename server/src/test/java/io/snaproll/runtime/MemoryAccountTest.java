@@ -25,7 +25,7 @@ final class MemoryAccountTest {
       assertThat(account.getReservedBytes(pool)).isPositive();
     }
     assertThat(Arrays.stream(MemoryPool.values()).mapToLong(account::getReservedBytes).sum())
-        .isEqualTo(HEAP_BYTES * 8 / 10);
+        .isEqualTo(HEAP_BYTES * 7 / 10);
   }
 
   @Test
