@@ -33,7 +33,7 @@ public record OrderedRows(Rows rows, int[] order) {
           "the result has more than %d rows; use format=csv, a limit or a narrower filter"
               .formatted(MAX_JSON_ROW_COUNT));
     }
-    return new OrderedRows(rows, query.order().sort(rows, query.limit(), limits));
+    return new OrderedRows(rows, new RowSorter(query.order()).sort(rows, query.limit(), limits));
   }
 
   static boolean exceedsJsonLimit(Query query, int rowCount) {

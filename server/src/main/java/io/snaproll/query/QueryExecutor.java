@@ -223,7 +223,7 @@ final class QueryExecutor {
     int firstRow = rows.size();
     addRows(reader, series);
     if (cutoffRow >= 0) {
-      rows.retainRows(firstRow, row -> query.order().compare(rows, row, rows, cutoffRow) < 0);
+      rows.retainRows(firstRow, row -> new RowSorter(query.order()).compare(rows, row, rows, cutoffRow) < 0);
     }
     if (rows.size() - rows.size() / 4 > query.limit()) {
       applyLimit();
@@ -231,7 +231,7 @@ final class QueryExecutor {
   }
 
   private void applyLimit() {
-    int[] order = query.order().sort(rows, query.limit(), limits);
+    int[] order = new RowSorter(query.order()).sort(rows, query.limit(), limits);
     BitSet keptRows = new BitSet(rows.size());
     for (int row : order) {
       keptRows.set(row);

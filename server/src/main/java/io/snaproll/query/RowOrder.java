@@ -79,97 +79,14 @@ final class RowOrder {
     return keys.length > 0 && keys[0].column.kind() == Kind.MEASURE ? keys[0] : null;
   }
 
-  /** Returns the indexes of the first {@code limit} rows, in order. */
-  int[] sort(Rows rows, long limit, WorkLimits limits) {
-    int[] indexes = hasMeasure || rows.size() < 2 ? null : sortByRanks(rows, limits);
-    if (indexes == null) {
-      indexes = new int[rows.size()];
-      Arrays.setAll(indexes, i -> i);
-      IntArrays.mergeSort(
-          indexes,
-          (left, right) -> {
-            limits.checkActivePeriodically();
-            return compare(rows, left, rows, right);
-          });
-    }
-    return limit < indexes.length ? Arrays.copyOf(indexes, (int) limit) : indexes;
-  }
+  Key[] keys() { return keys; }
 
-  int compare(Rows rows, int left, Rows rightRows, int right) {
-    for (Key key : keys) {
-      boolean leftNull = rows.isNull(left, key.column);
-      if (leftNull != rightRows.isNull(right, key.column)) {
-        return leftNull ? 1 : -1;
-      }
-      int order = leftNull ? 0 : compareValues(rows, left, rightRows, right, key.column);
-      if (order != 0) {
-        return key.descending ? -Integer.signum(order) : order;
-      }
-    }
-    return 0;
-  }
+int timePosition() { return timePosition; }
 
-  /**
-   * Compares only the keys, which many rows share. Returns null if the times are too far apart for
-   * a {@link RadixSorter}.
-   */
-  private int @Nullable [] sortByRanks(Rows rows, WorkLimits limits) {
-    long minTime = Long.MAX_VALUE;
-    long maxTime = Long.MIN_VALUE;
-    for (int row = 0; row < rows.size(); row++) {
-      minTime = Math.min(minTime, rows.getTime(row));
-      maxTime = Math.max(maxTime, rows.getTime(row));
-    }
-    long timeSpan = LongMath.saturatedSubtract(maxTime, minTime);
-    if (timeSpan >= RadixSorter.computeMaxRadix(rows.size())) {
-      return null;
-    }
-    RadixSorter sorter = new RadixSorter(rows.size());
-    addKeyRanks(rows, timePosition, keysWithoutTime.length, sorter, limits);
-    if (timeSpan > 0) {
-      boolean descending = keys[timePosition].descending;
-      sorter.startDigit((int) timeSpan + 1);
-      for (int row = 0; row < rows.size(); row++) {
-        sorter.setDigit(
-            row, (int) (descending ? maxTime - rows.getTime(row) : rows.getTime(row) - minTime));
-      }
-    }
-    addKeyRanks(rows, 0, timePosition, sorter, limits);
-    return sorter.sortRows();
-  }
+boolean hasMeasure() { return hasMeasure; }
 
-  /** Adds the ranks by {@code keysWithoutTime} from index {@code from} up to {@code to}. */
-  private void addKeyRanks(Rows rows, int from, int to, RadixSorter sorter, WorkLimits limits) {
-    if (from == to) {
-      return;
-    }
-    int[] ranks = new int[rows.keyCount()];
-    int[] keyIndexes = new int[Math.min(ranks.length, rows.size())];
-    int count = 0;
-    for (int row = 0; row < rows.size(); row++) {
-      if (ranks[rows.getKeyIndex(row)] == 0) {
-        ranks[rows.getKeyIndex(row)] = -1;
-        keyIndexes[count++] = rows.getKeyIndex(row);
-      }
-    }
-    IntComparator comparator =
-        (left, right) -> {
-          limits.checkActivePeriodically();
-          return compareKeys(rows.keyValues(), from, to, left, right);
-        };
-    IntArrays.mergeSort(keyIndexes, 0, count, comparator);
-    int rank = 0;
-    for (int i = 0; i < count; i++) {
-      rank += i > 0 && comparator.compare(keyIndexes[i - 1], keyIndexes[i]) != 0 ? 1 : 0;
-      ranks[keyIndexes[i]] = rank;
-    }
-    sorter.startDigit(rank + 1);
-    for (int row = 0; row < rows.size(); row++) {
-      sorter.setDigit(row, ranks[rows.getKeyIndex(row)]);
-    }
-  }
-
-  private int compareKeys(
+/** Like {@link #compareKeys}, for the columns other than the time from {@code from} up to {@code to}. */
+int compareKeys(
       DimensionValue[] keyValues, int from, int to, int leftKeyIndex, int rightKeyIndex) {
     for (int i = from; i < to; i++) {
       Key key = keysWithoutTime[i];
@@ -183,20 +100,4 @@ final class RowOrder {
     return 0;
   }
 
-  private static int compareValues(
-      Rows rows, int left, Rows rightRows, int right, ResultColumn column) {
-    return switch (column.kind()) {
-      case KEY -> {
-        DimensionValue leftValue = rows.getValue(left, column);
-        yield leftValue.compareTo(rightRows.getValue(right, column));
-      }
-      case TIME -> Long.compare(rows.getTime(left), rightRows.getTime(right));
-      case MEASURE ->
-          rows.sums()
-              .compare(
-                  rows.getSumIndex(left, column.index()),
-                  rightRows.sums(),
-                  rightRows.getSumIndex(right, column.index()));
-    };
   }
-}

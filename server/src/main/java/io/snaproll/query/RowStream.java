@@ -91,7 +91,7 @@ final class RowStream implements RowSource {
     }
     Rows rows = readParts(nextPartIndex, nextPartIndex + 1, WorkLimits.NONE);
     nextPartIndex++;
-    return new OrderedRows(rows, query.order().sort(rows, query.limit(), WorkLimits.NONE));
+    return new OrderedRows(rows, new RowSorter(query.order()).sort(rows, query.limit(), WorkLimits.NONE));
   }
 
   Rows readAllParts(WorkLimits limits) {

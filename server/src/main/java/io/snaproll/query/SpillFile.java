@@ -41,7 +41,7 @@ public final class SpillFile implements RowSource, AutoCloseable {
     this.limits = limits;
     runs =
         new PriorityQueue<>(
-            (left, right) -> query.order().compare(left.block, left.row, right.block, right.row));
+            (left, right) -> new RowSorter(query.order()).compare(left.block, left.row, right.block, right.row));
   }
 
   /** Copies the rows of one partition of the query. */
