@@ -13,9 +13,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.snaproll.ingest.IngestService;
-import io.snaproll.query.PointQuery;
-import io.snaproll.query.QueryParser;
-import io.snaproll.query.ShardSet;
+import io.snaproll.query.execute.PointQuery;
+import io.snaproll.query.execute.ShardSet;
+import io.snaproll.query.plan.QueryParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -42,7 +42,9 @@ final class ArchitectureTest {
           Set.of("access"),
           Set.of("change", "lake", "tool.client"),
           Set.of("cluster", "lake.datafile", "rollup", "tool.verify"),
-          Set.of("lake.iceberg", "ingest", "lake.maintenance", "merge", "query"),
+          Set.of("lake.iceberg", "ingest", "lake.maintenance", "merge", "query.plan"),
+          Set.of("query.execute"),
+          Set.of("query.format"),
           Set.of("ingest.kafka", "tool.load", "rollup.replica"),
           Set.of("query.coordinate"),
           Set.of("sql"),

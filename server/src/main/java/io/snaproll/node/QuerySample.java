@@ -3,7 +3,7 @@ package io.snaproll.node;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Message;
 import io.snaproll.lake.Member;
-import io.snaproll.query.Query;
+import io.snaproll.query.plan.Query;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.snaproll.sql;
 
 import io.snaproll.change.DimensionValue;
-import io.snaproll.query.FilterOperator;
-import io.snaproll.query.QueryBuilder;
+import io.snaproll.query.plan.FilterOperator;
+import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.sql.Expression.Call;

@@ -3,7 +3,7 @@ package io.snaproll.sql;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
-import io.snaproll.query.ShapeSpec;
+import io.snaproll.query.plan.ShapeSpec;
 import io.snaproll.sql.Expression.Call;
 import io.snaproll.sql.Expression.Literal;
 import io.snaproll.sql.Expression.Name;

@@ -1,8 +1,8 @@
 package io.snaproll.sql;
 
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryBuilder;
-import io.snaproll.query.ShapeSpec;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.QueryBuilder;
+import io.snaproll.query.plan.ShapeSpec;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package io.snaproll.sql;
 
-import static io.snaproll.query.ResultRows.NO_LONG;
+import static io.snaproll.query.execute.ResultRows.NO_LONG;
 
 import io.snaproll.runtime.WorkLimits;
 import it.unimi.dsi.fastutil.ints.IntArrays;

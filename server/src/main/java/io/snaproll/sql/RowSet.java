@@ -1,6 +1,6 @@
 package io.snaproll.sql;
 
-import static io.snaproll.query.ResultRows.NO_LONG;
+import static io.snaproll.query.execute.ResultRows.NO_LONG;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;

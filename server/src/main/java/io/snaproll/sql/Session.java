@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.access.RequestOwners;
-import io.snaproll.query.ReadOptions;
+import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.sql.Expression.Literal;
 import io.snaproll.sql.Expression.Parameter;

@@ -1,9 +1,9 @@
 package io.snaproll.sql;
 
-import static io.snaproll.query.ResultRows.NO_LONG;
+import static io.snaproll.query.execute.ResultRows.NO_LONG;
 
 import io.snaproll.change.DimensionValue;
-import io.snaproll.query.ResultRows;
+import io.snaproll.query.execute.ResultRows;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
 import io.snaproll.sql.Expression.Slot;

@@ -10,6 +10,8 @@ import io.netty.buffer.Unpooled;
 import io.snaproll.lake.maintenance.Maintenance;
 import io.snaproll.query.BenchmarkData.Distribution;
 import io.snaproll.query.BenchmarkData.Shape;
+import io.snaproll.query.format.CsvWriter;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.replica.CheckpointFixture;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

@@ -5,6 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.query.execute.PointQuery;
+import io.snaproll.query.execute.ShardSet;
+import io.snaproll.query.format.AnswerBuffer;
+import io.snaproll.query.format.CsvWriter;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.QueryParser;
 import io.snaproll.rollup.CombinedTotals;
 import io.snaproll.rollup.Shard;
 import io.snaproll.runtime.WorkLimits;
@@ -38,7 +45,7 @@ public final class RollupFixture {
   private long snapshotId;
 
   /** Null until {@link #combineTotals}. */
-  Shard combinedTotals;
+  public Shard combinedTotals;
 
   public RollupFixture(String ddl, int shardCount) {
     this(SchemaDefinition.capture(ddl).compile(), shardCount);
@@ -98,7 +105,7 @@ public final class RollupFixture {
   }
 
   /** Takes the path that a node with all shards takes. */
-  QueryResult runQuery(Query query, long readSnapshotId) {
+  public QueryResult runQuery(Query query, long readSnapshotId) {
     PointQuery plan = PointQuery.plan(query, getShardSet(), readSnapshotId);
     AnswerBuffer buffer = AnswerBuffer.startAnswer();
     return plan != null
@@ -115,7 +122,7 @@ public final class RollupFixture {
     return json.substring(json.indexOf("\"rows\":") + "\"rows\":".length());
   }
 
-  List<Shard> selectShards(Query query) {
+  public List<Shard> selectShards(Query query) {
     List<Shard> selected = new ArrayList<>();
     var shardIds = query.shardIds(shards.length);
     for (int id = shardIds.nextSetBit(0); id >= 0; id = shardIds.nextSetBit(id + 1)) {
@@ -125,7 +132,7 @@ public final class RollupFixture {
   }
 
   /** Returns null if the view's filter drops the row. */
-  Contribution evaluateRow(View view, Object[] values) {
+  public Contribution evaluateRow(View view, Object[] values) {
     batch.clear();
     int row = batch.addRow();
     for (int i = 0; i < values.length; i++) {
@@ -147,7 +154,7 @@ public final class RollupFixture {
     return json;
   }
 
-  static String formatCsv(QueryResult result) {
+  public static String formatCsv(QueryResult result) {
     ByteBuf buffer = Unpooled.buffer();
     CsvWriter writer = result.createCsvWriter();
     for (boolean hasMore = true; hasMore; ) {

@@ -3,8 +3,8 @@ package io.snaproll.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.access.Caller;
-import io.snaproll.query.QueryBuilder;
-import io.snaproll.query.QueryParser;
+import io.snaproll.query.plan.QueryBuilder;
+import io.snaproll.query.plan.QueryParser;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import java.util.List;

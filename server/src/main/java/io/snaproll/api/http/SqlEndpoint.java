@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.snaproll.common.RequestException;
-import io.snaproll.query.ReadOptions;
+import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;

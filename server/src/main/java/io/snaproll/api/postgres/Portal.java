@@ -1,6 +1,6 @@
 package io.snaproll.api.postgres;
 
-import static io.snaproll.query.ResultRows.NO_LONG;
+import static io.snaproll.query.execute.ResultRows.NO_LONG;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

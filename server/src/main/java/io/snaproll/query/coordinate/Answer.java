@@ -1,6 +1,6 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.QueryResult;
+import io.snaproll.query.format.QueryResult;
 import java.util.List;
 
 /** The results of one or more queries, all at {@code snapshotId}. */

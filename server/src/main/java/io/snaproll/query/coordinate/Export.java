@@ -2,11 +2,11 @@ package io.snaproll.query.coordinate;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
-import io.snaproll.query.KeyPartition;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryResult;
-import io.snaproll.query.ReadOptions;
-import io.snaproll.query.SpillFile;
+import io.snaproll.query.execute.SpillFile;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.KeyPartition;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.RequestContext;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

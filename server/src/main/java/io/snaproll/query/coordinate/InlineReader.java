@@ -2,10 +2,10 @@ package io.snaproll.query.coordinate;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryResult;
-import io.snaproll.query.ReadOptions;
 import io.snaproll.query.coordinate.SnapshotSelector.Selection;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.replica.ServedShards;
 import io.snaproll.rollup.replica.ShardReplicator;

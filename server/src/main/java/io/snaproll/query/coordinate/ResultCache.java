@@ -1,8 +1,8 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.QueryKey;
-import io.snaproll.query.QueryResult;
-import io.snaproll.query.RowTexts;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.format.RowTexts;
+import io.snaproll.query.plan.QueryKey;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

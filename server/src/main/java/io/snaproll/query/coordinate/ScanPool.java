@@ -1,6 +1,6 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.Query;
+import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FairExecutor;
 import io.snaproll.runtime.MemoryPool;

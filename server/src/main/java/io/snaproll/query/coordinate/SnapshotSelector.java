@@ -8,7 +8,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
-import io.snaproll.query.ReadOptions;
+import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.rollup.replica.ServedShards;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

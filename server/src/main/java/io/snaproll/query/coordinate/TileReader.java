@@ -2,14 +2,14 @@ package io.snaproll.query.coordinate;
 
 import static io.snaproll.change.Changes.NULL_TIME;
 
-import io.snaproll.query.AnswerBuffer;
-import io.snaproll.query.OrderedRows;
-import io.snaproll.query.PointQuery;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryKey;
-import io.snaproll.query.QueryResult;
-import io.snaproll.query.RowTexts;
-import io.snaproll.query.ShardSet;
+import io.snaproll.query.execute.OrderedRows;
+import io.snaproll.query.execute.PointQuery;
+import io.snaproll.query.execute.ShardSet;
+import io.snaproll.query.format.AnswerBuffer;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.format.RowTexts;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.QueryKey;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

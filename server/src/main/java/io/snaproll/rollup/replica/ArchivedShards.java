@@ -6,7 +6,7 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Lake;
-import io.snaproll.query.Query;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardLoader;

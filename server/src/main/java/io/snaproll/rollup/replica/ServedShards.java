@@ -1,6 +1,6 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.query.ShardSet;
+import io.snaproll.query.execute.ShardSet;
 import io.snaproll.rollup.Shard;
 import java.util.Arrays;
 import java.util.BitSet;

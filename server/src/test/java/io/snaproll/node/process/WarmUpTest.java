@@ -14,7 +14,7 @@ import io.snaproll.api.http.HttpAuthenticator;
 import io.snaproll.api.http.NodeMetrics;
 import io.snaproll.node.Node;
 import io.snaproll.node.TestNode;
-import io.snaproll.query.Query;
+import io.snaproll.query.plan.Query;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;

@@ -3,10 +3,10 @@ package io.snaproll.query.coordinate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.access.RowFilter;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryResult;
 import io.snaproll.query.RollupFixture;
-import io.snaproll.query.ShardSet;
+import io.snaproll.query.execute.ShardSet;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.Shard;
 import io.snaproll.runtime.WorkLimits;
 import java.time.LocalDate;

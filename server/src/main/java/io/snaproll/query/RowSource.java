@@ -1,9 +1,0 @@
-package io.snaproll.query;
-
-import org.jspecify.annotations.Nullable;
-
-/** The rows of an export, in batches that follow each other. One thread at a time uses it. */
-interface RowSource {
-  /** Returns null after the last batch. A batch is valid until the next call. */
-  @Nullable OrderedRows readBatch();
-}

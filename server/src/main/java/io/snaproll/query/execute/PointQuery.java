@@ -1,0 +1,160 @@
+package io.snaproll.query.execute;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.QueryCost;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.SeriesSelection;
+import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.WorkLimits;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query whose series have been looked up, and are few enough for an event loop. The thread that
+ * plans it executes it.
+ */
+public final class PointQuery {
+  private static final int MAX_EXAMINED_SERIES_COUNT = 1_024;
+
+  private final Query query;
+  private final ShardSet shards;
+  private final long snapshotId;
+  private final SeriesSelection[] selections;
+
+  /** The dimension of which each selection has one of {@code listedValues}, or -1. */
+  private final int listedDimension;
+
+  private final DimensionValue[] listedValues;
+  private final int seriesCount;
+  private final boolean complete;
+
+  private PointQuery(
+      Query query,
+      ShardSet shards,
+      long snapshotId,
+      SeriesFilter filter,
+      DimensionValue[] listedValues,
+      SeriesSelection[] selections) {
+    this.query = query;
+    this.shards = shards;
+    this.snapshotId = snapshotId;
+    this.selections = selections;
+    this.listedValues = listedValues;
+    listedDimension = filter.indexedDimension();
+    complete = listedValues.length == filter.values().length;
+    int count = 0;
+    for (SeriesSelection selection : selections) {
+      count += selection.series().length;
+    }
+    seriesCount = count;
+  }
+
+  /**
+   * Looks up the series that {@code shards} have for a query, or returns null if it is a scan.
+   *
+   * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
+   */
+  public static @Nullable PointQuery plan(Query query, ShardSet shards, long snapshotId) {
+    Shard totals = shards.findCombinedTotals(query, snapshotId);
+    SeriesFilter filter = query.createSeriesFilter();
+    DimensionValue[] values = filter.values();
+    int maxSeriesCount = QueryCost.computeMaxSeriesCount(query);
+    boolean hasOneShardValue = filter.listsShardValues() && values.length == 1;
+    if (query.options().csv()
+        || (totals == null && !filter.listsShardValues())
+        || (!hasOneShardValue && Math.max(1, values.length) > maxSeriesCount)) {
+      return null;
+    }
+    Shard[] sources = new Shard[filter.indexedDimension() < 0 ? 1 : values.length];
+    if (totals != null) {
+      Arrays.fill(sources, totals);
+    } else {
+      values = findSources(values, shards.shardsById(), sources);
+      sources = values.length < sources.length ? Arrays.copyOf(sources, values.length) : sources;
+    }
+    SeriesSelection[] selections =
+        SeriesSelection.selectByValue(
+            sources, values, filter, snapshotId, MAX_EXAMINED_SERIES_COUNT);
+    if (selections == null) {
+      return null;
+    }
+    PointQuery plan = new PointQuery(query, shards, snapshotId, filter, values, selections);
+    boolean isCheap =
+        plan.seriesCount <= maxSeriesCount
+            || (hasOneShardValue
+                && QueryCost.isCheapForOneShardValue(
+                    query, plan.seriesCount, selections[0].reader().countTimeBuckets()));
+    return isCheap ? plan : null;
+  }
+
+  /** Returns whether the shards include all that the query needs. */
+  public boolean isComplete() {
+    return complete;
+  }
+
+  /**
+   * Returns the rows of a plan that {@link #isComplete}.
+   *
+   * @param recycled null, or the rows of an earlier result, which nothing reads any more
+   * @throws SnapshotUnavailableException if the snapshot has been released meanwhile
+   */
+  public OrderedRows execute(@Nullable Rows recycled) {
+    OrderedRows result =
+        tryReadInOrder(
+            recycled == null ? new Rows(query, WorkLimits.NONE) : recycled.recycle(query));
+    return result != null
+        ? result
+        : OrderedRows.merge(
+            query, List.of(shards.execute(query, snapshotId, WorkLimits.NONE)), WorkLimits.NONE);
+  }
+
+  /** Returns null unless the order of the rows follows from that of the series and blocks. */
+  @Nullable OrderedRows tryReadInOrder(Rows rows) {
+    if (!query.order().followsKeysAndTime()) {
+      return null;
+    }
+    rows.setKeys(collectKeys(), seriesCount);
+    int[] order = new PointReader(query, rows).tryRead(selections);
+    return order == null ? null : new OrderedRows(rows, order);
+  }
+
+  /** Stores the shard of each value that has one in {@code sources}, and returns those values. */
+  private static DimensionValue[] findSources(
+      DimensionValue[] values, @Nullable Shard[] shardsById, Shard[] sources) {
+    DimensionValue[] found = new DimensionValue[values.length];
+    int count = 0;
+    for (DimensionValue value : values) {
+      Shard shard = shardsById[value.computeShardId(shardsById.length)];
+      if (shard != null) {
+        sources[count] = shard;
+        found[count++] = value;
+      }
+    }
+    return count < found.length ? Arrays.copyOf(found, count) : found;
+  }
+
+  /** A listed value comes from the query, whose instance of it is in the CPU caches. */
+  private DimensionValue[] collectKeys() {
+    int[] dimensions = query.keyDimensions();
+    DimensionValue[] keyValues = new DimensionValue[seriesCount * dimensions.length];
+    for (int i = 0, start = 0; i < selections.length; i++) {
+      int[] series = selections[i].series();
+      int end = start + series.length * dimensions.length;
+      for (int j = 0; j < dimensions.length; j++) {
+        if (dimensions[j] == listedDimension) {
+          for (int index = start + j; index < end; index += dimensions.length) {
+            keyValues[index] = listedValues[i];
+          }
+        } else {
+          selections[i]
+              .reader()
+              .copyValues(dimensions[j], series, keyValues, start + j, dimensions.length);
+        }
+      }
+      start = end;
+    }
+    return keyValues;
+  }
+}

@@ -1,0 +1,338 @@
+package io.snaproll.query.execute;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.RowOrder;
+import io.snaproll.rollup.LeaderSelector;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.SeriesPruner;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.TableReader;
+import io.snaproll.runtime.WorkLimits;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one query on local shards, in the calling thread and without blocking. */
+final class QueryExecutor {
+  private static final long MIN_STREAMED_CELL_COUNT = 250_000;
+
+  /** The series that are read between two checks of the limits. */
+  private static final int SERIES_BATCH_SIZE = 1_024;
+
+  /** Removed rows may leave this much memory reserved, beyond a multiple of what remains. */
+  private static final long MAX_UNUSED_BYTES = 256 * 1024;
+
+  private static final long MAX_BYTES_PER_KEPT_ROW = 1_024;
+
+  private static final int MAX_CHEAP_RANKING_LIMIT = 100;
+  private static final int MAX_CHEAP_RANKING_BUCKET_COUNT = 128;
+  private static final int MAX_CHEAP_RANKING_SERIES_COUNT = 8_192;
+
+  private final Query query;
+  private final WorkLimits limits;
+  private final SeriesFilter filter;
+  private final Rows rows;
+  private final boolean seriesLocal;
+
+  /** The row that a later row must precede to be within the limit, or -1. */
+  private int cutoffRow = -1;
+
+  /** The series that a ranking may still examine; negative once it has given up. */
+  private long remainingSeriesCount = Long.MAX_VALUE;
+
+  QueryExecutor(Query query, SeriesFilter filter, Rows rows, WorkLimits limits) {
+    this.limits = limits;
+    this.query = query;
+    this.filter = filter;
+    this.rows = rows;
+    seriesLocal = query.hasSeriesLocalRows();
+  }
+
+  /**
+   * Returns the part of the result that {@code shards} hold.
+   *
+   * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId}
+   */
+  static PartialResult execute(
+      Query query, List<Shard> shards, long snapshotId, WorkLimits limits) {
+    return execute(query, shards, snapshotId, limits, MIN_STREAMED_CELL_COUNT);
+  }
+
+  /** An export of at least {@code minStreamedCount} cells becomes a {@link RowStream} if it can. */
+  static PartialResult execute(
+      Query query, List<Shard> shards, long snapshotId, WorkLimits limits, long minStreamedCount) {
+    limits.checkActive();
+    SeriesFilter filter = query.createSeriesFilter();
+    TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
+    if (RowStream.canStream(query)
+        && !filter.listsShardValues()
+        && Math.min(
+                query.limit(),
+                Arrays.stream(readers).mapToLong(TableReader::estimateCellCount).sum())
+            >= minStreamedCount) {
+      RowStream stream = RowStream.tryOpen(query, filter, readers, limits);
+      if (stream != null) {
+        return new PartialResult(stream);
+      }
+    }
+    QueryExecutor executor = new QueryExecutor(query, filter, new Rows(query, limits), limits);
+    executor.readShards(readers);
+    return new PartialResult(executor.rows);
+  }
+
+  /** Returns whether {@link #tryRankCheaply} can succeed for {@code query}, given suitable data. */
+  static boolean mayRankCheaply(Query query) {
+    RowOrder.Key measure = query.order().findLeadingMeasure();
+    return measure != null
+        && measure.descending()
+        && query.limit() <= MAX_CHEAP_RANKING_LIMIT
+        && !query.isByTime()
+        && query.timeRanges().size() <= 1
+        && query.filters()[query.view().shardDimensionIndex()] == null
+        && query.hasShardLocalRows()
+        && query.hasSeriesLocalRows();
+  }
+
+  /**
+   * Returns null instead of taking much more than a millisecond. The query {@link #mayRankCheaply}.
+   */
+  static @Nullable PartialResult tryRankCheaply(Query query, List<Shard> shards, long snapshotId) {
+    SeriesFilter filter = query.createSeriesFilter();
+    TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
+    for (TableReader reader : readers) {
+      if (!reader.isOnHeap() || reader.countTimeBuckets() > MAX_CHEAP_RANKING_BUCKET_COUNT) {
+        return null;
+      }
+    }
+    QueryExecutor executor =
+        new QueryExecutor(query, filter, new Rows(query, WorkLimits.NONE), WorkLimits.NONE);
+    executor.remainingSeriesCount = MAX_CHEAP_RANKING_SERIES_COUNT;
+    executor.readShards(readers);
+    return executor.remainingSeriesCount < 0 ? null : new PartialResult(executor.rows);
+  }
+
+  private boolean tryExamineSeries(int count) {
+    remainingSeriesCount -= count;
+    return remainingSeriesCount >= 0;
+  }
+
+  private void readShards(TableReader[] readers) {
+    RowOrder.Key measure = query.order().findLeadingMeasure();
+    if (!query.hasShardLocalRows() && readers.length == 1) {
+      addRows(readers[0], readers[0].selectSeries(filter));
+    } else if (!query.hasShardLocalRows()) {
+      sumShards(readers);
+    } else if (measure != null
+        && seriesLocal
+        && !query.isByTime()
+        && query.limit() < Long.MAX_VALUE) {
+      rankSeries(readers, measure);
+    } else {
+      readEachShard(readers);
+    }
+    if (query.hasShardLocalRows() && rows.size() > query.limit()) {
+      applyLimit();
+    }
+  }
+
+  private void sumShards(TableReader[] readers) {
+    Aggregator aggregator = new Aggregator(rows, false);
+    for (TableReader reader : readers) {
+      aggregateSeries(reader, reader.selectSeries(filter), aggregator);
+    }
+    rows.retainRows(0, rows::hasLiveRows);
+  }
+
+  /** A row is complete once its shard is read, so the limit can be applied on the way. */
+  private void readEachShard(TableReader[] readers) {
+    for (TableReader reader : readers) {
+      addCompleteRows(reader, reader.selectSeries(filter));
+      if (OrderedRows.exceedsJsonLimit(query, rows.size())) {
+        return; // These rows are enough for the merge to refuse the query.
+      }
+    }
+  }
+
+  /** Reads the first rows by a measure, where each row is a series. */
+  private void rankSeries(TableReader[] readers, RowOrder.Key measure) {
+    SeriesPruner pruner = new SeriesPruner(filter, measure.column().index(), measure.descending());
+    if (measure.descending() && readers.length > 0) {
+      rankByLeaders(readers, measure, pruner);
+    } else {
+      for (TableReader reader : readers) {
+        addCompleteRows(reader, pruner.findCandidates(reader, getThreshold(measure)));
+      }
+    }
+  }
+
+  /**
+   * The leaders of the shards with the highest bounds set the cutoff; a shard's other series are
+   * read only if their bound reaches it.
+   */
+  private void rankByLeaders(TableReader[] readers, RowOrder.Key measure, SeriesPruner pruner) {
+    LeaderSelector selector = new LeaderSelector(readers[0], filter, measure.column().index());
+    long[] maxBounds = new long[readers.length];
+    Arrays.setAll(maxBounds, i -> selector.findMaxBound(readers[i]));
+    int[] order = new int[readers.length];
+    Arrays.setAll(order, i -> i);
+    IntArrays.quickSort(order, (left, right) -> Long.compare(maxBounds[right], maxBounds[left]));
+    List<LeaderSelector.Leaders> leadersByRank = new ArrayList<>();
+    for (int rank = 0;
+        rank < order.length && maxBounds[order[rank]] >= getThreshold(measure);
+        rank++) {
+      TableReader reader = readers[order[rank]];
+      long threshold = getThreshold(measure);
+      leadersByRank.add(selector.findLeaders(reader, threshold));
+      if (!tryExamineSeries(leadersByRank.getLast().series().length)) {
+        return;
+      }
+      addCompleteRows(
+          reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
+    }
+    for (int rank = 0; rank < leadersByRank.size(); rank++) {
+      TableReader reader = readers[order[rank]];
+      LeaderSelector.Leaders leaders = leadersByRank.get(rank);
+      long threshold = getThreshold(measure);
+      if (leaders.otherBound() >= threshold && tryExamineSeries(reader.estimateSeriesCount())) {
+        addCompleteRows(reader, leaders.removeFrom(pruner.findCandidates(reader, threshold)));
+      }
+    }
+  }
+
+  /** Returns the cutoff row's measure, or else a value that every sum reaches. */
+  private long getThreshold(RowOrder.Key measure) {
+    if (cutoffRow >= 0 && !rows.isNull(cutoffRow, measure.column())) {
+      int sumIndex = rows.getSumIndex(cutoffRow, measure.column().index());
+      if (rows.sums().getCarry(sumIndex) == 0) {
+        return rows.sums().getValue(sumIndex);
+      }
+    }
+    return measure.descending() ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+
+  /** Adds the rows that {@code series} alone make up, and drops rows that are beyond the limit. */
+  private void addCompleteRows(TableReader reader, int[] series) {
+    limits.checkActive();
+    if (series.length == 0) {
+      return;
+    }
+    int firstRow = rows.size();
+    addRows(reader, series);
+    if (cutoffRow >= 0) {
+      rows.retainRows(
+          firstRow, row -> new RowSorter(query.order()).compare(rows, row, rows, cutoffRow) < 0);
+    }
+    if (rows.size() - rows.size() / 4 > query.limit()) {
+      applyLimit();
+    }
+  }
+
+  private void applyLimit() {
+    int[] order = new RowSorter(query.order()).sort(rows, query.limit(), limits);
+    BitSet keptRows = new BitSet(rows.size());
+    for (int row : order) {
+      keptRows.set(row);
+    }
+    rows.retainRows(0, keptRows::get);
+    cutoffRow = order.length == 0 ? -1 : keptRows.get(0, order[order.length - 1]).cardinality();
+    if (rows.sizeBytes() > MAX_UNUSED_BYTES + rows.size() * MAX_BYTES_PER_KEPT_ROW) {
+      rows.compact();
+    }
+  }
+
+  /** Adds the rows of {@code series} that exist, apart from the rows that are already there. */
+  void addRows(TableReader reader, int[] series) {
+    int firstRow = rows.size();
+    if (seriesLocal && !query.isByTime()) {
+      forEachBatch(reader, series, batch -> addTotalRows(reader, batch));
+    } else if (seriesLocal && reader.hasOneTermPerCell()) {
+      forEachBatch(reader, series, batch -> addCellRows(reader, batch));
+      return;
+    } else {
+      aggregateSeries(reader, series, new Aggregator(rows, seriesLocal));
+    }
+    rows.retainRows(firstRow, rows::hasLiveRows);
+  }
+
+  /** Passes those of {@code series} that are in the query's partition. */
+  private void forEachBatch(TableReader reader, int[] series, Consumer<int[]> action) {
+    for (int start = 0; start < series.length; start += SERIES_BATCH_SIZE) {
+      limits.checkActive();
+      int[] batch =
+          Arrays.copyOfRange(series, start, Math.min(series.length, start + SERIES_BATCH_SIZE));
+      action.accept(
+          query.partition().isWhole()
+              ? batch
+              : query.partition().filterSeries(reader, batch, query.keyDimensions()));
+    }
+  }
+
+  /** Adds one row for each series. */
+  private void addTotalRows(TableReader reader, int[] series) {
+    int firstKeyIndex = rows.addKeys(reader, series);
+
+    int firstRow = rows.size();
+    rows.reserve(series.length);
+    for (int position = 0; position < series.length; position++) {
+      rows.addRow(firstKeyIndex + position, 0);
+    }
+    int width = rows.accumulatorCount();
+    reader.scan(
+        series,
+        false,
+        (position, _, _, addends, shift) ->
+            rows.sums().addAll((firstRow + position) * width, addends, 0, width, shift));
+  }
+
+  /** Adds one row for each cell. */
+  private void addCellRows(TableReader reader, int[] series) {
+    int firstKeyIndex = rows.addKeys(reader, series);
+
+    reader.scan(
+        series,
+        true,
+        (position, startTime, slotMask, addends, _) ->
+            rows.addRows(firstKeyIndex + position, startTime, slotMask, addends));
+  }
+
+  private void aggregateSeries(TableReader reader, int[] series, Aggregator aggregator) {
+    forEachBatch(reader, series, batch -> aggregateBatch(reader, batch, aggregator));
+  }
+
+  private void aggregateBatch(TableReader reader, int[] series, Aggregator aggregator) {
+    int[] keyIndexes = findKeys(reader, series, aggregator);
+    boolean byTime = query.isByTime();
+
+    reader.scan(
+        series,
+        byTime,
+        (position, startTime, slotMask, addends, shift) ->
+            aggregator.addTerms(
+                keyIndexes[position],
+                byTime ? startTime : 0,
+                byTime ? slotMask : 1,
+                addends,
+                shift));
+  }
+
+  private int[] findKeys(TableReader reader, int[] series, Aggregator aggregator) {
+    int[] keyDimensions = query.keyDimensions();
+    DimensionValue[] key = new DimensionValue[keyDimensions.length];
+    DimensionValue[] values = new DimensionValue[Math.multiplyExact(series.length, key.length)];
+    for (int i = 0; i < key.length; i++) {
+      reader.copyValues(keyDimensions[i], series, values, i, key.length);
+    }
+    int[] keyIndexes = new int[series.length];
+    for (int position = 0; position < series.length; position++) {
+      System.arraycopy(values, position * key.length, key, 0, key.length);
+      keyIndexes[position] = aggregator.findKey(key);
+    }
+    return keyIndexes;
+  }
+}

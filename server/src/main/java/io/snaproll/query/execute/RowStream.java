@@ -1,0 +1,117 @@
+package io.snaproll.query.execute;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.snaproll.change.DimensionValue;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.query.plan.Query;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.TableReader;
+import io.snaproll.runtime.WorkLimits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of an export that would not fit in memory, computed for one value of the shard dimension
+ * at a time. Its readers stay open, so the snapshot must be retained until the last row. One thread
+ * at a time uses it.
+ */
+final class RowStream implements RowSource {
+  private static final long MAX_PART_ROW_COUNT = 50_000;
+  private static final long MAX_PART_SERIES_COUNT = 64;
+  private static final int PART_BYTES = 80;
+
+  private record Part(DimensionValue value, TableReader reader) {}
+
+  private final Query query;
+  private final SeriesFilter filter;
+  private final Part[] parts;
+  private int nextPartIndex;
+
+  private RowStream(Query query, SeriesFilter filter, Part[] parts) {
+    this.query = query;
+    this.filter = filter;
+    this.parts = parts;
+  }
+
+  /**
+   * Returns null if a part may be large. The query {@link #canStream}, and {@code readers} are open
+   * for {@code filter}.
+   */
+  static @Nullable RowStream tryOpen(
+      Query query, SeriesFilter filter, TableReader[] readers, WorkLimits limits) {
+    List<Part> parts = new ArrayList<>();
+    for (TableReader reader : readers) {
+      limits.checkActive();
+      int[] series = reader.selectSeries(filter);
+      limits.reserve((long) series.length * PART_BYTES);
+      DimensionValue[] values = new DimensionValue[series.length];
+      reader.copyValues(query.view().shardDimensionIndex(), series, values, 0, 1);
+      long maxSeriesCount =
+          Math.min(
+              MAX_PART_SERIES_COUNT, MAX_PART_ROW_COUNT / Math.max(1, reader.countTimeBuckets()));
+      Multiset<DimensionValue> counts = HashMultiset.create(Arrays.asList(values));
+      limits.release((long) (series.length - counts.elementSet().size()) * PART_BYTES);
+      for (DimensionValue value : counts.elementSet()) {
+        if (counts.count(value) > maxSeriesCount) {
+          return null;
+        }
+        parts.add(new Part(value, reader));
+      }
+    }
+    parts.sort(Comparator.comparing(Part::value));
+    return new RowStream(query, filter, parts.toArray(Part[]::new));
+  }
+
+  /** Returns whether a query is an export by time whose order starts with the shard dimension. */
+  static boolean canStream(Query query) {
+    return query.options().csv()
+        && query.partition().isWhole()
+        && query.isByTime()
+        && query.order().startsWithKey(query.view().shardDimensionIndex());
+  }
+
+  int partCount() {
+    return parts.length;
+  }
+
+  /**
+   * Returns the rows of the next part.
+   *
+   * @throws RequestException if the snapshot has expired meanwhile
+   */
+  @Override
+  public @Nullable OrderedRows readBatch() {
+    if (nextPartIndex == parts.length) {
+      return null;
+    }
+    Rows rows = readParts(nextPartIndex, nextPartIndex + 1, WorkLimits.NONE);
+    nextPartIndex++;
+    return new OrderedRows(
+        rows, new RowSorter(query.order()).sort(rows, query.limit(), WorkLimits.NONE));
+  }
+
+  Rows readAllParts(WorkLimits limits) {
+    return readParts(0, parts.length, limits);
+  }
+
+  private Rows readParts(int fromIndex, int toIndex, WorkLimits limits) {
+    Rows rows = new Rows(query, limits);
+    QueryExecutor executor = new QueryExecutor(query, filter, rows, limits);
+    try {
+      for (int i = fromIndex; i < toIndex; i++) {
+        TableReader reader = parts[i].reader;
+        executor.addRows(reader, reader.selectSeries(filter, parts[i].value));
+      }
+      return rows;
+    } catch (SnapshotUnavailableException e) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED, e.getMessage() + ". Pin the snapshot of a long export.");
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.snaproll.query.execute;
+
+import io.snaproll.query.plan.Query;
+import io.snaproll.rollup.Shard;
+import io.snaproll.runtime.WorkLimits;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards that a node reads for a request. The array does not change.
+ *
+ * @param shardsById has one element for each shard of the lake, null for a shard that is left out
+ * @param combinedTotals the totals over all shards; null unless none is left out
+ */
+public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTotals) {
+  /**
+   * Returns a top N over all shards of the lake, or null unless these can rank it in about a
+   * millisecond.
+   */
+  public @Nullable OrderedRows tryRankCheaply(Query query, long snapshotId) {
+    if (!QueryExecutor.mayRankCheaply(query)) {
+      return null;
+    }
+    List<Shard> shards = new ArrayList<>(shardsById.length);
+    for (Shard shard : shardsById) {
+      if (shard == null) {
+        return null;
+      }
+      shards.add(shard);
+    }
+    PartialResult ranked =
+        shards.isEmpty() ? null : QueryExecutor.tryRankCheaply(query, shards, snapshotId);
+    return ranked == null ? null : OrderedRows.merge(query, List.of(ranked), WorkLimits.NONE);
+  }
+
+  /**
+   * Returns the part of the result that these shards hold.
+   *
+   * @throws SnapshotUnavailableException if one of them cannot read {@code snapshotId}
+   */
+  public PartialResult execute(Query query, long snapshotId, WorkLimits limits) {
+    Shard totals = findCombinedTotals(query, snapshotId);
+    if (totals != null) {
+      return QueryExecutor.execute(query, List.of(totals), snapshotId, limits);
+    }
+    List<Shard> shards = new ArrayList<>();
+    BitSet ids = query.shardIds(shardsById.length);
+    for (int id = ids.nextSetBit(0); id >= 0; id = ids.nextSetBit(id + 1)) {
+      Shard shard = shardsById[id];
+      if (shard != null) {
+        shards.add(shard);
+      }
+    }
+    return QueryExecutor.execute(query, shards, snapshotId, limits);
+  }
+
+  /** Returns the combined totals if they alone answer {@code query} at a snapshot, or null. */
+  @Nullable Shard findCombinedTotals(Query query, long snapshotId) {
+    return combinedTotals != null
+            && query.readsTotals()
+            && combinedTotals.canRead(snapshotId)
+            && combinedTotals.hasView(query.view())
+        ? combinedTotals
+        : null;
+  }
+}

@@ -1,0 +1,137 @@
+package io.snaproll.query.plan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.DimensionFilter;
+import io.snaproll.rollup.DimensionFilter.Bound;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.ValueText;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Combines the parameters that name one dimension. Equalities and {@code is_null=true} form a list
+ * of alternatives; every other condition narrows the selection.
+ */
+final class FilterBuilder {
+  private final ColumnType type;
+  private DimensionValue[] values = new DimensionValue[1];
+  private int valueCount;
+  private boolean hasRange;
+  private @Nullable Bound lower;
+  private @Nullable Bound upper;
+
+  FilterBuilder(ColumnType type) {
+    this.type = type;
+  }
+
+  /**
+   * Adds a condition whose value is a part of {@code text}.
+   *
+   * @throws IllegalArgumentException with the reason
+   */
+  void addCondition(FilterOperator operator, char[] text, int start, int end) {
+    switch (operator) {
+      case EQUAL -> addValues(text, start, end);
+      case IS_NULL ->
+          addCondition(
+              operator,
+              DimensionValue.ofNumber(
+                  ValueText.parse(ColumnType.BOOLEAN, text, start, end - start)));
+      default -> addCondition(operator, parseValue(text, start, end));
+    }
+  }
+
+  void addCondition(FilterOperator operator, DimensionValue operand) {
+    switch (operator) {
+      case EQUAL -> addValue(operand);
+      case AT_LEAST, ABOVE ->
+          lower = narrow(lower, operand, operator == FilterOperator.AT_LEAST, 1);
+      case AT_MOST, BELOW -> upper = narrow(upper, operand, operator == FilterOperator.AT_MOST, -1);
+      case IS_NULL -> {
+        if (operand.number() != 0) {
+          addValue(DimensionValue.NULL);
+        } else {
+          hasRange = true;
+        }
+      }
+    }
+  }
+
+  /**
+   * Takes the alternatives of {@code admitted} if it has none itself. Returns false if it has
+   * another one, whatever the other conditions.
+   */
+  boolean tryRestrictTo(FilterBuilder admitted) {
+    if (valueCount == 0) {
+      values = admitted.values;
+      valueCount = admitted.valueCount;
+      return true;
+    }
+    List<DimensionValue> admittedValues = Arrays.asList(admitted.values);
+    for (int i = 0; i < valueCount; i++) {
+      if (!admittedValues.contains(values[i])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  DimensionFilter build() {
+    DimensionFilter range = new DimensionFilter.Range(lower, upper);
+    if (valueCount == 0) {
+      return range;
+    }
+    if (valueCount > 1) {
+      Arrays.sort(values, 0, valueCount);
+    }
+    int count = 0;
+    for (int i = 0; i < valueCount; i++) {
+      boolean repeated = count > 0 && values[i].equals(values[count - 1]);
+      if (!repeated && (!hasRange || range.matches(values[i]))) {
+        values[count++] = values[i];
+      }
+    }
+    return new DimensionFilter.ValueList(
+        count == values.length ? values : Arrays.copyOf(values, count));
+  }
+
+  private void addValues(char[] text, int start, int end) {
+    boolean splits = type.isInteger() || type.kind() == ColumnType.Kind.DATE;
+    int valueStart = start;
+    for (int index = start; splits && index < end; index++) {
+      if (text[index] == ',') {
+        addValue(parseValue(text, valueStart, index));
+        valueStart = index + 1;
+      }
+    }
+    addValue(parseValue(text, valueStart, end));
+  }
+
+  private void addValue(DimensionValue value) {
+    if (valueCount == values.length) {
+      values = Arrays.copyOf(values, 4 * valueCount);
+    }
+    values[valueCount++] = value;
+  }
+
+  /** Returns the stricter bound; {@code direction} is 1 for lower bounds and -1 for upper. */
+  private Bound narrow(
+      @Nullable Bound current, DimensionValue value, boolean inclusive, int direction) {
+    hasRange = true;
+    Bound added = new Bound(value, inclusive);
+    if (current == null) {
+      return added;
+    }
+    int order = direction * Integer.signum(added.value().compareTo(current.value()));
+    return order > 0 || (order == 0 && !inclusive) ? added : current;
+  }
+
+  private DimensionValue parseValue(char[] text, int start, int end) {
+    return type.isVarchar()
+        ? DimensionValue.ofText(new String(text, start, end - start).getBytes(UTF_8))
+        : DimensionValue.ofNumber(ValueText.parse(type, text, start, end - start));
+  }
+}

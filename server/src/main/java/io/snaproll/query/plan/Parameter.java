@@ -1,0 +1,54 @@
+package io.snaproll.query.plan;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parameter that the queries of a view accept.
+ *
+ * @param dimension null unless the parameter is a filter, such as {@code day.gte}
+ */
+record Parameter(
+    String name, Kind kind, @Nullable ResultColumn dimension, FilterOperator operator) {
+  /** Each kind but {@link #FILTER} is one parameter, whose name is the kind's in lower case. */
+  enum Kind {
+    GROUP_BY,
+    ORDER_BY,
+    LIMIT,
+    MIN_SNAPSHOT,
+    SNAPSHOT,
+    TAG,
+    MAX_STALENESS_MS,
+    FORMAT,
+    FILTER
+  }
+
+  /** Returns the parameters by the length of their name; of two equal names the first counts. */
+  static Parameter[][] listByNameLength(List<ResultColumn> dimensions) {
+    List<Parameter> parameters = new ArrayList<>();
+    for (Kind kind : Kind.values()) {
+      if (kind != Kind.FILTER) {
+        parameters.add(
+            new Parameter(Ascii.toLowerCase(kind.name()), kind, null, FilterOperator.EQUAL));
+      }
+    }
+    for (FilterOperator operator : FilterOperator.values()) {
+      for (ResultColumn dimension : dimensions) {
+        parameters.add(
+            new Parameter(dimension.name() + operator.suffix, Kind.FILTER, dimension, operator));
+      }
+    }
+    int maxLength =
+        parameters.stream().mapToInt(parameter -> parameter.name.length()).max().orElseThrow();
+    return IntStream.rangeClosed(0, maxLength)
+        .mapToObj(
+            length ->
+                parameters.stream()
+                    .filter(p -> p.name.length() == length)
+                    .toArray(Parameter[]::new))
+        .toArray(Parameter[][]::new);
+  }
+}

@@ -1,0 +1,222 @@
+package io.snaproll.query.plan;
+
+import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.DimensionFilter;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.TimeRanges;
+import io.snaproll.schema.View;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A validated query and the plan that follows from it, for HTTP, SQL and remote reads. Immutable.
+ */
+public final class Query {
+  private final View view;
+  private final @Nullable DimensionFilter[] filters;
+  private final TimeRanges timeRanges;
+  private final ResultShape shape;
+  private final boolean byTime;
+  private final long limit;
+  private final ReadOptions options;
+  private final QueryKey cacheKey;
+  private final KeyPartition partition;
+  private final boolean requiresGrant;
+
+  Query(
+      View view,
+      @Nullable DimensionFilter[] filters,
+      ResultShape shape,
+      long limit,
+      ReadOptions options,
+      boolean requiresGrant) {
+    this.view = view;
+    this.shape = shape;
+    this.filters = filters;
+    this.limit = limit;
+    this.options = options;
+    this.requiresGrant = requiresGrant;
+    cacheKey = new QueryKey(shape, filters, limit, false);
+    partition = KeyPartition.WHOLE;
+    int timeIndex = view.timeDimensionIndex();
+    timeRanges = TimeRanges.of(timeIndex < 0 ? null : filters[timeIndex]);
+    byTime = shape.layout().timeType() != null;
+  }
+
+  private Query(Query source, KeyPartition partition, QueryKey cacheKey) {
+    this.partition = partition;
+    this.cacheKey = cacheKey;
+    view = source.view;
+    filters = source.filters;
+    timeRanges = source.timeRanges;
+    shape = source.shape;
+    byTime = source.byTime;
+    limit = source.limit;
+    options = source.options;
+    requiresGrant = source.requiresGrant;
+  }
+
+  /**
+   * Returns this export for the rows of {@code newPartition} alone, which its text does not show.
+   */
+  public Query restrictTo(KeyPartition newPartition) {
+    return newPartition.equals(partition) ? this : new Query(this, newPartition, cacheKey);
+  }
+
+  public KeyPartition partition() {
+    return partition;
+  }
+
+  public View view() {
+    return view;
+  }
+
+  public ReadOptions options() {
+    return options;
+  }
+
+  /** Returns a text that parses to a query with these rows, the caller's row filter included. */
+  public String text() {
+    return QueryText.format(this);
+  }
+
+  /** Equal keys give equal rows at one snapshot. */
+  public QueryKey cacheKey() {
+    return cacheKey;
+  }
+
+  /** Returns whether the caller is a seller, which may read the view only while it is granted. */
+  public boolean requiresGrant() {
+    return requiresGrant;
+  }
+
+  /** Returns this query for a caller that reads {@code QueryResult.getRows} instead of JSON. */
+  public Query keepRows() {
+    return new Query(this, partition, new QueryKey(shape, filters, limit, true));
+  }
+
+  public boolean keepsRows() {
+    return cacheKey.keepsRows();
+  }
+
+  /** Returns whether the rows are those of the parts of its one time range, one after another. */
+  public boolean isDivisibleByTime() {
+    return byTime
+        && limit == Long.MAX_VALUE
+        && timeRanges.size() == 1
+        && order().startsWithAscendingTime();
+  }
+
+  /** Returns the {@link #cacheKey} that the query would have without its filter on the time. */
+  public QueryKey createKeyWithoutTime() {
+    return new QueryKey(shape, replaceTimeFilter(null), limit, keepsRows());
+  }
+
+  /** Returns this query for a closed interval of times, instead of its own. */
+  public Query withTimeRange(long firstTime, long lastTime) {
+    DimensionFilter range =
+        new DimensionFilter.Range(
+            new DimensionFilter.Bound(DimensionValue.ofNumber(firstTime), true),
+            new DimensionFilter.Bound(DimensionValue.ofNumber(lastTime), true));
+    return new Query(view, replaceTimeFilter(range), shape, limit, options, requiresGrant);
+  }
+
+  private @Nullable DimensionFilter[] replaceTimeFilter(@Nullable DimensionFilter filter) {
+    @Nullable DimensionFilter[] replaced = new DimensionFilter[filters.length];
+    for (int i = 0; i < replaced.length; i++) {
+      replaced[i] = i == view.timeDimensionIndex() ? filter : filters[i];
+    }
+    return replaced;
+  }
+
+  /** Returns the shards that can hold a matching group; contradictory filters leave none. */
+  public BitSet shardIds(int shardCount) {
+    BitSet shardIds = new BitSet(shardCount);
+    if (filters[view.shardDimensionIndex()] instanceof DimensionFilter.ValueList list) {
+      for (DimensionValue value : list.values()) {
+        shardIds.set(value.computeShardId(shardCount));
+      }
+    } else {
+      shardIds.set(0, shardCount);
+    }
+    return shardIds;
+  }
+
+  /**
+   * Returns false only if the text suggests at most about 100 microseconds. For local shards,
+   * {@code PointQuery} has a better estimate.
+   */
+  public boolean isScan() {
+    return QueryCost.isScan(this);
+  }
+
+  public SeriesFilter createSeriesFilter() {
+    return new SeriesFilter(view, readsTotals(), filters, timeRanges);
+  }
+
+  public @Nullable DimensionFilter[] filters() {
+    return filters;
+  }
+
+  public TimeRanges timeRanges() {
+    return timeRanges;
+  }
+
+  public ResultShape shape() {
+    return shape;
+  }
+
+  /** Returns the {@code group_by} dimensions other than the time; their values are a row's key. */
+  public int[] keyDimensions() {
+    return shape.keyDimensions();
+  }
+
+  /** Returns the index of a dimension in {@link #keyDimensions}, or -1. */
+  public int getKeyPosition(int dimensionIndex) {
+    return shape.keyPositions()[dimensionIndex];
+  }
+
+  public boolean isByTime() {
+    return byTime;
+  }
+
+  public RowOrder order() {
+    return shape.order();
+  }
+
+  /** Returns Long.MAX_VALUE if there is no limit. */
+  public long limit() {
+    return limit;
+  }
+
+  /** Returns whether the shards' totals over the shard dimension can answer the query. */
+  public boolean readsTotals() {
+    int shardIndex = view.shardDimensionIndex();
+    return filters[shardIndex] == null && getKeyPosition(shardIndex) < 0;
+  }
+
+  /** Returns whether all groups in one result row have the same value of a dimension. */
+  boolean isConstantInRow(int dimensionIndex) {
+    return (dimensionIndex == view.timeDimensionIndex()
+            ? byTime
+            : getKeyPosition(dimensionIndex) >= 0)
+        || (filters[dimensionIndex] instanceof DimensionFilter.ValueList list
+            && list.values().length <= 1);
+  }
+
+  /** Returns whether each result row comes from one shard alone. */
+  public boolean hasShardLocalRows() {
+    return isConstantInRow(view.shardDimensionIndex());
+  }
+
+  /** Returns whether each result row comes from at most one series of a shard. */
+  public boolean hasSeriesLocalRows() {
+    for (int i = 0; i < filters.length; i++) {
+      boolean summed = i == view.shardDimensionIndex() && readsTotals();
+      if (i != view.timeDimensionIndex() && !summed && !isConstantInRow(i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,105 @@
+package io.snaproll.query.plan;
+
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.snaproll.access.RowFilter;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.View;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the text of a query: a view's name and a URL query string. Thread-safe. */
+public final class QueryParser {
+  private final Schema schema;
+  private final Map<String, ViewColumns> viewsByName = new HashMap<>();
+
+  public QueryParser(Schema schema) {
+    this.schema = schema;
+    for (View view : schema.views()) {
+      viewsByName.put(view.name(), ViewColumns.of(view));
+    }
+  }
+
+  public int getSchemaVersion() {
+    return schema.version();
+  }
+
+  /**
+   * Parses percent-encoded text such as {@code
+   * seller_daily_revenue?seller_id=42&group_by=currency}.
+   *
+   * @throws RequestException if the view is unknown or a parameter is invalid
+   */
+  public Query parse(String viewAndParameters) {
+    return parse(viewAndParameters, null);
+  }
+
+  /**
+   * Parses a query that reads only the groups that {@code filter} admits. The filter becomes an
+   * ordinary condition of the query, so neither a cache nor another node needs to know the caller.
+   *
+   * @param filter that of a seller, or null for a caller that reads every view
+   * @throws RequestException FORBIDDEN if the view lacks the filter's column or the query names
+   *     another value of it; for a view without a grant, the same as for an unknown one
+   */
+  public Query parse(String text, @Nullable RowFilter filter) {
+    boolean encoded = text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
+    int end = findDelimiter(text, '?', 0, text.length());
+    QueryBuilder builder = startQuery(decode(text.substring(0, end), encoded), filter);
+    char[] characters = text.toCharArray();
+    for (int start = end + 1; start < text.length(); start = end + 1) {
+      end = findDelimiter(text, '&', start, text.length());
+      if (end > start) {
+        int nameEnd = findDelimiter(text, '=', start, end);
+        int valueStart = Math.min(nameEnd + 1, end);
+        Parameter parameter =
+            encoded ? null : builder.columns().findParameter(text, start, nameEnd);
+        if (parameter != null) {
+          builder.addParameter(parameter, characters, valueStart, end);
+        } else {
+          builder.addParameter(
+              decode(text.substring(start, nameEnd), encoded),
+              decode(text.substring(valueStart, end), encoded));
+        }
+      }
+    }
+    return builder.build();
+  }
+
+  /** Starts a query of typed parts, with the checks of {@link #parse(String, RowFilter)}. */
+  public QueryBuilder startQuery(String viewName, @Nullable RowFilter filter) {
+    ViewColumns columns = viewsByName.get(viewName);
+    if (filter != null && (columns == null || !schema.isGrantedToSellers(columns.view()))) {
+      throw createMissingGrantError(viewName, schema);
+    }
+    if (columns == null) {
+      throw new RequestException(
+          ErrorCode.NOT_FOUND,
+          "view=%s does not exist; the views are %s".formatted(viewName, schema.views()));
+    }
+    return new QueryBuilder(columns, filter);
+  }
+
+  /** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
+  public static RequestException createMissingGrantError(String viewName, Schema schema) {
+    return new RequestException(
+        ErrorCode.NOT_FOUND,
+        "view=%s does not exist or is not granted to role seller; the granted views are %s"
+            .formatted(viewName, schema.sellerViews()));
+  }
+
+  private static int findDelimiter(String text, char delimiter, int start, int end) {
+    int index = text.indexOf(delimiter, start, end);
+    return index < 0 ? end : index;
+  }
+
+  private static String decode(String component, boolean encoded) {
+    try {
+      return encoded ? QueryStringDecoder.decodeComponent(component) : component;
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid("'" + component + "' is not correctly percent-encoded");
+    }
+  }
+}
