@@ -21,7 +21,7 @@ public record DrainProgress(int pendingBucketCount, int pendingShardCount, boole
             cluster,
             membership,
             drained.hasRole(Member.Role.MERGE) ? membership.bucketOwners() : List.of(),
-            (owner, bucketId) -> peers.getMergeProgress(owner).getSnapshotId(bucketId)),
+            (owner, bucketId) -> peers.getMergeProgress(owner).getRestoredSnapshotId(bucketId)),
         countPending(
             cluster,
             membership,

@@ -69,13 +69,21 @@ public final class Peers {
     }
   }
 
-  /** The last merged snapshot of each key bucket on a node; -1 for a bucket that it lacks. */
+  /**
+   * The last merged snapshot of each key bucket on a node; -1 for a bucket that it lacks. The
+   * indexes of {@code lazyBucketIds} are still downloading.
+   */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record MergeProgress(long[] snapshotIds) {
-    public static final MergeProgress NONE = new MergeProgress(new long[0]);
+  public record MergeProgress(long[] snapshotIds, List<Integer> lazyBucketIds) {
+    public static final MergeProgress NONE = new MergeProgress(new long[0], List.of());
 
     public long getSnapshotId(int bucketId) {
       return bucketId < snapshotIds.length ? snapshotIds[bucketId] : -1;
+    }
+
+    /** Like {@link #getSnapshotId}, but -1 until the node has the bucket's whole index. */
+    public long getRestoredSnapshotId(int bucketId) {
+      return lazyBucketIds.contains(bucketId) ? -1 : getSnapshotId(bucketId);
     }
   }
 

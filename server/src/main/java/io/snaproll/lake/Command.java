@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ChangeSchema.class, name = "change_schema"),
   @JsonSubTypes.Type(value = Command.AdvanceBackfill.class, name = "advance_backfill"),
   @JsonSubTypes.Type(value = Command.ReportBackfill.class, name = "report_backfill"),
+  @JsonSubTypes.Type(value = Command.StartSplit.class, name = "start_split"),
+  @JsonSubTypes.Type(value = Command.FinishSplit.class, name = "finish_split"),
 })
 public sealed interface Command {
   /**
@@ -125,4 +127,10 @@ public sealed interface Command {
    * Confirms that a bucket has merged every step of a view, or drops the view for {@code failure}.
    */
   record ReportBackfill(int viewId, int bucketId, @Nullable String failure) implements Command {}
+
+  /** Adds a pending bucket, if {@code newBucketId} is the next id; see {@link BucketLayout}. */
+  record StartSplit(int newBucketId) implements Command {}
+
+  /** Gives a pending bucket its keys from the next snapshot on. */
+  record FinishSplit(int newBucketId) implements Command {}
 }

@@ -29,6 +29,12 @@ public record Lake(
     return catalog.getVersions().getLatest();
   }
 
+  /** Like {@link #schema}, for the key buckets. */
+  public BucketLayout getBucketLayout() {
+    return new BucketLayout(
+        config.bucketCount(), catalog.getVersions().history().splitSnapshotIds());
+  }
+
   /** Creates a lake in {@code store}, which must not hold one. */
   public static Lake create(ObjectStore store, LakeConfig config) throws IOException {
     Schema schema = config.schema().compile();

@@ -315,6 +315,14 @@ public final class LakeState {
           schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());
       case Command.AdvanceBackfill step -> schemaChanges.advance(step, entry.snapshotId());
       case Command.ReportBackfill report -> schemaChanges.report(report, entry.snapshotId());
+      case Command.StartSplit(int newBucketId) -> {
+        if (schemaChanges.tryStartSplit(newBucketId, entry.snapshotId())) {
+          membership = membership.addBucket();
+        }
+        yield new Outcome.Applied();
+      }
+      case Command.FinishSplit(int newBucketId) ->
+          schemaChanges.finishSplit(newBucketId, entry.snapshotId());
     };
   }
 

@@ -79,6 +79,15 @@ public record Membership(
         members.stream().filter(other -> !other.equals(member)).toList(), drainedMembers, config);
   }
 
+  Membership addBucket() {
+    List<List<String>> owners = new ArrayList<>(bucketOwners);
+    owners.add(List.of());
+    owners = assign(owners, listCandidates(Role.MERGE), BUCKET_REPLICA_COUNT);
+    List<List<String>> homeOwners = new ArrayList<>(homeBucketOwners);
+    homeOwners.add(owners.getLast());
+    return new Membership(members, drainedMembers, owners, List.copyOf(homeOwners), shardOwners);
+  }
+
   Outcome.@Nullable Refused findDrainRefusal(Member member) {
     if (!members.contains(member)) {
       return new Outcome.Refused(

@@ -106,7 +106,25 @@ final class SchemaChanges {
     } else if (backfill != null) {
       history =
           history.putBackfill(
-              backfill.confirm(command.bucketId(), config.bucketCount(), entryId), entryId);
+              backfill.confirm(command.bucketId(), getBucketLayout().countBuckets(), entryId),
+              entryId);
+    }
+    return new Outcome.Applied();
+  }
+
+  boolean tryStartSplit(int newBucketId, long entryId) {
+    BucketLayout layout = getBucketLayout();
+    if (newBucketId != layout.countBuckets() || !layout.canStartSplit()) {
+      return false;
+    }
+    history =
+        history.putSplit(newBucketId - config.bucketCount(), BucketLayout.UNFINISHED, entryId);
+    return true;
+  }
+
+  Outcome finishSplit(int newBucketId, long entryId) {
+    if (getBucketLayout().isPending(newBucketId)) {
+      history = history.putSplit(newBucketId - config.bucketCount(), entryId, entryId);
     }
     return new Outcome.Applied();
   }
@@ -122,6 +140,10 @@ final class SchemaChanges {
       }
     }
     return true;
+  }
+
+  private BucketLayout getBucketLayout() {
+    return new BucketLayout(config.bucketCount(), history.splitSnapshotIds());
   }
 
   private Map<Integer, String> listLevel1ViewNames(SchemaHistory source) {

@@ -12,23 +12,27 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * The schema changes and backfills in the log. Nothing leaves it, because a replay from snapshot 0
- * needs all of it. Immutable.
+ * The schema changes, backfills and bucket splits in the log. Nothing leaves it, because a replay
+ * from snapshot 0 needs all of it. Immutable.
  *
  * @param snapshotId the last entry that modified it
  * @param changes the change at index i leads from version i to version i + 1
  * @param backfills by view id, for each view that a change created
  * @param droppedViewIds those of {@code backfills}, ascending; absent at feature level 1
+ * @param splitSnapshotIds see {@link BucketLayout}; absent at feature level 1
  */
 public record SchemaHistory(
     long snapshotId,
     List<Change> changes,
     Map<Integer, Backfill> backfills,
-    List<Integer> droppedViewIds) {
-  static final SchemaHistory EMPTY = new SchemaHistory(0, List.of(), Map.of(), List.of());
+    List<Integer> droppedViewIds,
+    List<Long> splitSnapshotIds) {
+  static final SchemaHistory EMPTY =
+      new SchemaHistory(0, List.of(), Map.of(), List.of(), List.of());
 
   public SchemaHistory {
     droppedViewIds = Objects.requireNonNullElse(droppedViewIds, List.of());
+    splitSnapshotIds = Objects.requireNonNullElse(splitSnapshotIds, List.of());
   }
 
   /** A change that is in effect from {@code snapshotId} on. */
@@ -75,18 +79,27 @@ public record SchemaHistory(
         entryId,
         Stream.concat(changes.stream(), Stream.of(change)).toList(),
         backfills,
-        droppedViewIds);
+        droppedViewIds,
+        splitSnapshotIds);
   }
 
   SchemaHistory dropViews(Collection<Integer> viewIds) {
     Set<Integer> allIds = new TreeSet<>(droppedViewIds);
     viewIds.stream().filter(backfills::containsKey).forEach(allIds::add);
-    return new SchemaHistory(snapshotId, changes, backfills, List.copyOf(allIds));
+    return new SchemaHistory(snapshotId, changes, backfills, List.copyOf(allIds), splitSnapshotIds);
   }
 
   SchemaHistory putBackfill(Backfill backfill, long entryId) {
     Map<Integer, Backfill> updated = new TreeMap<>(backfills);
     updated.put(backfill.viewId(), backfill);
-    return new SchemaHistory(entryId, changes, updated, droppedViewIds);
+    return new SchemaHistory(entryId, changes, updated, droppedViewIds, splitSnapshotIds);
+  }
+
+  /** Sets the last split, which has {@code splitIndex}. */
+  SchemaHistory putSplit(int splitIndex, long splitSnapshotId, long entryId) {
+    List<Long> updated =
+        Stream.concat(splitSnapshotIds.stream().limit(splitIndex), Stream.of(splitSnapshotId))
+            .toList();
+    return new SchemaHistory(entryId, changes, backfills, droppedViewIds, updated);
   }
 }

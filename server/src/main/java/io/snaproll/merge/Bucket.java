@@ -81,6 +81,13 @@ final class Bucket {
     return callingFactory && isAssigned();
   }
 
+  /** Nothing waits for the bucket of an unfinished split. */
+  boolean isLagging() {
+    return isAssigned()
+        && !context.isCaughtUp(getSnapshotId())
+        && !cluster.lake().getBucketLayout().isPending(bucketId);
+  }
+
   boolean isAssigned() {
     return getOwnerIds().contains(cluster.self().nodeId()) || mustReplaceOwners();
   }
@@ -171,15 +178,7 @@ final class Bucket {
 
   /** A node that is not a member keeps its indexes, because it is about to join. */
   private boolean isHandedOver() {
-    if (isAssigned() || !cluster.isMember()) {
-      return false;
-    }
-    List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);
-    return !owners.isEmpty()
-        && owners.size() == getOwnerIds().size()
-        && owners.stream()
-            .map(owner -> cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId))
-            .allMatch(context::isCaughtUp);
+    return !isAssigned() && cluster.isMember() && context.areOwnersRestored(bucketId);
   }
 
   private void handleIndexFailure(@Nullable IOException failure) {
@@ -232,7 +231,7 @@ final class Bucket {
       return restoreIndex(latestSnapshotId);
     }
     long checkpointId =
-        new IndexCheckpoints(cluster.lake(), bucketId).findSnapshotId(latestSnapshotId);
+        new IndexCheckpoints(cluster.lake(), bucketId).findRestorePoint(latestSnapshotId);
     if (checkpointId > index.getSnapshotId()) {
       long eventCount = estimateEventCount(index.getSnapshotId() + 1, checkpointId);
       index.restore(checkpointId, eventCount * DOWNLOAD_BYTES_PER_EVENT);

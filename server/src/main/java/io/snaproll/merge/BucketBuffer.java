@@ -42,8 +42,7 @@ final class BucketBuffer {
     this.lakeReadListener = lakeReadListener;
     cluster = context.cluster();
     changeLog = new ChangeLog(cluster.lake(), bucketId);
-    maxSizeBytes =
-        BufferLimits.of(cluster.environment(), cluster.lake().config()).subscriptionBytes();
+    maxSizeBytes = BufferLimits.of(cluster.environment(), cluster.lake()).subscriptionBytes();
     end = ChangePosition.startOf(firstSnapshotId);
     takenEnd = end;
     latestTailStart = end;

@@ -11,6 +11,7 @@ import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.merge.SnapshotEvents.BucketEvents;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.KeyRange;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
@@ -27,7 +28,7 @@ final class BucketMerger {
   private static final int MAX_EXPECTED_GROUP_COUNT = 4096;
 
   private final int bucketId;
-  private final int bucketCount;
+  private final Lake lake;
   private final int shardCount;
   private final KeyIndex index;
   private final BucketEntries entries;
@@ -55,7 +56,6 @@ final class BucketMerger {
           new StoredValues(entries, keys),
           new ChunkWriter(
               bucketId,
-              bucketCount,
               snapshots.getFirst().snapshotId(),
               new ChangeWriter(shardCount, groupCount)),
           codecsByTableId,
@@ -70,8 +70,11 @@ final class BucketMerger {
       for (; !isFinished(); snapshotIndex++, current = null) {
         if (current == null) {
           SnapshotEvents snapshot = snapshots.get(snapshotIndex);
-          ViewProjector views = prepareProjector(catalog.getVersions(), snapshot.snapshotId());
-          current = new SnapshotMerge(context, views, snapshot.listEvents(bucketId));
+          KeyRange keys = getKeyRange(snapshot);
+          ViewProjector views =
+              prepareProjector(catalog.getVersions(), snapshot.snapshotId(), keys);
+          context.chunks().beginSnapshot(keys);
+          current = new SnapshotMerge(context, views, snapshot.listEvents(keys.activeBucketId()));
         }
         if (!current.resume()) {
           break;
@@ -90,7 +93,7 @@ final class BucketMerger {
     this.index = index;
     this.staleEventCount = staleEventCount;
     entries = new BucketEntries(index);
-    bucketCount = lake.config().bucketCount();
+    this.lake = lake;
     shardCount = lake.config().shardCount();
     catalog = lake.catalog();
   }
@@ -124,8 +127,8 @@ final class BucketMerger {
   }
 
   /** Each snapshot is merged under its own schema, so that all replicas agree on its changes. */
-  private ViewProjector prepareProjector(SchemaCatalog.Versions versions, long snapshotId)
-      throws IOException {
+  private ViewProjector prepareProjector(
+      SchemaCatalog.Versions versions, long snapshotId, KeyRange keys) throws IOException {
     Schema schema = versions.findSchema(snapshotId);
     if (projector == null || projector.getSchemaVersion() != schema.version()) {
       for (Table table : schema.tables()) {
@@ -137,14 +140,18 @@ final class BucketMerger {
       }
       projector = new ViewProjector(schema, versions.history(), entries);
     }
-    projector.beginSnapshot(versions.history(), snapshotId);
+    projector.beginSnapshot(versions.history(), snapshotId, keys);
     return projector;
+  }
+
+  private KeyRange getKeyRange(SnapshotEvents snapshot) {
+    return KeyRange.ofBucket(lake.getBucketLayout(), bucketId, snapshot.snapshotId());
   }
 
   private KeyBatch collectKeys(List<SnapshotEvents> snapshots) {
     List<KeyBatch> keys = new ArrayList<>();
     for (SnapshotEvents snapshot : snapshots) {
-      for (BucketEvents events : snapshot.listEvents(bucketId)) {
+      for (BucketEvents events : snapshot.listEvents(getKeyRange(snapshot).activeBucketId())) {
         keys.add(events.keys());
       }
     }

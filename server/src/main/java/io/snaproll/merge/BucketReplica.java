@@ -41,11 +41,13 @@ final class BucketReplica {
   private final BucketEntries entries;
   private final ChangeLog changeLog;
   private final ChangeTail tail;
-  private final long bufferBytes;
+  private final BucketSplitter splitter;
 
   /** Whoever clears it ends the task: its thread, or a stop while it waits behind other buckets. */
   private final AtomicBoolean isLargeCompactionQueued = new AtomicBoolean();
 
+  private int bucketCount;
+  private long bufferBytes;
   private ChangePosition durableEnd;
   private BucketMerger.@Nullable Merge unfinishedMerge;
   private long unsealedChangeBytes;
@@ -74,7 +76,8 @@ final class BucketReplica {
     entries = merger.getEntries();
     tail = new ChangeTail(bucketId, index.getSnapshotId());
     durableEnd = tail.getStart();
-    bufferBytes = BufferLimits.of(cluster.environment(), cluster.lake().config()).replicaBytes();
+    splitter = new BucketSplitter(context, bucketId);
+    updateBucketCount();
     nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
     nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
     missingBytes = index.getMissingBytes();
@@ -204,6 +207,7 @@ final class BucketReplica {
 
   /** Starts the flush, the download and the checkpoint that are due. */
   void maintain() {
+    updateBucketCount();
     long nowMillis = context.getNowMillis();
     tail.trim(durableEnd, bufferBytes, nowMillis);
     if (!merging
@@ -227,9 +231,21 @@ final class BucketReplica {
     if (!checkpointing && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
       List<Member> owners = MergeContext.listLiveOwners(context.cluster(), bucketId);
-      if (owners.indexOf(context.cluster().self()) == 0) {
+      // The first checkpoint of a new bucket uploads every run.
+      boolean awaitsDownload =
+          missingBytes > 0 && context.cluster().lake().getBucketLayout().isPending(bucketId);
+      if (owners.indexOf(context.cluster().self()) == 0 && !awaitsDownload) {
         startCheckpoint();
       }
+    }
+  }
+
+  private void updateBucketCount() {
+    Cluster cluster = context.cluster();
+    int newCount = cluster.lake().getBucketLayout().countBuckets();
+    if (newCount != bucketCount) {
+      bucketCount = newCount;
+      bufferBytes = BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes();
     }
   }
 
@@ -246,7 +262,7 @@ final class BucketReplica {
 
   /** Each bucket has a phase of its own in the interval, which spreads the work over time. */
   private long computeNextMillis(long intervalMillis) {
-    long phaseMillis = intervalMillis * bucketId / context.cluster().lake().config().bucketCount();
+    long phaseMillis = intervalMillis * bucketId / bucketCount;
     long nowMillis = context.getNowMillis();
     return nowMillis + intervalMillis - Math.floorMod(nowMillis - phaseMillis, intervalMillis);
   }
@@ -377,7 +393,11 @@ final class BucketReplica {
           if (index.getSnapshotId() > checkpoints.findSnapshotId(Long.MAX_VALUE)) {
             index.checkpoint();
           }
-          return () -> checkpointing = false;
+          long sizeBytes = index.estimateEntryBytes();
+          return () -> {
+            checkpointing = false;
+            splitter.proposeDueStep(sizeBytes);
+          };
         },
         failure -> {
           checkpointing = false;

@@ -1,6 +1,6 @@
 package io.snaproll.merge;
 
-import io.snaproll.lake.LakeConfig;
+import io.snaproll.lake.Lake;
 import io.snaproll.runtime.Environment;
 
 /**
@@ -19,11 +19,12 @@ record BufferLimits(
   private static final long MAX_SCALED_HEAP_BYTES = 3L << 30;
   private static final long MAX_REPLICA_BYTES = 8L << 20;
 
-  static BufferLimits of(Environment environment, LakeConfig config) {
+  static BufferLimits of(Environment environment, Lake lake) {
+    int bucketCount = lake.getBucketLayout().countBuckets();
     long heapBytes = Math.min(MAX_SCALED_HEAP_BYTES, environment.heapBytes());
     return new BufferLimits(
-        Math.min(MAX_REPLICA_BYTES, heapBytes / 32 / config.bucketCount()),
-        heapBytes / 64 / config.bucketCount(),
+        Math.min(MAX_REPLICA_BYTES, heapBytes / 32 / bucketCount),
+        heapBytes / 64 / bucketCount,
         heapBytes / 64,
         environment.heapBytes() / 32);
   }

@@ -39,7 +39,10 @@ public final class ChangeFeed {
      */
     @Nullable Chunks poll();
 
-    /** Returns whether {@link #poll} would succeed. */
+    /**
+     * Returns whether {@link #poll} would succeed, unless it finds a new bucket or the local log
+     * lacks the previous snapshot.
+     */
     boolean canPoll();
 
     /**

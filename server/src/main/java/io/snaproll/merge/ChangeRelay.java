@@ -32,7 +32,7 @@ final class ChangeRelay {
     this.cluster = cluster;
     this.feed = feed;
     executor = cluster.environment().createExecutor("relay", 1);
-    maxTailBytes = BufferLimits.of(cluster.environment(), cluster.lake().config()).replicaBytes();
+    maxTailBytes = BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes();
     server = new ChangeServer(cluster, this::openTail);
   }
 
@@ -41,22 +41,27 @@ final class ChangeRelay {
     cluster.environment().repeat(TICK_INTERVAL_MILLIS, executor, this::closeIfIdle);
   }
 
-  private ChangeTail openTail(int bucketId) {
+  private @Nullable ChangeTail openTail(int bucketId) {
     if (subscription == null) {
       long snapshotId = cluster.state().getLatest().id();
       while (snapshotId > 0 && cluster.log().wasNewestWithin(snapshotId - 1, BACKLOG_MILLIS)) {
         snapshotId--;
-      }
-      for (int id = 0; id < cluster.lake().config().bucketCount(); id++) {
-        tails.add(new ChangeTail(id, snapshotId));
       }
       BitSet shardIds = new BitSet();
       shardIds.set(0, cluster.lake().config().shardCount());
       subscription =
           feed.subscribe(
               shardIds, snapshotId + 1, cluster.relayLinks()::findRelay, executor, this::forward);
+      addTails(subscription.takeRanges());
     }
-    return tails.get(bucketId);
+    return bucketId < tails.size() ? tails.get(bucketId) : null;
+  }
+
+  /** {@code ranges} has one range for each bucket, and a split adds a bucket. */
+  private void addTails(List<ChangeRange> ranges) {
+    for (ChangeRange range : ranges.subList(tails.size(), ranges.size())) {
+      tails.add(new ChangeTail(range.bucketId(), range.start().snapshotId() - 1));
+    }
   }
 
   private void forward() {
@@ -70,6 +75,7 @@ final class ChangeRelay {
     }
     long nowMillis = cluster.environment().monotonicMillis();
     List<ChangeRange> ranges = subscription.takeRanges();
+    addTails(ranges);
     ranges.forEach(range -> tails.get(range.bucketId()).append(range, nowMillis));
     server.answerPendingFetches();
     ranges.forEach(

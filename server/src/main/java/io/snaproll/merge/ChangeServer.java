@@ -49,7 +49,6 @@ final class ChangeServer {
 
   private final Cluster cluster;
   private final IntFunction<@Nullable ChangeTail> tails;
-  private final int bucketCount;
   private final int shardCount;
   private final Executor sendExecutor;
   private final Map<Long, PendingFetch> fetchesBySubscriptionId = new LinkedHashMap<>();
@@ -58,7 +57,6 @@ final class ChangeServer {
   ChangeServer(Cluster cluster, IntFunction<@Nullable ChangeTail> tails) {
     this.cluster = cluster;
     this.tails = tails;
-    bucketCount = cluster.lake().config().bucketCount();
     lastRequestMillis = cluster.environment().monotonicMillis();
     shardCount = cluster.lake().config().shardCount();
     sendExecutor = cluster.environment().createExecutor("change-send", 1);
@@ -112,6 +110,7 @@ final class ChangeServer {
     FetchChunks request = fetch.request;
     List<ChangeRange> ranges = new ArrayList<>();
     List<TrimmedTail> trimmedTails = new ArrayList<>();
+    int bucketCount = cluster.lake().getBucketLayout().countBuckets();
     long replyBytes = 0;
     boolean mustRedirect = false;
     for (int i = 0; i < fetch.positions.length; i++) {

@@ -28,15 +28,12 @@ final class ChangeSources {
   private final Cluster cluster;
 
   /** By bucket id, the most that any replica had merged at the previous choice. */
-  private final long[] availableSnapshotIds;
+  private long[] availableSnapshotIds = {};
 
-  private final long[] redundancyEndMillis;
+  private long[] redundancyEndMillis = {};
 
   ChangeSources(Cluster cluster) {
     this.cluster = cluster;
-    availableSnapshotIds = new long[cluster.lake().config().bucketCount()];
-    redundancyEndMillis = new long[availableSnapshotIds.length];
-    Arrays.fill(redundancyEndMillis, Long.MIN_VALUE);
   }
 
   /**
@@ -44,6 +41,12 @@ final class ChangeSources {
    * message's delay, with the first snapshot that each bucket lacks.
    */
   Map<Member, BitSet> choose(long[] nextSnapshotIds) {
+    int knownCount = availableSnapshotIds.length;
+    if (knownCount < nextSnapshotIds.length) {
+      availableSnapshotIds = Arrays.copyOf(availableSnapshotIds, nextSnapshotIds.length);
+      redundancyEndMillis = Arrays.copyOf(redundancyEndMillis, nextSnapshotIds.length);
+      Arrays.fill(redundancyEndMillis, knownCount, nextSnapshotIds.length, Long.MIN_VALUE);
+    }
     Membership membership = cluster.state().getMembership();
     List<Member> servers = membership.listMembers(Member.Role.SERVE);
     List<Member> mergers =

@@ -3,6 +3,7 @@ package io.snaproll.merge;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.BucketRequest;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
@@ -52,6 +53,11 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private final Map<Member, PendingFetch> pendingFetches = new HashMap<>();
   private final ChangeSources sources;
   private Map<Member, BitSet> bucketIdsBySource = Map.of();
+  private final long firstSnapshotId;
+
+  /** The buffers cover every bucket that has changes up to this snapshot. */
+  private long coveredSnapshotId;
+
   private long nextSnapshotId;
   private long lastRequestId;
   private boolean hasLiveRelay;
@@ -67,15 +73,15 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     sources = new ChangeSources(cluster);
     nextSnapshotId = firstSnapshotId;
     refetchTrigger = new Trigger(context.executor(), this::replaceFetches);
-    for (int bucketId = 0; bucketId < cluster.lake().config().bucketCount(); bucketId++) {
-      buffers.add(new BucketBuffer(context, bucketId, firstSnapshotId, this::handleLakeRead));
-    }
+    this.firstSnapshotId = firstSnapshotId;
+    addBuffers();
   }
 
   @Override
   public ChangeFeed.@Nullable Chunks poll() {
+    subscribeToNewBuckets();
     boolean endsSnapshot = !hasIntermediateChunk();
-    if (endsSnapshot && !isSnapshotComplete()) {
+    if (endsSnapshot && (nextSnapshotId > coveredSnapshotId || !isSnapshotComplete())) {
       return null;
     }
     List<byte[]> changeArrays = new ArrayList<>(buffers.size());
@@ -121,6 +127,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   void tick() {
     if (!closed) {
+      addBuffers();
       chooseSources();
       requestChanges();
       cluster.environment().schedule(TICK_INTERVAL_MILLIS, context.executor(), this::tick);
@@ -129,6 +136,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   /** Returns all that has arrived, for each bucket. A relay calls this instead of {@link #poll}. */
   List<ChangeRange> takeRanges() {
+    subscribeToNewBuckets();
     if (buffers.stream().anyMatch(BucketBuffer::isFull)) {
       refetchTrigger.fire();
     }
@@ -159,6 +167,25 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   /** Accepts a reply from any thread. */
   void deliver(Member sender, ChunksFetched reply) {
     context.executor().execute(() -> receive(sender, reply));
+  }
+
+  private void addBuffers() {
+    // In this order: a layout is published before its snapshot.
+    coveredSnapshotId = cluster.state().getLatest().id() + 1;
+    BucketLayout layout = cluster.lake().getBucketLayout();
+    for (int id = buffers.size(); id < layout.countActiveBuckets(coveredSnapshotId); id++) {
+      long startId = Math.max(firstSnapshotId, layout.getSplitSnapshotId(id) + 1);
+      buffers.add(new BucketBuffer(context, id, startId, this::handleLakeRead));
+    }
+  }
+
+  private void subscribeToNewBuckets() {
+    int previousCount = buffers.size();
+    addBuffers();
+    if (buffers.size() > previousCount) {
+      chooseSources();
+      requestChanges();
+    }
   }
 
   private boolean isSnapshotComplete() {

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.change.ChangeWriter;
+import io.snaproll.merge.index.KeyRange;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
@@ -24,25 +25,41 @@ final class ChunkWriter {
   /** About 10 ms of work, after which a merge leaves the coordinator and can be stopped. */
   private static final long YIELD_INPUT_BYTES = 8L << 20;
 
+  private static final int TYPICAL_CHANGE_BYTES = 64;
+
   private final int bucketId;
-  private final long maxSumBytes;
   private final ChangeWriter changes;
   private List<ChangeChunk> chunks = new ArrayList<>();
   private ChangePosition start;
   private ChangePosition position;
+  private long maxSumBytes = MAX_SUM_BYTES;
+  private boolean publishing;
   private long inputBytes;
   private long outputBytes;
 
-  ChunkWriter(int bucketId, int bucketCount, long firstSnapshotId, ChangeWriter changes) {
+  ChunkWriter(int bucketId, long firstSnapshotId, ChangeWriter changes) {
     this.bucketId = bucketId;
     this.changes = changes;
-    maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / bucketCount);
     start = ChangePosition.startOf(firstSnapshotId);
     position = start;
   }
 
+  void beginSnapshot(KeyRange keys) {
+    maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / keys.activeBucketCount());
+    publishing = keys.activeBucketId() == bucketId;
+  }
+
+  /** Returns false while the bucket copies another, which publishes the same changes. */
+  boolean isPublishing() {
+    return publishing;
+  }
+
   /** See {@link ChangeWriter#append}. */
   void append(View view, Contribution contribution, boolean retraction) {
+    if (!publishing) {
+      recordInput(TYPICAL_CHANGE_BYTES);
+      return;
+    }
     recordInput(changes.append(view, contribution, retraction));
     if (changes.getSumBytes() + KEY_WEIGHT * changes.getKeyBytes() >= maxSumBytes) {
       finishChunk(false);

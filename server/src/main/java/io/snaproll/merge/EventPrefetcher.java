@@ -35,7 +35,6 @@ final class EventPrefetcher {
 
   private final MergeContext context;
   private final Cluster cluster;
-  private final int bucketCount;
   private final BufferLimits limits;
   private final MemoryAccount.Reservation largeBatchReservation;
   private final long targetBatchBytes;
@@ -53,8 +52,7 @@ final class EventPrefetcher {
   EventPrefetcher(MergeContext context, long firstSnapshotId) {
     this.context = context;
     cluster = context.cluster();
-    bucketCount = cluster.lake().config().bucketCount();
-    limits = BufferLimits.of(cluster.environment(), cluster.lake().config());
+    limits = BufferLimits.of(cluster.environment(), cluster.lake());
     largeBatchReservation =
         cluster.memory().openReservation(MemoryPool.WRITES, EventPrefetcher.class);
     targetBatchBytes = limits.prefetchBytes() / BATCHES_PER_BUFFER;
@@ -110,7 +108,7 @@ final class EventPrefetcher {
       } else if (snapshot == null) {
         throw new IllegalStateException("snapshot " + nextReadSnapshotId + " is not in the log");
       } else if (snapshot.files().isEmpty()) {
-        add(SnapshotEvents.partition(nextReadSnapshotId++, List.of(), bucketCount));
+        add(partitionRows(nextReadSnapshotId++, List.of()));
       } else {
         long reservedBytes =
             countRows(snapshot) * ESTIMATED_KEY_BYTES
@@ -195,7 +193,11 @@ final class EventPrefetcher {
   }
 
   private SnapshotEvents read(EventReader reader, long snapshotId) throws IOException {
-    return SnapshotEvents.partition(snapshotId, reader.read(snapshotId), bucketCount);
+    return partitionRows(snapshotId, reader.read(snapshotId));
+  }
+
+  private SnapshotEvents partitionRows(long snapshotId, List<RowBatch> batches) {
+    return SnapshotEvents.partition(snapshotId, batches, cluster.lake().getBucketLayout());
   }
 
   private EventReader createReader() {
@@ -231,7 +233,7 @@ final class EventPrefetcher {
     private void readFile(int fileIndex) {
       try {
         RowBatch rows = SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex)).decode();
-        parts[fileIndex] = SnapshotEvents.partition(snapshot.id(), List.of(rows), bucketCount);
+        parts[fileIndex] = partitionRows(snapshot.id(), List.of(rows));
       } catch (IOException e) {
         failure = e;
       }

@@ -33,6 +33,7 @@ record MergeContext(
     Executor downloadExecutor,
     Executor checkpointExecutor,
     long checkpointIntervalMillis,
+    long maxBucketBytes,
     LongAdder staleEventCount,
     FailureLog failureLog) {
   private static final int IO_THREAD_COUNT = 16;
@@ -50,7 +51,8 @@ record MergeContext(
     }
   }
 
-  static MergeContext create(Cluster cluster, Executor coordinator, long checkpointIntervalMillis) {
+  static MergeContext create(
+      Cluster cluster, Executor coordinator, long checkpointIntervalMillis, long maxBucketBytes) {
     Environment environment = cluster.environment();
     Workers replayWorkers =
         Workers.create(
@@ -72,6 +74,7 @@ record MergeContext(
         environment.createBackgroundExecutor("index-download", DOWNLOAD_THREAD_COUNT),
         environment.createBackgroundExecutor("index-checkpoint", CHECKPOINT_THREAD_COUNT),
         checkpointIntervalMillis,
+        maxBucketBytes,
         new LongAdder(),
         new FailureLog(environment));
   }
@@ -87,6 +90,16 @@ record MergeContext(
       }
     }
     return owners;
+  }
+
+  /** Returns whether each owner of a bucket is live, has its whole index and has caught up. */
+  boolean areOwnersRestored(int bucketId) {
+    List<Member> owners = listLiveOwners(cluster, bucketId);
+    return !owners.isEmpty()
+        && owners.size() == cluster.state().getMembership().bucketOwners().get(bucketId).size()
+        && owners.stream()
+            .map(owner -> cluster.peers().getMergeProgress(owner).getRestoredSnapshotId(bucketId))
+            .allMatch(this::isCaughtUp);
   }
 
   long getNowMillis() {

@@ -46,7 +46,7 @@ final class MergePipeline {
     createMillis = context.getNowMillis();
     maxSealedBytes =
         2
-            * BufferLimits.of(context.cluster().environment(), context.cluster().lake().config())
+            * BufferLimits.of(context.cluster().environment(), context.cluster().lake())
                 .maxOverlappedBytes();
     replicas.add(replica);
     prefetcher = new EventPrefetcher(context, replica.getSnapshotId() + 1);

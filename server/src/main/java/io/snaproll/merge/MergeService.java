@@ -8,6 +8,8 @@ import io.snaproll.runtime.Trigger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The merge role: turns the events of each snapshot into changes for the key buckets on this node.
@@ -32,23 +34,24 @@ public final class MergeService implements AutoCloseable {
   private volatile long missingIndexBytes;
 
   /** Creates a service that owns {@code factory}. Nothing runs until {@link #start}. */
-  public MergeService(Cluster cluster, KeyIndexFactory factory, long checkpointIntervalMillis) {
+  public MergeService(
+      Cluster cluster,
+      KeyIndexFactory factory,
+      long checkpointIntervalMillis,
+      long maxBucketBytes) {
     this.cluster = cluster;
     this.factory = factory;
     executor = cluster.environment().createExecutor("merge", 1);
     trigger = new Trigger(executor, this::advance);
-    context = MergeContext.create(cluster, this::executeThenAdvance, checkpointIntervalMillis);
-    for (int bucketId = 0; bucketId < cluster.lake().config().bucketCount(); bucketId++) {
-      buckets.add(new Bucket(context, factory, bucketId, this::addPipeline));
-    }
-    changeServer = new ChangeServer(cluster, bucketId -> buckets.get(bucketId).findTail());
+    context =
+        MergeContext.create(
+            cluster, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
+    addNewBuckets();
+    changeServer = new ChangeServer(cluster, this::findTail);
     changeServer.start(executor);
     cluster
         .transport()
-        .register(
-            RegenerateChunks.class,
-            executor,
-            (_, request) -> buckets.get(request.bucketId()).regenerate(request.position()));
+        .register(RegenerateChunks.class, executor, (_, request) -> regenerateChunks(request));
   }
 
   public void start() {
@@ -89,7 +92,37 @@ public final class MergeService implements AutoCloseable {
     pipelines.add(new MergePipeline(context, replica));
   }
 
+  /** A state that is being loaded publishes its layout before its placement. */
+  private void addNewBuckets() {
+    int placedCount = cluster.state().getMembership().bucketOwners().size();
+    while (buckets.size() < placedCount
+        && buckets.size() < cluster.lake().getBucketLayout().countBuckets()) {
+      buckets.add(new Bucket(context, factory, buckets.size(), this::addPipeline));
+    }
+  }
+
+  /** A subscriber may learn of a split before this node does. */
+  private @Nullable ChangeTail findTail(int bucketId) {
+    return bucketId < buckets.size() ? buckets.get(bucketId).findTail() : null;
+  }
+
+  private void regenerateChunks(RegenerateChunks request) {
+    if (request.bucketId() < buckets.size()) {
+      buckets.get(request.bucketId()).regenerate(request.position());
+    }
+  }
+
+  private List<Integer> listLazyBucketIds() {
+    return missingIndexBytes == 0
+        ? List.of()
+        : IntStream.range(0, buckets.size())
+            .filter(id -> buckets.get(id).getMissingBytes() > 0)
+            .boxed()
+            .toList();
+  }
+
   private void advance() {
+    addNewBuckets();
     changeServer.answerPendingFetches();
     buckets.forEach(Bucket::advance);
     // Newest first: between equal positions the older pipeline survives, with its prefetched reads.
@@ -101,13 +134,9 @@ public final class MergeService implements AutoCloseable {
     boolean isBucketOpening = buckets.stream().anyMatch(Bucket::isOpening);
     pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));
     long[] snapshotIds = buckets.stream().mapToLong(Bucket::getSnapshotId).toArray();
-    cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds));
-    caughtUp =
-        cluster.isActingMember()
-            && buckets.stream()
-                .allMatch(
-                    bucket -> !bucket.isAssigned() || context.isCaughtUp(bucket.getSnapshotId()));
     missingIndexBytes = buckets.stream().mapToLong(Bucket::getMissingBytes).sum();
+    cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds, listLazyBucketIds()));
+    caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
     starting &= !caughtUp;
   }
 }

@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.common.ByteWriter;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.Prefetch;
 import io.snaproll.schema.RowBatch;
@@ -30,12 +31,13 @@ record SnapshotEvents(
     batches.sort(Comparator.comparingInt(batch -> batch.rows().table().id()));
   }
 
-  static SnapshotEvents partition(long snapshotId, List<RowBatch> batches, int bucketCount) {
+  static SnapshotEvents partition(long snapshotId, List<RowBatch> batches, BucketLayout layout) {
+    int bucketCount = layout.countActiveBuckets(snapshotId);
     List<PartitionedBatch> partitioned = new ArrayList<>();
     long rowCount = 0;
     long sizeBytes = OVERHEAD_BYTES;
     for (RowBatch rows : batches) {
-      @Nullable BucketEvents[] eventsByBucketId = partition(rows, bucketCount);
+      @Nullable BucketEvents[] eventsByBucketId = partition(rows, layout, bucketCount);
       partitioned.add(new PartitionedBatch(rows, eventsByBucketId));
       rowCount += rows.rowCount();
       sizeBytes += rows.estimateSizeBytes() + (long) rows.rowCount() * Integer.BYTES;
@@ -94,11 +96,8 @@ record SnapshotEvents(
     Prefetch.consume(bits);
   }
 
-  static int computeBucketId(long keyHash, int bucketCount) {
-    return (int) Math.unsignedMultiplyHigh(keyHash, bucketCount);
-  }
-
-  private static @Nullable BucketEvents[] partition(RowBatch rows, int bucketCount) {
+  private static @Nullable BucketEvents[] partition(
+      RowBatch rows, BucketLayout layout, int bucketCount) {
     @Nullable BucketEvents[] eventsByBucketId = new BucketEvents[bucketCount];
     int meanCount = rows.rowCount() / bucketCount;
     int capacity = Math.min(rows.rowCount(), meanCount + meanCount / 4 + 8);
@@ -106,7 +105,7 @@ record SnapshotEvents(
     for (int rowIndex = 0; rowIndex < rows.rowCount(); rowIndex++) {
       ByteWriter key = encoder.encode(rows, rowIndex);
       long hash = KeyBatch.computeHash(key.array(), 0, key.size());
-      int bucketId = computeBucketId(hash, bucketCount);
+      int bucketId = layout.computeBucketId(hash, bucketCount);
       BucketEvents events = eventsByBucketId[bucketId];
       if (events == null) {
         int expectedKeyBytes = Math.min(key.size(), MAX_EXPECTED_KEY_BYTES);

@@ -108,7 +108,7 @@ final class SnapshotMerge {
     if (oldValue != null) {
       chunks.recordInput(oldValue.length);
       if (isStale(rows, rowIndex, oldValue)) {
-        context.staleEventCount().increment();
+        context.staleEventCount().add(chunks.isPublishing() ? 1 : 0);
         return;
       }
     }

@@ -7,6 +7,7 @@ import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.SchemaHistory;
 import io.snaproll.merge.index.KeyBatch;
+import io.snaproll.merge.index.KeyRange;
 import io.snaproll.merge.index.RankRange;
 import io.snaproll.schema.Contribution;
 import io.snaproll.schema.RowBatch;
@@ -52,6 +53,7 @@ final class ViewProjector {
   private final Target[][] targetsByTableId;
   private final List<Target> backfilledTargets = new ArrayList<>();
   private @Nullable UnfinishedRow unfinishedRow;
+  private @Nullable KeyRange bucketKeys;
 
   ViewProjector(Schema schema, SchemaHistory history, BucketEntries entries) {
     schemaVersion = schema.version();
@@ -80,7 +82,8 @@ final class ViewProjector {
   }
 
   /** Prepares for the events of {@code snapshotId}, which come before its steps. */
-  void beginSnapshot(SchemaHistory history, long snapshotId) {
+  void beginSnapshot(SchemaHistory history, long snapshotId, KeyRange keys) {
+    bucketKeys = keys;
     for (Target target : backfilledTargets) {
       Backfill backfill = requireNonNull(history.backfills().get(target.view.id()));
       int stepIndex = backfill.countSteps(snapshotId - 1);
@@ -178,7 +181,9 @@ final class ViewProjector {
         return true;
       }
       changes.recordInput(entry.value().length);
-      if (keyEncoder.tryDecode(entry.key(), keyRow, 0) && !RowCodec.isTombstone(entry.value())) {
+      if (requireNonNull(bucketKeys).containsHash(entry.keyHash())
+          && keyEncoder.tryDecode(entry.key(), keyRow, 0)
+          && !RowCodec.isTombstone(entry.value())) {
         appendChange(target, codec.decode(entry.value(), keyRow, 0), 0, false, changes);
       }
     }

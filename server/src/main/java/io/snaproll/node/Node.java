@@ -45,7 +45,10 @@ public final class Node {
     long checkpointMillis = schedule.checkpointIntervalMillis();
     ingest = hasRole(Role.INGEST) ? new IngestService(cluster) : null;
     merge =
-        hasRole(Role.MERGE) ? new MergeService(cluster, keyIndexFactory, checkpointMillis) : null;
+        hasRole(Role.MERGE)
+            ? new MergeService(
+                cluster, keyIndexFactory, checkpointMillis, schedule.maxBucketBytes())
+            : null;
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
     querySample = new QuerySample(cluster);
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());

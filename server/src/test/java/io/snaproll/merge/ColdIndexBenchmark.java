@@ -6,6 +6,7 @@ import static io.snaproll.merge.OrderStream.ORDERS_PER_SNAPSHOT;
 import static io.snaproll.merge.OrderStream.ROWS_PER_SNAPSHOT;
 import static io.snaproll.merge.OrderStream.SNAPSHOTS_PER_FLUSH;
 
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.FileKeyIndexFactory;
@@ -100,7 +101,9 @@ final class ColdIndexBenchmark {
             .mapToObj(
                 id ->
                     SnapshotEvents.partition(
-                        id, List.of(orders.createRows(id, isStale)), BUCKET_COUNT))
+                        id,
+                        List.of(orders.createRows(id, isStale)),
+                        new BucketLayout(BUCKET_COUNT, List.of())))
             .toList();
     snapshotId += SNAPSHOTS_PER_STEP;
     forEachBucket(bucketId -> OrderStream.mergeAll(mergers.get(bucketId), snapshots));

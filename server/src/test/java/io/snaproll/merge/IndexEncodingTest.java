@@ -3,6 +3,7 @@ package io.snaproll.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.datafile.EventFixtures;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
@@ -40,7 +41,8 @@ final class IndexEncodingTest {
     assertThat(HexFormat.of().formatHex(key))
         .isEqualTo("01000123abcd456789ef0123456789abcdef03c3a9");
     long hash = KeyBatch.computeHash(key, 0, key.length);
-    assertThat(SnapshotEvents.computeBucketId(hash, 1_000_000)).isEqualTo(590_486);
+    assertThat(new BucketLayout(1_000_000, List.of()).computeBucketId(hash, 1_000_000))
+        .isEqualTo(590_486);
   }
 
   @Test
@@ -66,7 +68,8 @@ final class IndexEncodingTest {
     for (int i = 0; i < 40_000; i++) {
       rows.appendRow(shortRow, 0);
     }
-    assertThat(SnapshotEvents.partition(1, List.of(rows), 1).sizeBytes())
+    assertThat(
+            SnapshotEvents.partition(1, List.of(rows), new BucketLayout(1, List.of())).sizeBytes())
         .isLessThan(4 * rows.estimateSizeBytes());
   }
 

@@ -56,7 +56,7 @@ final class MergeBenchmark {
         long generateStartNanos = readThreadCpuNanos();
         RowBatch rows = orders.createRows(id, false);
         long mergeStartNanos = readThreadCpuNanos();
-        SnapshotEvents events = SnapshotEvents.partition(id, List.of(rows), BUCKET_COUNT);
+        SnapshotEvents events = SnapshotEvents.partition(id, List.of(rows), lake.getBucketLayout());
         for (BucketMerger merger : mergers) {
           OrderStream.mergeAll(merger, List.of(events));
         }

@@ -36,6 +36,7 @@ final class TestCluster {
   final Map<String, Node> nodes = new TreeMap<>();
   double messageLossProbability;
   long backgroundDelayMillis;
+  long maxBucketBytes = Long.MAX_VALUE;
   final Map<String, Long> delayMillisByExecutorName = new HashMap<>();
   final Map<String, Long> heapBytesByNodeId = new HashMap<>();
   InterceptedStore.Interceptor mergeStoreInterceptor = (_, _) -> {};
@@ -70,7 +71,9 @@ final class TestCluster {
             });
     Lake faultyLake = new Lake(store, lake.config(), lake.schema());
     Node node = new Node(nodeId, Member.Role.MERGE, faultyLake);
-    node.merge = new MergeService(node.cluster, new MemoryKeyIndexFactory(disk, faultyLake), 3_000);
+    node.merge =
+        new MergeService(
+            node.cluster, new MemoryKeyIndexFactory(disk, faultyLake), 3_000, maxBucketBytes);
     node.merge.start();
     node.cluster.start();
     return node;

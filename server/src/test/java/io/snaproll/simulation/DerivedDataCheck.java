@@ -1,5 +1,6 @@
 package io.snaproll.simulation;
 
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.SnapshotKeys;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -10,9 +11,9 @@ import java.util.Set;
  * missing, so a defect here would show in no answer, only in the time of a recovery.
  */
 final class DerivedDataCheck implements Storage.Listener {
-  private record Position(String bucketId, long snapshotId) {
+  private record Position(int bucketId, long snapshotId) {
     static Position parse(String key) {
-      return new Position(key.split("/", -1)[1], SnapshotKeys.parse(key));
+      return new Position(Integer.parseInt(key.split("/", -1)[1]), SnapshotKeys.parse(key));
     }
   }
 
@@ -38,8 +39,7 @@ final class DerivedDataCheck implements Storage.Listener {
     if (key.startsWith("changelog/")) {
       segmentEnds.add(Position.parse(key));
     } else if (key.startsWith("index/") && key.contains("/manifests/")) {
-      scheduler.check(
-          segmentEnds.contains(Position.parse(key)), "%s is ahead of the change log", key);
+      scheduler.check(hasSegment(Position.parse(key)), "%s is ahead of the change log", key);
     }
   }
 
@@ -62,5 +62,13 @@ final class DerivedDataCheck implements Storage.Listener {
           "%s was deleted while a pin or a tag holds one of its snapshots",
           key);
     }
+  }
+
+  /** Up to its split, a bucket may continue from a checkpoint of its parent. */
+  private boolean hasSegment(Position end) {
+    BucketLayout layout = history.getBucketLayout();
+    return segmentEnds.contains(end)
+        || (end.snapshotId() <= layout.getSplitSnapshotId(end.bucketId())
+            && hasSegment(new Position(layout.getParentId(end.bucketId()), end.snapshotId())));
   }
 }

@@ -4,6 +4,7 @@ import static io.snaproll.simulation.Scheduler.MILLISECOND;
 
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.CommitTimes;
@@ -200,6 +201,10 @@ final class History implements Storage.Listener {
     }
   }
 
+  BucketLayout getBucketLayout() {
+    return lake.getBucketLayout();
+  }
+
   private void countProposal(Proposal proposal, Outcome outcome, Member leader) {
     if (!proposalIds.add(proposal.id())) {
       scheduler.count(Coverage.REPEATED_PROPOSAL);
@@ -218,6 +223,11 @@ final class History implements Storage.Listener {
               refused.detail().contains("view")
                   ? Coverage.EVENTS_OF_OLDER_SCHEMA_REFUSED
                   : Coverage.PROPOSAL_BELOW_ORPHAN_BOUNDARY);
+      case Command.FinishSplit _ ->
+          scheduler.count(
+              getSchemas().listActiveBackfills().isEmpty()
+                  ? Coverage.BUCKET_SPLIT
+                  : Coverage.SPLIT_DURING_BACKFILL);
       case Command.ReportBackfill report when report.failure() != null ->
           scheduler.count(Coverage.BACKFILL_OVERFLOW);
       default -> {}

@@ -50,7 +50,9 @@ record Scenario(
     return new Scenario(
         config,
         new MaintenanceSchedule(
-            scheduler.drawDuration(60, 1_500), scheduler.drawDuration(400, 4_000)),
+            scheduler.drawDuration(60, 1_500),
+            scheduler.drawDuration(400, 4_000),
+            scheduler.drawChance(0.3) ? scheduler.random().nextLong(500, 3_000) : Long.MAX_VALUE),
         scheduler.drawElement(List.of(1, 2, 2, 3, 3, 3, 4, 5)),
         scheduler.drawChance(0.5),
         scheduler.random().nextInt(1, 5),

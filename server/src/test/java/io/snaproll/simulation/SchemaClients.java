@@ -1,5 +1,6 @@
 package io.snaproll.simulation;
 
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
@@ -47,6 +48,16 @@ final class SchemaClients {
     if (scheduler.drawChance(0.2)) {
       scheduler.schedule(scheduler.drawDuration(100, 3 * Scheduler.SECOND), () -> send(change));
     }
+  }
+
+  /** Takes the next step of a split, whether or not the new bucket's replicas are ready. */
+  void sendSplitStep() {
+    BucketLayout layout = simulation.history.getBucketLayout();
+    int bucketCount = layout.countBuckets();
+    send(
+        layout.canStartSplit()
+            ? new Command.StartSplit(bucketCount)
+            : new Command.FinishSplit(bucketCount - 1));
   }
 
   private void send(Command change) {

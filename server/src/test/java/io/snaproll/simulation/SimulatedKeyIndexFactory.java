@@ -20,12 +20,14 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
 
   /** Simulated runs are small, so these sizes make most restores lazy, with several steps. */
   private static final DownloadSettings DOWNLOAD_SETTINGS =
-      new DownloadSettings(1_024, 512, Runnable::run, Runnable::run);
+      new DownloadSettings(400, 512, Runnable::run, Runnable::run);
 
   private final KeyIndexFactory delegate;
+  private final Scheduler scheduler;
   private final int diskReadCount;
 
   SimulatedKeyIndexFactory(Scheduler scheduler, Disk disk, Lake lake) {
+    this.scheduler = scheduler;
     long cacheBytes = scheduler.drawChance(0.2) ? DIRECTORY_CACHE_BYTES : 0;
     delegate = new FileKeyIndexFactory(disk.getDirectory(), lake, cacheBytes, DOWNLOAD_SETTINGS);
     diskReadCount = scheduler.drawChance(0.3) ? 1 : 0;
@@ -33,7 +35,7 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
 
   @Override
   public KeyIndex open(int bucketId) throws IOException {
-    return new DeterministicIndex(delegate.open(bucketId), diskReadCount);
+    return new DeterministicIndex(delegate.open(bucketId), diskReadCount, scheduler);
   }
 
   @Override
@@ -46,9 +48,13 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     delegate.close();
   }
 
-  private record DeterministicIndex(KeyIndex index, int diskReadCount) implements KeyIndex {
+  private record DeterministicIndex(KeyIndex index, int diskReadCount, Scheduler scheduler)
+      implements KeyIndex {
     @Override
     public int getAll(KeyBatch keys, int firstKeyIndex, byte[][] values) throws IOException {
+      if (index.getMissingBytes() > 0) {
+        scheduler.count(Coverage.LAZY_INDEX_LOOKUP);
+      }
       index.getAll(keys, firstKeyIndex, values);
       return diskReadCount;
     }
@@ -84,12 +90,21 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
+    public long estimateEntryBytes() {
+      return index.estimateEntryBytes();
+    }
+
+    @Override
     public long getMissingBytes() {
       return index.getMissingBytes();
     }
 
     @Override
     public void downloadNextBlocks() throws IOException {
+      // The delay of each retry lets merges and faults overlap the download.
+      if (scheduler.drawChance(0.6)) {
+        throw new IOException("injected failure of a download");
+      }
       index.downloadNextBlocks();
     }
 

@@ -117,6 +117,9 @@ final class Simulation implements AutoCloseable {
     if (scheduler.drawChance(0.5)) {
       repeatDuringFaults(SCHEMA_CHANGE_INTERVAL_MICROS, schemas::sendChange);
     }
+    if (scheduler.drawChance(0.25)) {
+      repeatDuringFaults(SCHEMA_CHANGE_INTERVAL_MICROS, schemas::sendSplitStep);
+    }
     repeatDuringFaults(scenario.faultIntervalMicros(), faults::injectFault);
     scheduler.runFor(scenario.faultEndMicros());
     scheduler.trace("the faults end");

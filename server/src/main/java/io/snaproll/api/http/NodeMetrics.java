@@ -163,6 +163,7 @@ public final class NodeMetrics {
     Map<String, Long> snapshotIds = new HashMap<>();
     MergeProgress merge = cluster.peers().getMergeProgress(self);
     cluster.state().getMembership().getBucketIds(self.nodeId()).stream()
+        .filter(bucketId -> !cluster.lake().getBucketLayout().isPending(bucketId))
         .mapToLong(merge::getSnapshotId)
         .min()
         .ifPresent(snapshotId -> snapshotIds.put("merge", snapshotId));
@@ -230,6 +231,10 @@ public final class NodeMetrics {
         "stale_events",
         "Events that this process ignored for their version",
         merge::getStaleEventCount);
+    addGauge(
+        "key_buckets",
+        "Key buckets of the lake, without that of an unfinished split",
+        () -> cluster.lake().getBucketLayout().countActiveBuckets(Long.MAX_VALUE));
     addGauge(
         "key_index_missing_bytes",
         "Part of the key index that this node reads from the lake until it is downloaded",

@@ -4,6 +4,7 @@ import io.snaproll.merge.index.KeyIndex.Tier;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Size-tiered compaction. A row is rewritten once each time the data after it has grown by the
@@ -57,8 +58,36 @@ final class Compaction {
     return inputCount;
   }
 
-  /** Appends each key of {@code inputs}, which are ordered by age, with its newest value. */
-  static void merge(List<Run> inputs, RunWriter writer, BooleanSupplier isCancelled)
+  /**
+   * Returns the largest number of newest runs of which splits have moved away at least a third.
+   *
+   * @param depths for each run, how often the bucket's keys had been halved at its end
+   */
+  static int countInputsAfterSplit(long[] runSizes, int[] depths, Tier tier, long freeDiskBytes) {
+    int inputCount = 0;
+    long inputBytes = 0;
+    long outputBytes = 0;
+    for (int i = runSizes.length - 1; i >= 0; i--) {
+      inputBytes += runSizes[i];
+      outputBytes += runSizes[i] >> (depths[depths.length - 1] - depths[i]);
+      if (3 * outputBytes <= 2 * inputBytes
+          && getTier(inputBytes) == tier
+          && outputBytes <= Math.min(MAX_OUTPUT_BYTES, freeDiskBytes / 2)) {
+        inputCount = runSizes.length - i;
+      }
+    }
+    return inputCount;
+  }
+
+  /**
+   * Appends each key of {@code inputs}, which are ordered by age, with its newest value, if that
+   * passes {@code filter}.
+   */
+  static void merge(
+      List<Run> inputs,
+      Predicate<EntryCursor> filter,
+      RunWriter writer,
+      BooleanSupplier isCancelled)
       throws IOException {
     EntryCursor[] cursors =
         inputs.reversed().stream()
@@ -81,7 +110,9 @@ final class Compaction {
       }
       int index =
           getRank(first) == getRank(second) ? resolveTie(cursors, heads, first) : getIndex(first);
-      writer.append(cursors[index]);
+      if (filter.test(cursors[index])) {
+        writer.append(cursors[index]);
+      }
       advance(cursors, heads, index);
     }
   }

@@ -10,6 +10,7 @@ import io.snaproll.lake.Lake;
 import io.snaproll.merge.index.IndexCheckpoints.FileDigest;
 import io.snaproll.merge.index.IndexCheckpoints.Manifest;
 import io.snaproll.merge.index.IndexCheckpoints.StoredFile;
+import io.snaproll.merge.index.RunLayout.Footer;
 import io.snaproll.merge.index.RunLayout.Identity;
 import io.snaproll.merge.index.RunLayout.Range;
 import java.io.IOException;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,7 +136,8 @@ final class FileKeyIndex implements KeyIndex {
   @Override
   public void compact(Tier tier) throws IOException {
     long freeDiskBytes = directory.toFile().getUsableSpace();
-    try (RunSet.Lease lease = runSet.leaseCompactionInputs(bucketId, tier, freeDiskBytes)) {
+    try (RunSet.Lease lease =
+        runSet.leaseCompactionInputs(bucketId, tier, freeDiskBytes, this::computeDepth)) {
       if (!lease.runs.isEmpty()) {
         mergeRuns(lease.runs);
         lease.runs.forEach(directoryCache::evict);
@@ -173,6 +177,13 @@ final class FileKeyIndex implements KeyIndex {
   public void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException {
     checkpoints.restore(maxSnapshotId, manifest -> download(manifest, maxDownloadBytes));
     deleteUnusedRuns();
+  }
+
+  @Override
+  public long estimateEntryBytes() {
+    try (RunSet.Lease lease = runSet.leaseAll()) {
+      return sumOwnShare(lease.runs, Footer::entryBytes);
+    }
   }
 
   @Override
@@ -236,13 +247,18 @@ final class FileKeyIndex implements KeyIndex {
     Range range =
         new Range(
             inputs.getFirst().range().baseSnapshotId(), inputs.getLast().range().lastSnapshotId());
-    long entryCount = inputs.stream().mapToLong(run -> run.footer().entryCount()).sum();
-    long entryBytes = inputs.stream().mapToLong(run -> run.footer().entryBytes()).sum();
+    long entryCount = sumOwnShare(inputs, Footer::entryCount);
+    long entryBytes = sumOwnShare(inputs, Footer::entryBytes);
+    boolean wasSplit = computeDepth(inputs.getLast()) > 0;
+    KeyRange keys = KeyRange.ofBucket(lake.getBucketLayout(), bucketId, range.lastSnapshotId());
+    // A key that starts with a zero byte is not that of a row, and belongs to every bucket.
+    Predicate<EntryCursor> filter =
+        entry -> !wasSplit || entry.array[entry.keyOffset] == 0 || keys.containsHash(entry.hash);
     createRun(
         RunName.ofCompleteRun(range),
         file -> {
           try (RunWriter writer = new RunWriter(file, getIdentity(range), entryCount, entryBytes)) {
-            Compaction.merge(inputs, writer, () -> cancelled);
+            Compaction.merge(inputs, filter, writer, () -> cancelled);
             writer.finish();
           }
         });
@@ -269,7 +285,7 @@ final class FileKeyIndex implements KeyIndex {
             target -> checkpoints.verifyDownload(file, downloadRun(file, range, target)));
       } else {
         createRun(
-            new RunName(range, file.key().substring(checkpoints.getFilePrefix().length()), 0),
+            new RunName(range, file.key(), 0),
             target -> checkpoints.verifyDownload(file, downloadDirectory(file, range, target)));
       }
     }
@@ -326,9 +342,8 @@ final class FileKeyIndex implements KeyIndex {
   private Run openRun(RunName name) throws IOException {
     Run run = Run.open(getFile(name), getIdentity(name.range()));
     try {
-      if (name.objectName() != null) {
-        String key = checkpoints.getFilePrefix() + name.objectName();
-        StoredRun source = new StoredRun(lake.store(), key, downloadSettings);
+      if (name.objectKey() != null) {
+        StoredRun source = new StoredRun(lake.store(), name.objectKey(), downloadSettings);
         run.setDownload(new RunDownload(run, source, directory, name));
       }
       return run;
@@ -360,8 +375,27 @@ final class FileKeyIndex implements KeyIndex {
     return download == null ? getFile(RunName.ofCompleteRun(run.range())) : download.getPath();
   }
 
+  /** Up to a split, the runs of both buckets are interchangeable, and so have the parent's id. */
   private Identity getIdentity(Range range) {
-    return new Identity(lake.config().lakeId(), bucketId, range);
+    int activeId = lake.getBucketLayout().findActiveBucketId(bucketId, range.lastSnapshotId());
+    return new Identity(lake.config().lakeId(), activeId, range);
+  }
+
+  private int computeDepth(Run run) {
+    return lake.getBucketLayout().computeDepth(bucketId, run.range().lastSnapshotId());
+  }
+
+  /**
+   * Estimates the sum of {@code measure} over the keys that the bucket has at the last of {@code
+   * runs}.
+   */
+  private long sumOwnShare(List<Run> runs, ToLongFunction<Footer> measure) {
+    long sum = 0;
+    for (Run run : runs) {
+      sum +=
+          measure.applyAsLong(run.footer()) >> (computeDepth(runs.getLast()) - computeDepth(run));
+    }
+    return sum;
   }
 
   private static Range parseRange(StoredFile file) throws CorruptDataException {

@@ -3,6 +3,7 @@ package io.snaproll.merge.index;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.store.ObjectStore;
@@ -46,6 +47,7 @@ public final class IndexCheckpoints {
     void load(Manifest manifest) throws IOException;
   }
 
+  private final Lake lake;
   private final ObjectStore store;
   private final String lakeId;
   private final int bucketId;
@@ -55,6 +57,7 @@ public final class IndexCheckpoints {
 
   public IndexCheckpoints(Lake lake, int bucketId) {
     this.bucketId = bucketId;
+    this.lake = lake;
     store = lake.store();
     lakeId = lake.config().lakeId();
     manifestPrefix = "index/" + bucketId + "/manifests/";
@@ -65,7 +68,7 @@ public final class IndexCheckpoints {
   /** Returns the keys that neither a bucket's newest two checkpoints nor a later upload needs. */
   public static List<String> listExpiredKeys(Lake lake) throws IOException {
     List<String> keys = new ArrayList<>();
-    for (int bucketId = 0; bucketId < lake.config().bucketCount(); bucketId++) {
+    for (int bucketId = 0; bucketId < lake.getBucketLayout().countBuckets(); bucketId++) {
       new IndexCheckpoints(lake, bucketId).collectExpiredKeys(keys);
     }
     return keys;
@@ -75,6 +78,15 @@ public final class IndexCheckpoints {
   public long findSnapshotId(long maxSnapshotId) throws IOException {
     String key = findManifestKey(maxSnapshotId);
     return key == null ? 0 : SnapshotKeys.parse(key);
+  }
+
+  /** Like {@link #findSnapshotId}, for the checkpoint that {@link #restore} would try first. */
+  public long findRestorePoint(long maxSnapshotId) throws IOException {
+    long snapshotId = findSnapshotId(maxSnapshotId);
+    IndexCheckpoints parent = findParent();
+    return snapshotId > 0 || parent == null
+        ? snapshotId
+        : parent.findRestorePoint(limitToSplit(maxSnapshotId));
   }
 
   /**
@@ -103,7 +115,8 @@ public final class IndexCheckpoints {
 
   /**
    * Loads the newest valid checkpoint at or before {@code maxSnapshotId}, deleting the invalid ones
-   * that it meets.
+   * that it meets. Without one, a bucket that a split added uses those of its parent up to that
+   * split.
    */
   public void restore(long maxSnapshotId, Loader loader) throws IOException {
     String key;
@@ -122,6 +135,10 @@ public final class IndexCheckpoints {
       }
       store.delete(key);
     }
+    IndexCheckpoints parent = findParent();
+    if (parent != null) {
+      parent.restore(limitToSplit(maxSnapshotId), loader);
+    }
   }
 
   /**
@@ -135,9 +152,15 @@ public final class IndexCheckpoints {
     }
   }
 
-  /** Returns what precedes the name of each of this bucket's files in its key. */
-  String getFilePrefix() {
-    return filePrefix;
+  private @Nullable IndexCheckpoints findParent() {
+    BucketLayout layout = lake.getBucketLayout();
+    return bucketId < layout.initialCount()
+        ? null
+        : new IndexCheckpoints(lake, layout.getParentId(bucketId));
+  }
+
+  private long limitToSplit(long snapshotId) {
+    return Math.min(snapshotId, lake.getBucketLayout().getSplitSnapshotId(bucketId));
   }
 
   private Map<FileDigest, StoredFile> findReusableFiles() throws IOException {

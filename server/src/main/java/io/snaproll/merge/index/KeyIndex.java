@@ -66,6 +66,9 @@ public interface KeyIndex {
    */
   void restore(long maxSnapshotId, long maxDownloadBytes) throws IOException;
 
+  /** Estimates the size of the entries, without those of keys that a split has moved away. */
+  long estimateEntryBytes();
+
   /** Returns the bytes that only the lake has. Unless that is 0, a read may wait for the lake. */
   long getMissingBytes();
 

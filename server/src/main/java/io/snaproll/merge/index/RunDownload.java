@@ -6,6 +6,7 @@ import io.snaproll.common.CorruptDataException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -68,11 +69,13 @@ final class RunDownload {
       RunScan.verifyLocalBlocks(run, name.localBlockCount(), endIndex, isCancelled);
     } catch (CorruptDataException e) {
       throw discardRun(e);
+    } catch (NoSuchFileException e) {
+      throw new LostRunException(e.getFile() + " was deleted during its download");
     }
     renameFile(
         endIndex == blockCount
             ? RunName.ofCompleteRun(run.range())
-            : new RunName(run.range(), name.objectName(), endIndex));
+            : new RunName(run.range(), name.objectKey(), endIndex));
     localEndOffset = endOffset;
     return endIndex == blockCount;
   }
@@ -84,7 +87,7 @@ final class RunDownload {
   LostRunException discardRun(CorruptDataException cause) throws IOException {
     source.store().delete(source.key());
     synchronized (this) {
-      if (name.objectName() != null) {
+      if (name.objectKey() != null) {
         Files.deleteIfExists(getPath());
       }
     }

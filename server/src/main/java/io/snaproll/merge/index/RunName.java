@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The name of a local run: {@code <base>-<last>.run} if it is complete, and otherwise {@code
- * <objectName>.<localBlockCount>.partial}.
+ * <objectKey>.<localBlockCount>.partial}.
  *
- * @param objectName the last part of the key of a partial run in the lake
+ * @param objectKey the key of a partial run in the lake; the name has underscores for its slashes
  */
-record RunName(Range range, @Nullable String objectName, int localBlockCount) {
+record RunName(Range range, @Nullable String objectKey, int localBlockCount) {
   private static final Pattern PARTIAL_NAME =
-      Pattern.compile("(\\d{16}-\\p{XDigit}{8}-(.+))\\.(1?\\d{1,9})\\.partial");
+      Pattern.compile("(index_\\d+_files_\\d{16}-\\p{XDigit}{8}-(.+))\\.(1?\\d{1,9})\\.partial");
 
   static RunName ofCompleteRun(Range range) {
     return new RunName(range, null, Integer.MAX_VALUE);
@@ -27,13 +27,13 @@ record RunName(Range range, @Nullable String objectName, int localBlockCount) {
       return null;
     }
     return isPartial
-        ? new RunName(range, matcher.group(1), Integer.parseInt(matcher.group(3)))
+        ? new RunName(range, matcher.group(1).replace('_', '/'), Integer.parseInt(matcher.group(3)))
         : ofCompleteRun(range);
   }
 
   String format() {
-    return objectName == null
+    return objectKey == null
         ? range.formatFileName()
-        : objectName + "." + localBlockCount + ".partial";
+        : objectKey.replace('/', '_') + "." + localBlockCount + ".partial";
   }
 }

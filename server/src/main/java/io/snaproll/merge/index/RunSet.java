@@ -5,6 +5,7 @@ import io.snaproll.merge.index.KeyIndex.Tier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /**
  * The current runs of an index, and the replaced ones that a task may still read. Thread-safe; no
@@ -58,7 +59,8 @@ final class RunSet {
    * Leases the inputs of a compaction: a small one's come after those of the running ones, and a
    * large one's before them. All come after the partial runs.
    */
-  synchronized Lease leaseCompactionInputs(int bucketId, Tier tier, long freeDiskBytes) {
+  synchronized Lease leaseCompactionInputs(
+      int bucketId, Tier tier, long freeDiskBytes, ToIntFunction<Run> depthFunction) {
     Predicate<Run> isFree =
         run -> leases.stream().noneMatch(lease -> lease.isCompaction && lease.runs.contains(run));
     List<Run> complete =
@@ -68,7 +70,11 @@ final class RunSet {
             ? complete.stream().takeWhile(isFree).toList()
             : complete.reversed().stream().takeWhile(isFree).toList().reversed();
     long[] sizes = free.stream().mapToLong(Run::sizeBytes).toArray();
-    int inputCount = Compaction.countInputs(sizes, bucketId, tier, freeDiskBytes);
+    int[] depths = free.stream().mapToInt(depthFunction).toArray();
+    int inputCount =
+        Math.max(
+            Compaction.countInputs(sizes, bucketId, tier, freeDiskBytes),
+            Compaction.countInputsAfterSplit(sizes, depths, tier, freeDiskBytes));
     return new Lease(free.subList(free.size() - inputCount, free.size()), true);
   }
 

@@ -4,6 +4,7 @@ import static io.snaproll.tool.cli.BaseCommand.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Ints;
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.schema.SchemaDefinition;
@@ -29,7 +30,6 @@ import picocli.CommandLine.ParseResult;
  */
 final class LakeSettings {
   private static final int MAX_SHARD_COUNT = 1024;
-  private static final int MAX_BUCKET_COUNT = 256;
   private static final int MAX_DAILY_TAG_COUNT = 3660;
   private static final Duration MIN_RETENTION = Duration.ofMillis(100);
   private static final Duration MAX_RETENTION = Duration.ofDays(1);
@@ -54,7 +54,10 @@ final class LakeSettings {
       description = "Copies of each shard, capped by the number of nodes.")
   private String replicas = "all";
 
-  @Option(names = "--buckets", paramLabel = "N", description = "Partitions of the key index.")
+  @Option(
+      names = "--buckets",
+      paramLabel = "N",
+      description = "Initial partitions of the key index.")
   private int bucketCount = 12;
 
   @Option(
@@ -139,7 +142,7 @@ final class LakeSettings {
         schema,
         checkRange("--shards", shardCount, 1, MAX_SHARD_COUNT),
         parseReplicas(),
-        checkRange("--buckets", bucketCount, 1, MAX_BUCKET_COUNT),
+        checkRange("--buckets", bucketCount, 1, BucketLayout.MAX_BUCKET_COUNT),
         snapshotRetention.toMillis(),
         requireNonNullElse(replacedFileGrace, defaultGrace).toMillis(),
         dailyTagZone,

@@ -161,6 +161,16 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     public void cancelScans() {}
 
     @Override
+    public long estimateEntryBytes() {
+      State state = volume.current;
+      KeyRange keys = KeyRange.ofBucket(lake.getBucketLayout(), bucketId, state.snapshotId());
+      return state.rows().entrySet().stream()
+          .filter(row -> keys.containsHash(KeyBatch.of(row.getKey()).getHash(0)))
+          .mapToLong(row -> row.getKey().length + row.getValue().length)
+          .sum();
+    }
+
+    @Override
     public long getMissingBytes() {
       return 0;
     }
