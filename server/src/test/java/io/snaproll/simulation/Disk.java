@@ -62,8 +62,10 @@ final class Disk implements AutoCloseable {
         Coverage.INDEX_FILE_CORRUPTED,
         file -> {
           byte[] content = Files.readAllBytes(file);
-          content[scheduler.random().nextInt(content.length)] ^= 0x10;
-          Files.write(file, content, WRITE);
+          if (content.length > 0) {
+            content[scheduler.random().nextInt(content.length)] ^= 0x10;
+            Files.write(file, content, WRITE);
+          }
         });
   }
 
