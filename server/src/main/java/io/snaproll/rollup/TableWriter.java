@@ -114,7 +114,7 @@ final class TableWriter {
     }
   }
 
-  private void addDelta(int seriesIndex, long time, long[] addends, int addendsOffset, int sign) {
+  void addDelta(int seriesIndex, long time, long[] addends, int addendsOffset, int sign) {
     int offset = deltas.findOffset(seriesIndex, time);
     long[] sums = deltas.addends();
     for (int i = 0; i < cell.length; i++) {

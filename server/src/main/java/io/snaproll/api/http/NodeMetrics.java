@@ -251,6 +251,11 @@ public final class NodeMetrics {
 
   private void addServeMetrics(ServeService serve) {
     addGauge(
+        "rollup_slices",
+        "Totals and sellers that this node copies from other nodes' shards",
+        serve::countSlices);
+    addCounter("remote_reads", "Requests for other nodes' shards", serve::getRemoteReadCount);
+    addGauge(
         "rollup_bytes", "Heap of this node's shards", () -> (double) serve.estimateSizeBytes());
     addGauge(
         "rollup_segment_bytes",

@@ -2,16 +2,17 @@ package io.snaproll.query.coordinate;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member;
+import io.snaproll.query.Query;
+import io.snaproll.query.QueryResult;
+import io.snaproll.query.ReadOptions;
 import io.snaproll.query.coordinate.SnapshotSelector.Selection;
-import io.snaproll.query.execute.PartialResult;
-import io.snaproll.query.format.QueryResult;
-import io.snaproll.query.plan.Query;
-import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.rollup.SliceIndex;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
@@ -23,14 +24,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
- * One request's fan-out. An attempt reads every needed shard once, at one snapshot, with one
- * request per node; only the parts of a single attempt are ever merged. If a node is slow or
- * refuses, another attempt goes to other replicas, and the first complete one is the answer; the
- * others are cancelled. State belongs to the caller's single-threaded executor.
+ * One request's fan-out. An attempt reads every needed shard once, or this node's slices in its
+ * place, at one snapshot, with one request per node; only the parts of a single attempt are ever
+ * merged. If a node is slow or refuses, another attempt goes to other replicas, and the first
+ * complete one is the answer; the others are cancelled. State belongs to the caller's
+ * single-threaded executor.
  */
 final class CoordinatedRead {
   private static final long REFUSAL_TIMEOUT_MILLIS = 900;
@@ -38,20 +38,26 @@ final class CoordinatedRead {
   private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
   private static final long POINT_HEDGE_DELAY_MILLIS = 20;
   private static final long SCAN_HEDGE_DELAY_MILLIS = 80;
+
+  /** A hedge would move the most popular reads of this node to a few owners. */
+  private static final long SLICE_HEDGE_DELAY_MILLIS = 200;
+
   private static final long MAX_INLINE_MERGE_ROW_COUNT = 2_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 50;
 
   /** What all reads of a node share. */
   record Context(
-      Cluster cluster, LocalReader localReader, RemoteReads remoteReads, ScanPool scanPool) {}
-
-  /** One node's results. Those of another node are decoded where they are merged. */
-  private record Part(long rowCount, Function<WorkLimits, List<PartialResult>> decoder) {}
+      Cluster cluster,
+      LocalReader localReader,
+      RemoteReads remoteReads,
+      ScanPool scanPool,
+      CoarseTimer hedgeTimer) {}
 
   private record Attempt(
       Selection selection,
+      List<QueryPart> sources,
       Map<Member, BitSet> route,
-      Map<Member, Part> parts,
+      Map<Member, NodeResults> parts,
       RequestContext context) {
     List<Member> listPendingMembers() {
       return route.keySet().stream().filter(member -> !parts.containsKey(member)).toList();
@@ -65,7 +71,10 @@ final class CoordinatedRead {
   private final ReadOptions options;
   private final Executor executor;
   private final int rotation;
-  private final BitSet shardIds = new BitSet();
+
+  /** For each query, all shards that it needs. */
+  private final List<QueryPart> shardSources = new ArrayList<>();
+
   private final long startMillis;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Set<Member> avoidedMembers = new HashSet<>();
@@ -95,7 +104,10 @@ final class CoordinatedRead {
     this.rotation = rotation;
     cluster = context.cluster();
     startMillis = cluster.environment().monotonicMillis();
-    queries.forEach(query -> shardIds.or(query.shardIds(cluster.lake().config().shardCount())));
+    for (Query query : queries) {
+      BitSet shardIds = query.shardIds(cluster.lake().config().shardCount());
+      shardSources.add(new QueryPart(shardSources.size(), query, shardIds, SliceIndex.EMPTY, true));
+    }
   }
 
   /** Gives the work under {@code context} the time limit of a read with {@code options}. */
@@ -142,37 +154,52 @@ final class CoordinatedRead {
               "node %s is partitioned or behind, and lacks min_snapshot=%d; retry on another node"
                   .formatted(cluster.self().nodeId(), options.minSnapshot())));
     } else {
-      attempts.forEach(this::avoidSlowMembers);
+      attempts.forEach(attempt -> avoidSlowMembers(attempt, elapsedMillis));
       tryStartAttempt();
     }
     if (!isFinished()) {
-      long delayMillis =
-          attempts.isEmpty()
-              ? Math.clamp(elapsedMillis / 2, 1, MAX_RETRY_DELAY_MILLIS)
-              : mayRunLong() && !awaitsLocalSnapshot(attempts.getLast())
-                  ? SCAN_HEDGE_DELAY_MILLIS
-                  : POINT_HEDGE_DELAY_MILLIS;
-      cluster.environment().schedule(delayMillis, executor, this::step);
+      scheduleStep(elapsedMillis);
     }
   }
 
-  /** A local scan is not hedged: another node would only repeat it. */
-  private void avoidSlowMembers(Attempt attempt) {
+  private void scheduleStep(long elapsedMillis) {
+    if (attempts.isEmpty()) {
+      long delayMillis = Math.clamp(elapsedMillis / 2, 1, MAX_RETRY_DELAY_MILLIS);
+      cluster.environment().schedule(delayMillis, executor, this::step);
+      return;
+    }
+    boolean isScanning = mayRunLong() && !awaitsLocalSnapshot(attempts.getLast());
+    Runnable hedge =
+        () -> {
+          if (!answer.isDone()) {
+            executor.execute(this::step);
+          }
+        };
+    context
+        .hedgeTimer()
+        .schedule(isScanning ? SCAN_HEDGE_DELAY_MILLIS : POINT_HEDGE_DELAY_MILLIS, hedge);
+  }
+
+  private void avoidSlowMembers(Attempt attempt, long elapsedMillis) {
     for (Member member : attempt.listPendingMembers()) {
-      if (!member.equals(cluster.self())
-          || !context
-              .localReader()
-              .hasInMemory(
-                  requireNonNull(attempt.route().get(member)), attempt.selection().snapshotId())) {
+      if (!member.equals(cluster.self()) || shouldHedgeLocalPart(attempt, elapsedMillis)) {
         avoidedMembers.add(member);
       }
     }
   }
 
+  /** A local scan is not hedged: another node would only repeat it. */
+  private boolean shouldHedgeLocalPart(Attempt attempt, long elapsedMillis) {
+    BitSet shardIds = requireNonNull(attempt.route().get(cluster.self()));
+    return !context.localReader().hasInMemory(shardIds, attempt.selection().snapshotId())
+        && (elapsedMillis >= SLICE_HEDGE_DELAY_MILLIS || !QueryPart.hasSlices(attempt.sources()));
+  }
+
   /** Returns whether waiting for min_snapshot would only delay the retry on another node. */
   private boolean isSnapshotUnreachable() {
     ServeProgress own = cluster.peers().getServeProgress(cluster.self());
-    return (own.snapshotId() < options.minSnapshot() || !shardIds.stream().allMatch(own::hasShard))
+    return (own.snapshotId() < options.minSnapshot()
+            || !QueryPart.collectShardIds(shardSources).stream().allMatch(own::hasShard))
         && !isExecuting()
         && (cluster.health().isPartitioned()
             || (attempts.isEmpty() && cluster.health().isLagging()));
@@ -203,23 +230,46 @@ final class CoordinatedRead {
 
   private void tryStartAttempt() {
     ShardRouter router = new ShardRouter(cluster, rotation, !avoidedMembers.isEmpty());
+    // A tag is nearly always older than the slices.
+    List<QueryPart> sources =
+        router.prefersLocal()
+                && !avoidedMembers.contains(cluster.self())
+                && !options.csv()
+                && options.tag().isEmpty()
+            ? context
+                .localReader()
+                .substituteSlices(shardSources, options.snapshot().orElse(Long.MAX_VALUE))
+            : shardSources;
     Selection selection;
     try {
       selection =
           attempts.isEmpty()
-              ? SnapshotSelector.select(cluster, options, router.chooseSnapshotId(shardIds))
+              ? SnapshotSelector.select(
+                  cluster, options, router.chooseReadSnapshotId(QueryPart.collectShardIds(sources)))
               : attempts.getFirst().selection();
       SnapshotSelector.checkStaleness(cluster, options, selection);
     } catch (RequestException e) {
       onSelectionRefused(e);
       return;
     }
-    Map<Member, BitSet> route = router.route(shardIds, selection.snapshotId(), avoidedMembers);
+    boolean hasSnapshot =
+        Iterables.all(sources, source -> source.slices().startsBy(selection.snapshotId()));
+    startAttempt(router, selection, hasSnapshot ? sources : shardSources);
+  }
+
+  private void startAttempt(ShardRouter router, Selection selection, List<QueryPart> sources) {
+    Map<Member, BitSet> route =
+        router.route(QueryPart.collectShardIds(sources), selection.snapshotId(), avoidedMembers);
     if (route == null) {
       lastRefusal = RequestException.unavailable("a shard that the query needs has no replica");
-    } else if (attempts.stream().noneMatch(attempt -> attempt.route().equals(route))) {
+      return;
+    }
+    if (QueryPart.hasSlices(sources)) {
+      route.putIfAbsent(cluster.self(), new BitSet());
+    }
+    if (!Iterables.any(attempts, attempt -> attempt.route().equals(route))) {
       Attempt attempt =
-          new Attempt(selection, route, new LinkedHashMap<>(), readContext.createChild());
+          new Attempt(selection, sources, route, new LinkedHashMap<>(), readContext.createChild());
       attemptContexts.add(attempt.context());
       attempts.add(attempt);
       route.forEach((member, ids) -> readPart(attempt, member, ids));
@@ -251,22 +301,27 @@ final class CoordinatedRead {
 
   private void readPart(Attempt attempt, Member member, BitSet ids) {
     long snapshotId = attempt.selection().snapshotId();
-    CompletableFuture<Part> part;
-    if (member.equals(cluster.self())) {
+    boolean isLocal = member.equals(cluster.self());
+    List<QueryPart> queryParts = new ArrayList<>(queries.size());
+    for (QueryPart source : attempt.sources()) {
+      QueryPart queryPart = source.restrictTo(ids, isLocal);
+      if (queryPart != null) {
+        queryParts.add(queryPart);
+      }
+    }
+    CompletableFuture<NodeResults> part;
+    if (isLocal) {
       part =
           context
               .localReader()
-              .read(queries, ids, snapshotId, executor, attempt.context())
-              .thenApply(
-                  results ->
-                      new Part(
-                          results.stream().mapToLong(PartialResult::rowCount).sum(), _ -> results));
+              .read(queryParts, snapshotId, executor, attempt.context())
+              .thenApply(results -> NodeResults.ofLocal(queryParts, results));
     } else {
       part =
           context
               .remoteReads()
-              .read(member, queries, ids, snapshotId, attempt.context())
-              .thenApply(encoded -> admitRemotePart(attempt, encoded));
+              .read(member, queryParts, snapshotId, executor, attempt.context())
+              .thenApply(encoded -> NodeResults.ofRemote(queryParts, encoded, attempt.context()));
     }
     var _ =
         part.whenCompleteAsync(
@@ -289,14 +344,6 @@ final class CoordinatedRead {
             executor);
   }
 
-  /** Refuses a part before the attempt's parts can fill the heap. Runs on any thread. */
-  private Part admitRemotePart(Attempt attempt, List<byte[]> encoded) {
-    attempt.context().reserve(encoded.stream().mapToLong(bytes -> bytes.length).sum());
-    return new Part(
-        encoded.stream().mapToLong(PartialResult::readRowCount).sum(),
-        limits -> RemoteReads.decode(queries, encoded, limits));
-  }
-
   private void mergeIfComplete(Attempt attempt) {
     if (attempt.parts().size() < attempt.route().size()) {
       return;
@@ -304,7 +351,10 @@ final class CoordinatedRead {
     merging = true;
     attemptContexts.remove(attempt.context());
     attemptContexts.forEach(RequestContext::close);
-    long rowCount = attempt.parts().values().stream().mapToLong(Part::rowCount).sum();
+    long rowCount = 0;
+    for (NodeResults part : attempt.parts().values()) {
+      rowCount += part.rowCount();
+    }
     var _ =
         context
             .scanPool()
@@ -324,15 +374,7 @@ final class CoordinatedRead {
   }
 
   private Answer merge(Attempt attempt, WorkLimits limits) {
-    List<List<PartialResult>> parts =
-        attempt.parts().values().stream().map(part -> part.decoder().apply(limits)).toList();
-    List<QueryResult> results =
-        IntStream.range(0, queries.size())
-            .mapToObj(
-                i ->
-                    QueryResult.merge(
-                        queries.get(i), parts.stream().map(p -> p.get(i)).toList(), limits))
-            .toList();
+    List<QueryResult> results = NodeResults.merge(queries, attempt.parts().values(), limits);
     Selection selection = attempt.selection();
     long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, selection);
     return new Answer(

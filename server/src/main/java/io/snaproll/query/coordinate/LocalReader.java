@@ -1,14 +1,16 @@
 package io.snaproll.query.coordinate;
 
+import com.google.common.collect.Lists;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
-import io.snaproll.query.execute.PartialResult;
-import io.snaproll.query.execute.PointQuery;
-import io.snaproll.query.execute.ShardSet;
-import io.snaproll.query.plan.Query;
+import io.snaproll.query.PointQuery;
+import io.snaproll.query.Query;
+import io.snaproll.query.QueryResult;
+import io.snaproll.query.ShardSet;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SliceIndex;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.replica.ArchivedShards;
 import io.snaproll.rollup.replica.ServedShards;
@@ -47,18 +49,39 @@ final class LocalReader {
     this.scanPool = scanPool;
   }
 
+  /** Returns {@code parts} with this node's slices in place of other nodes' shards. */
+  List<QueryPart> substituteSlices(List<QueryPart> parts, long snapshotId) {
+    ServedShards served = replicator.getServed();
+    int shardCount = served.shardsById().length;
+    if (served.shardIds().cardinality() == shardCount
+        || !SliceIndex.retainsSnapshot(served.snapshotId(), snapshotId)) {
+      return parts;
+    }
+    List<QueryPart> substituted = new ArrayList<>(parts.size());
+    for (QueryPart part : parts) {
+      BitSet shardIds = (BitSet) part.shardIds().clone();
+      SliceIndex slices =
+          served
+              .slices()
+              .replaceShards(
+                  part.query().createSeriesFilter(),
+                  shardIds,
+                  served.shardIds(),
+                  shardCount,
+                  replicator.getSliceDemand()::recordMiss);
+      substituted.add(new QueryPart(part.queryIndex(), part.query(), shardIds, slices, true));
+    }
+    return substituted;
+  }
+
   /**
-   * Returns the part of each query's result that {@code shardIds} hold. A read that had to wait
-   * continues on {@code executor}; the future completes on any thread.
+   * Returns the result of each of {@code parts}. A read that had to wait continues on {@code
+   * executor}; the future completes on any thread.
    */
-  CompletableFuture<List<PartialResult>> read(
-      List<Query> queries,
-      BitSet shardIds,
-      long snapshotId,
-      Executor executor,
-      RequestContext context) {
+  CompletableFuture<List<QueryPart.Result>> read(
+      List<QueryPart> parts, long snapshotId, Executor executor, RequestContext context) {
     if (replicator.getServed().snapshotId() >= snapshotId) {
-      return readApplied(queries, shardIds, snapshotId, context);
+      return readApplied(parts, snapshotId, context);
     }
     CompletableFuture<Boolean> woken = new CompletableFuture<>();
     long deadlineMillis = cluster.environment().monotonicMillis() + MAX_WAIT_MILLIS;
@@ -68,7 +91,7 @@ final class LocalReader {
       return CompletableFuture.failedFuture(
           new RequestException(ErrorCode.OVERLOADED, "too many queries wait for a snapshot"));
     }
-    return woken.thenCompose(_ -> readApplied(queries, shardIds, snapshotId, context));
+    return woken.thenCompose(_ -> readApplied(parts, snapshotId, context));
   }
 
   /** Returns whether a read would need neither a newer snapshot nor the lake. */
@@ -81,20 +104,21 @@ final class LocalReader {
     return shards.stream().allMatch(shard -> shard.canRead(snapshotId));
   }
 
-  private CompletableFuture<List<PartialResult>> readApplied(
-      List<Query> queries, BitSet shardIds, long snapshotId, RequestContext context) {
+  private CompletableFuture<List<QueryPart.Result>> readApplied(
+      List<QueryPart> parts, long snapshotId, RequestContext context) {
     ServedShards served = replicator.getServed();
-    List<Shard> shards = served.findAppliedShards(shardIds, snapshotId);
+    List<Shard> shards = served.findAppliedShards(QueryPart.collectShardIds(parts), snapshotId);
     if (shards == null) {
       return CompletableFuture.failedFuture(refuse(snapshotId));
     }
-    List<SeriesFilter> filters = queries.stream().map(Query::createSeriesFilter).toList();
+    List<Query> queries = Lists.transform(parts, QueryPart::query);
+    List<SeriesFilter> filters = List.copyOf(Lists.transform(queries, Query::createSeriesFilter));
     if (shards.stream().allMatch(shard -> ArchivedShards.isReady(shard, filters, snapshotId))) {
-      ShardSet selected = served.toShardSet(shards);
+      List<ShardSet> sets = selectShards(served, shards, parts);
+      List<PointQuery> plans =
+          served.isRecent(snapshotId) ? planPointQueries(parts, sets, snapshotId) : null;
       return scanPool.run(
-          !served.isRecent(snapshotId) || isScan(queries, selected, snapshotId),
-          context,
-          limits -> execute(queries, selected, snapshotId, limits));
+          plans == null, context, limits -> execute(parts, sets, plans, snapshotId, limits));
     }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
     for (Shard shard : shards) {
@@ -114,29 +138,59 @@ final class LocalReader {
               return scanPool.run(
                   true,
                   context,
-                  limits -> execute(queries, served.toShardSet(loaded), snapshotId, limits));
+                  limits ->
+                      execute(
+                          parts, selectShards(served, loaded, parts), null, snapshotId, limits));
             });
   }
 
-  private static boolean isScan(List<Query> queries, ShardSet shards, long snapshotId) {
-    try {
-      return queries.size() > ScanPool.MAX_INLINE_QUERY_COUNT
-          || queries.stream().anyMatch(query -> PointQuery.plan(query, shards, snapshotId) == null);
-    } catch (SnapshotUnavailableException | MissingExtentException e) {
-      return false; // The execution refuses it at once.
-    }
+  private static List<ShardSet> selectShards(
+      ServedShards served, List<Shard> shards, List<QueryPart> parts) {
+    return List.copyOf(
+        Lists.transform(parts, part -> served.toShardSet(shards, part.shardIds(), part.slices())));
   }
 
-  private List<PartialResult> execute(
-      List<Query> queries, ShardSet shards, long snapshotId, WorkLimits limits) {
-    List<PartialResult> results = new ArrayList<>(queries.size());
+  /** Returns null unless all of {@code parts} are cheap enough for the calling thread. */
+  private static @Nullable List<PointQuery> planPointQueries(
+      List<QueryPart> parts, List<ShardSet> sets, long snapshotId) {
+    if (parts.size() > ScanPool.MAX_INLINE_QUERY_COUNT) {
+      return null;
+    }
+    List<PointQuery> plans = new ArrayList<>(parts.size());
+    try {
+      for (int i = 0; i < parts.size(); i++) {
+        PointQuery plan = PointQuery.plan(parts.get(i).query(), sets.get(i), snapshotId);
+        if (plan == null) {
+          return null;
+        }
+        plans.add(plan);
+      }
+    } catch (SnapshotUnavailableException | MissingExtentException e) {
+      return null; // The execution refuses it.
+    }
+    return plans;
+  }
 
+  private List<QueryPart.Result> execute(
+      List<QueryPart> parts,
+      List<ShardSet> sets,
+      @Nullable List<PointQuery> plans,
+      long snapshotId,
+      WorkLimits limits) {
+    List<QueryPart.Result> results = new ArrayList<>(parts.size());
     long rowCount = 0;
     try {
-      for (Query query : queries) {
-        results.add(shards.execute(query, snapshotId, limits));
-        rowCount += results.getLast().rowCount();
-        if (queries.size() > 1 && rowCount > MAX_PAGE_ROW_COUNT) {
+      for (int i = 0; i < parts.size(); i++) {
+        if (plans != null && parts.get(i).whole() && plans.get(i).isComplete()) {
+          QueryResult result = plans.get(i).execute();
+          result.retainJson();
+          results.add(new QueryPart.Final(result));
+        } else {
+          results.add(
+              new QueryPart.Partial(sets.get(i).execute(parts.get(i).query(), snapshotId, limits)));
+        }
+        rowCount += results.getLast().countRows();
+        if (parts.size() > 1 && rowCount > MAX_PAGE_ROW_COUNT) {
           throw new RequestException(
               ErrorCode.UNPROCESSABLE,
               "the first %d queries need more than %d rows; split the page or narrow its filters"

@@ -1,64 +1,119 @@
 package io.snaproll.query.coordinate;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.collect.Lists;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Message;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member;
-import io.snaproll.query.execute.PartialResult;
-import io.snaproll.query.plan.KeyPartition;
-import io.snaproll.query.plan.Query;
+import io.snaproll.query.KeyPartition;
+import io.snaproll.query.PartialResult;
+import io.snaproll.query.Query;
+import io.snaproll.query.QueryResult;
+import io.snaproll.rollup.SliceIndex;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of a read of another node's shards: one request and one reply, or a cancellation. The
- * read runs in its owner's share of that node. Thread-safe.
+ * Both ends of a read of another node's shards: one request and one reply, or a cancellation. A
+ * message costs more than a tile, so the requests of one event-loop iteration share one, and so do
+ * their replies. A cheap read runs in the thread that receives it, and a scan in its owner's share
+ * of that node. Thread-safe.
  */
 final class RemoteReads {
   private static final int BULK_REPLY_BYTES = 64 * 1024;
+  private static final int MAX_BATCH_SIZE = 32;
+  private static final long MAX_BATCH_DELAY_MILLIS = 4;
 
-  /** The view ids tell a view from an earlier or later one of the same name. */
-  record ReadShards(
+  /** The view id tells a view from an earlier or later one of the same name. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record EncodedPart(String queryText, int viewId, long[] shardIds, boolean whole) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Request(
       long requestId,
-      List<String> queryTexts,
-      List<Integer> viewIds,
+      List<EncodedPart> parts,
       KeyPartition partition,
-      long[] shardIds,
       long snapshotId,
       String owner,
-      MemoryPool pool)
-      implements Message {}
+      MemoryPool pool) {}
+
+  /** A {@link PartialResult}, or the JSON of a final result, which the client gets unchanged. */
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record EncodedResult(boolean json, int rowCount, byte[] bytes) {
+    static EncodedResult encode(QueryPart.Result part, WorkLimits limits) {
+      return switch (part) {
+        case QueryPart.Partial(PartialResult result) -> {
+          byte[] bytes = result.encode(limits);
+          yield new EncodedResult(false, PartialResult.readRowCount(bytes), bytes);
+        }
+        case QueryPart.Final(QueryResult result) -> {
+          limits.reserve(2 * result.estimateJsonBytes());
+          ByteBuf json = Unpooled.buffer(Math.toIntExact(result.estimateJsonBytes()));
+          result.writeJson(json);
+          yield new EncodedResult(
+              true, result.rowCount(), ByteBufUtil.getBytes(json, 0, json.readableBytes(), false));
+        }
+      };
+    }
+
+    QueryPart.Result decode(Query query, WorkLimits limits) {
+      return json
+          ? new QueryPart.Final(QueryResult.ofEncodedJson(query, bytes, rowCount))
+          : new QueryPart.Partial(PartialResult.decode(query, bytes, limits));
+    }
+  }
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Reply(
+      long requestId, List<EncodedResult> results, @Nullable ErrorCode errorCode, String detail) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record ReadShards(List<Request> requests) implements Message {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record ShardsRead(List<Reply> replies) implements Message {
+    /** A large reply is always sent alone. */
+    @Override
+    public boolean usesBulkConnection() {
+      return isLarge(replies.getFirst());
+    }
+  }
 
   record CancelRead(long requestId) implements Message {}
 
-  private record ReadId(Member sender, long requestId) {}
+  private record ReadId(long senderIncarnation, long requestId) {}
 
-  record ShardsRead(
-      long requestId, List<byte[]> partialResults, @Nullable ErrorCode errorCode, String detail)
-      implements Message {
-    @Override
-    public boolean usesBulkConnection() {
-      return partialResults.stream().mapToLong(bytes -> bytes.length).sum() > BULK_REPLY_BYTES;
-    }
-  }
+  private record Batch(long startMillis, List<Request> requests) {}
 
   private final Cluster cluster;
   private final ReadableViews views;
   private final LocalReader localReader;
   private final Executor executor;
+  private final LongAdder requestCount = new LongAdder();
   private final Map<ReadId, RequestContext> contextsById = new ConcurrentHashMap<>();
-  private final Map<Long, CompletableFuture<List<byte[]>>> pendingById = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<List<EncodedResult>>> pendingById =
+      new ConcurrentHashMap<>();
+
+  /** The requests that are not sent yet. It is its own lock. */
+  private final Map<Member, Batch> batchesByMember = new HashMap<>();
 
   /** Starts at a random value, so that a reply to an earlier process matches no request. */
   private final AtomicLong nextRequestId;
@@ -69,70 +124,126 @@ final class RemoteReads {
     this.localReader = localReader;
     nextRequestId = new AtomicLong(cluster.environment().nextRandomLong());
     executor = cluster.environment().createExecutor("remote-read", 1);
-    cluster.transport().register(ReadShards.class, Runnable::run, this::serve);
-    cluster.transport().register(CancelRead.class, Runnable::run, this::cancel);
-    cluster.transport().register(ShardsRead.class, Runnable::run, (_, reply) -> complete(reply));
-  }
-
-  /** Requests encoded partial results. The request is cancelled when {@code context} ends. */
-  CompletableFuture<List<byte[]>> read(
-      Member member,
-      List<Query> queries,
-      BitSet shardIds,
-      long snapshotId,
-      RequestContext context) {
-    long requestId = nextRequestId.incrementAndGet();
-    CompletableFuture<List<byte[]>> reply = new CompletableFuture<>();
-    pendingById.put(requestId, reply);
-    var _ = reply.whenComplete((_, _) -> pendingById.remove(requestId));
-    List<String> queryTexts = queries.stream().map(Query::text).toList();
+    cluster.transport().register(ReadShards.class, Runnable::run, this::serveBatch);
+    cluster.transport().register(CancelRead.class, Runnable::run, this::cancelRead);
     cluster
         .transport()
-        .send(
-            member,
-            new ReadShards(
-                requestId,
-                queryTexts,
-                listViewIds(queries),
-                queries.getFirst().partition(),
-                shardIds.toLongArray(),
-                snapshotId,
-                context.getOwner(),
-                context.getPool()));
+        .register(
+            ShardsRead.class,
+            Runnable::run,
+            (_, batch) -> batch.replies().forEach(this::completeRead));
+  }
+
+  /**
+   * Requests the result of each of {@code parts}, once {@code callerExecutor} has run its queued
+   * tasks. The request is cancelled when {@code context} ends.
+   */
+  CompletableFuture<List<EncodedResult>> read(
+      Member member,
+      List<QueryPart> parts,
+      long snapshotId,
+      Executor callerExecutor,
+      RequestContext context) {
+    long requestId = nextRequestId.incrementAndGet();
+    CompletableFuture<List<EncodedResult>> reply = new CompletableFuture<>();
+    pendingById.put(requestId, reply);
+    List<EncodedPart> encodedParts = new ArrayList<>(parts.size());
+    for (QueryPart part : parts) {
+      Query query = part.query();
+      encodedParts.add(
+          new EncodedPart(
+              query.text(), query.view().id(), part.shardIds().toLongArray(), part.whole()));
+    }
+    enqueueRequest(
+        member,
+        new Request(
+            requestId,
+            encodedParts,
+            parts.getFirst().query().partition(),
+            snapshotId,
+            context.getOwner(),
+            context.getPool()),
+        callerExecutor);
     context.addCancelListener(
         cause -> {
-          if (reply.completeExceptionally(cause)) {
+          if (pendingById.remove(requestId) != null) {
+            reply.completeExceptionally(cause);
+            sendBatch(member);
             cluster.transport().send(member, new CancelRead(requestId));
           }
         });
     return reply;
   }
 
-  static List<PartialResult> decode(List<Query> queries, List<byte[]> encoded, WorkLimits limits) {
-    return IntStream.range(0, queries.size())
-        .mapToObj(i -> PartialResult.decode(queries.get(i), encoded.get(i), limits))
-        .toList();
+  long getRequestCount() {
+    return requestCount.sum();
   }
 
-  private void serve(Member sender, ReadShards request) {
-    RequestContext context =
-        new RequestContext(
-            cluster.environment(), cluster.memory(), request.pool(), request.owner());
-    ReadId id = new ReadId(sender, request.requestId());
+  static long countBytes(List<EncodedResult> results) {
+    long byteCount = 0;
+    for (EncodedResult result : results) {
+      byteCount += result.bytes().length;
+    }
+    return byteCount;
+  }
+
+  private static boolean isLarge(Reply reply) {
+    return countBytes(reply.results()) > BULK_REPLY_BYTES;
+  }
+
+  private void enqueueRequest(Member member, Request request, Executor callerExecutor) {
+    requestCount.increment();
+    long nowMillis = cluster.environment().monotonicMillis();
+    Batch batch;
+    int size;
+    synchronized (batchesByMember) {
+      batch = batchesByMember.computeIfAbsent(member, _ -> new Batch(nowMillis, new ArrayList<>()));
+      batch.requests().add(request);
+      size = batch.requests().size();
+    }
+    if (size >= MAX_BATCH_SIZE || nowMillis - batch.startMillis() >= MAX_BATCH_DELAY_MILLIS) {
+      sendBatch(member);
+    } else if (size == 1) {
+      callerExecutor.execute(() -> sendBatch(member));
+    }
+  }
+
+  private void sendBatch(Member member) {
+    Batch batch;
+    synchronized (batchesByMember) {
+      batch = batchesByMember.remove(member);
+    }
+    if (batch != null) {
+      cluster.transport().send(member, new ReadShards(batch.requests()));
+    }
+  }
+
+  private void serveBatch(Member sender, ReadShards batch) {
+    List<Reply> replies = new ArrayList<>(batch.requests().size());
+    for (Request request : batch.requests()) {
+      RequestContext context =
+          new RequestContext(
+              cluster.environment(), cluster.memory(), request.pool(), request.owner());
+      CompletableFuture<Reply> reply = createReply(request, context);
+      if (reply.state() == Future.State.SUCCESS && !isLarge(reply.resultNow())) {
+        replies.add(reply.resultNow());
+        context.close();
+      } else {
+        sendWhenComplete(sender, request.requestId(), reply, context);
+      }
+    }
+    if (!replies.isEmpty()) {
+      cluster.transport().send(sender, new ShardsRead(replies));
+    }
+  }
+
+  private void sendWhenComplete(
+      Member sender, long requestId, CompletableFuture<Reply> pending, RequestContext context) {
+    ReadId id = new ReadId(sender.incarnation(), requestId);
     contextsById.put(id, context);
     var _ =
-        readLocally(request, context)
-            .thenApply(results -> results.stream().map(result -> result.encode(context)).toList())
-            .handle(
-                (encoded, failure) -> {
-                  if (failure == null) {
-                    return new ShardsRead(request.requestId(), encoded, null, "");
-                  }
-                  RequestException refusal = RequestException.from(failure);
-                  return new ShardsRead(
-                      request.requestId(), List.of(), refusal.code(), refusal.detail());
-                })
-            .thenAccept(reply -> cluster.transport().send(sender, reply))
+        pending
+            .thenAccept(reply -> cluster.transport().send(sender, new ShardsRead(List.of(reply))))
             .whenComplete(
                 (_, _) -> {
                   contextsById.remove(id, context);
@@ -140,47 +251,68 @@ final class RemoteReads {
                 });
   }
 
-  private void cancel(Member sender, CancelRead request) {
-    RequestContext context = contextsById.get(new ReadId(sender, request.requestId()));
+  private CompletableFuture<Reply> createReply(Request request, RequestContext context) {
+    return readLocally(request, context)
+        .thenApply(
+            results ->
+                List.copyOf(
+                    Lists.transform(results, result -> EncodedResult.encode(result, context))))
+        .handle(
+            (encoded, failure) -> {
+              if (failure == null) {
+                return new Reply(request.requestId(), encoded, null, "");
+              }
+              RequestException refusal = RequestException.from(failure);
+              return new Reply(request.requestId(), List.of(), refusal.code(), refusal.detail());
+            });
+  }
+
+  private void cancelRead(Member sender, CancelRead request) {
+    RequestContext context =
+        contextsById.get(new ReadId(sender.incarnation(), request.requestId()));
     if (context != null) {
       context.close();
     }
   }
 
-  private CompletableFuture<List<PartialResult>> readLocally(
-      ReadShards request, RequestContext context) {
-    List<Query> queries;
-    try {
-      queries =
-          request.queryTexts().stream()
-              .map(views.getParser()::parse)
-              .map(query -> query.restrictTo(request.partition()))
-              .toList();
-    } catch (RequestException e) {
-      queries = List.of();
-    }
-    if (!listViewIds(queries).equals(request.viewIds())) {
-      return CompletableFuture.failedFuture(
-          RequestException.unavailable(
-              "node " + cluster.self().nodeId() + " has another version of the schema"));
+  private CompletableFuture<List<QueryPart.Result>> readLocally(
+      Request request, RequestContext context) {
+    List<QueryPart> parts = new ArrayList<>(request.parts().size());
+    for (EncodedPart part : request.parts()) {
+      Query query = tryParseQuery(part.queryText());
+      if (query == null || query.view().id() != part.viewId()) {
+        return CompletableFuture.failedFuture(
+            RequestException.unavailable(
+                "node " + cluster.self().nodeId() + " has another version of the schema"));
+      }
+      parts.add(
+          new QueryPart(
+              parts.size(),
+              query.restrictTo(request.partition()),
+              BitSet.valueOf(part.shardIds()),
+              SliceIndex.EMPTY,
+              part.whole()));
     }
     // The cancellation may be lost, or its sender may fail.
-    CoordinatedRead.setTimeout(context, queries.getFirst().options());
-    return localReader.read(
-        queries, BitSet.valueOf(request.shardIds()), request.snapshotId(), executor, context);
+    CoordinatedRead.setTimeout(context, parts.getFirst().query().options());
+    return localReader.read(parts, request.snapshotId(), executor, context);
   }
 
-  private static List<Integer> listViewIds(List<Query> queries) {
-    return queries.stream().map(query -> query.view().id()).toList();
+  private @Nullable Query tryParseQuery(String queryText) {
+    try {
+      return views.getParser().parse(queryText);
+    } catch (RequestException e) {
+      return null;
+    }
   }
 
-  private void complete(ShardsRead reply) {
-    CompletableFuture<List<byte[]>> pending = pendingById.get(reply.requestId());
+  private void completeRead(Reply reply) {
+    CompletableFuture<List<EncodedResult>> pending = pendingById.remove(reply.requestId());
     if (pending == null) {
       return;
     }
     if (reply.errorCode() == null) {
-      pending.complete(reply.partialResults());
+      pending.complete(reply.results());
     } else {
       pending.completeExceptionally(new RequestException(reply.errorCode(), reply.detail()));
     }

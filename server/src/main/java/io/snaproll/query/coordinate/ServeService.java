@@ -76,7 +76,11 @@ public final class ServeService {
     LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool);
     readContext =
         new CoordinatedRead.Context(
-            cluster, localReader, new RemoteReads(cluster, views, localReader), scanPool);
+            cluster,
+            localReader,
+            new RemoteReads(cluster, views, localReader),
+            scanPool,
+            new CoarseTimer(cluster.environment()));
   }
 
   public void start() {
@@ -233,6 +237,14 @@ public final class ServeService {
     return replicator.getServed().listShards().stream()
         .mapToLong(shard -> shard.countGroups(view))
         .sum();
+  }
+
+  public int countSlices() {
+    return replicator.getServed().slices().countSlices();
+  }
+
+  public long getRemoteReadCount() {
+    return readContext.remoteReads().getRequestCount();
   }
 
   public DiskReserve getDiskReserve() {

@@ -75,6 +75,20 @@ final class ShardRouter {
     return true;
   }
 
+  boolean prefersLocal() {
+    return replicas.getFirst().preferred() && replicas.getFirst().progress().snapshotId() >= 0;
+  }
+
+  /**
+   * Like {@link #chooseSnapshotId}, but not ahead of a fresh node, so that its slices have the
+   * snapshot and the session's next read need not wait here.
+   */
+  long chooseReadSnapshotId(BitSet shardIds) {
+    long maxSnapshotId =
+        prefersLocal() ? replicas.getFirst().progress().snapshotId() : Long.MAX_VALUE;
+    return Math.min(maxSnapshotId, chooseSnapshotId(shardIds));
+  }
+
   /** Returns the newest snapshot that all of {@code shardIds} have, or -1 if one is not served. */
   long chooseSnapshotId(BitSet shardIds) {
     long snapshotId = Long.MAX_VALUE;
@@ -99,6 +113,7 @@ final class ShardRouter {
    */
   @Nullable Map<Member, BitSet> route(BitSet shardIds, long snapshotId, Set<Member> avoided) {
     List<Replica> ranked = new ArrayList<>(replicas);
+    ranked.removeIf(replica -> !BitSet.valueOf(replica.progress().shardIds()).intersects(shardIds));
     ranked.sort(
         Comparator.comparing((Replica replica) -> avoided.contains(replica.member()))
             .thenComparing(replica -> !replica.preferred())

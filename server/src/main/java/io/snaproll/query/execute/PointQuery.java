@@ -71,7 +71,7 @@ public final class PointQuery {
     if (totals != null) {
       Arrays.fill(sources, totals);
     } else {
-      values = findSources(values, shards.shardsById(), sources);
+      values = findSources(query, values, shards, sources);
       sources = values.length < sources.length ? Arrays.copyOf(sources, values.length) : sources;
     }
     SeriesSelection[] selections =
@@ -122,11 +122,11 @@ public final class PointQuery {
 
   /** Stores the shard of each value that has one in {@code sources}, and returns those values. */
   private static DimensionValue[] findSources(
-      DimensionValue[] values, @Nullable Shard[] shardsById, Shard[] sources) {
+      Query query, DimensionValue[] values, ShardSet shards, Shard[] sources) {
     DimensionValue[] found = new DimensionValue[values.length];
     int count = 0;
     for (DimensionValue value : values) {
-      Shard shard = shardsById[value.computeShardId(shardsById.length)];
+      Shard shard = shards.findShard(query.view(), value);
       if (shard != null) {
         sources[count] = shard;
         found[count++] = value;

@@ -1,8 +1,11 @@
 package io.snaproll.query.execute;
 
-import io.snaproll.query.plan.Query;
+import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SliceIndex;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardsById has one element for each shard of the lake, null for a shard that is left out
  * @param combinedTotals the totals over all shards; null unless none is left out
+ * @param slices what the set has of the shards that are left out
  */
-public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTotals) {
+public record ShardSet(
+    @Nullable Shard[] shardsById, @Nullable Shard combinedTotals, SliceIndex slices) {
+  public ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTotals) {
+    this(shardsById, combinedTotals, SliceIndex.EMPTY);
+  }
+
   /**
    * Returns a top N over all shards of the lake, or null unless these can rank it in about a
    * millisecond.
@@ -53,13 +62,36 @@ public record ShardSet(@Nullable Shard[] shardsById, @Nullable Shard combinedTot
         shards.add(shard);
       }
     }
+    if (!slices.isEmpty()) {
+      addSlices(query, shards);
+    }
     return QueryExecutor.execute(query, shards, snapshotId, limits);
+  }
+
+  /** Returns the shard or the slice that has the groups of {@code shardValue}. */
+  @Nullable Shard findShard(View view, DimensionValue shardValue) {
+    Shard shard = shardsById[shardValue.computeShardId(shardsById.length)];
+    return shard != null ? shard : slices.findShard(view, shardValue);
+  }
+
+  private void addSlices(Query query, List<Shard> target) {
+    SeriesFilter filter = query.createSeriesFilter();
+    if (filter.listsShardValues()) {
+      for (DimensionValue value : filter.values()) {
+        Shard source = findShard(query.view(), value);
+        if (source != null && !target.contains(source)) {
+          target.add(source);
+        }
+      }
+    }
   }
 
   /** Returns the combined totals if they alone answer {@code query} at a snapshot, or null. */
   @Nullable Shard findCombinedTotals(Query query, long snapshotId) {
-    return combinedTotals != null
-            && query.readsTotals()
+    if (combinedTotals == null) {
+      return query.readsTotals() ? slices.findShard(query.view(), null) : null;
+    }
+    return query.readsTotals()
             && combinedTotals.canRead(snapshotId)
             && combinedTotals.hasView(query.view())
         ? combinedTotals

@@ -2,6 +2,7 @@ package io.snaproll.rollup.replica;
 
 import io.snaproll.query.execute.ShardSet;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SliceIndex;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -14,14 +15,17 @@ import org.jspecify.annotations.Nullable;
  * record nor its array and bit set change after publication.
  *
  * @param combinedTotals the totals over all shards of the lake, or null unless this node has them
+ * @param slices copies of what is read most in the other shards
  */
 public record ServedShards(
     @Nullable Shard[] shardsById,
     BitSet shardIds,
     @Nullable Shard combinedTotals,
+    SliceIndex slices,
     long snapshotId,
     long commitTimeMillis) {
-  static final ServedShards NONE = new ServedShards(new Shard[0], new BitSet(), null, -1, 0);
+  static final ServedShards NONE =
+      new ServedShards(new Shard[0], new BitSet(), null, SliceIndex.EMPTY, -1, 0);
 
   private static final int RECENT_SNAPSHOT_COUNT = 16;
 
@@ -39,14 +43,23 @@ public record ServedShards(
   }
 
   public ShardSet toShardSet() {
-    return new ShardSet(shardsById, combinedTotals);
+    return new ShardSet(shardsById, combinedTotals, slices);
   }
 
-  /** Returns a set of {@code shards} alone, which are among these or their archived versions. */
-  public ShardSet toShardSet(List<Shard> shards) {
+  ServedShards withSlices(SliceIndex newSlices) {
+    return new ServedShards(
+        shardsById, shardIds, combinedTotals, newSlices, snapshotId, commitTimeMillis);
+  }
+
+  /**
+   * Returns a set of {@code selectedSlices} and of those {@code shards} that have one of {@code
+   * ids}. The shards are among these or their archived versions.
+   */
+  public ShardSet toShardSet(List<Shard> shards, BitSet ids, SliceIndex selectedSlices) {
     @Nullable Shard[] selected = new Shard[shardsById.length];
-    shards.forEach(shard -> selected[shard.shardId()] = shard);
-    return new ShardSet(selected, shards.size() == selected.length ? combinedTotals : null);
+    shards.forEach(shard -> selected[shard.shardId()] = ids.get(shard.shardId()) ? shard : null);
+    return new ShardSet(
+        selected, ids.cardinality() == selected.length ? combinedTotals : null, selectedSlices);
   }
 
   /** Like {@link #findShards}, but null too unless {@code readId} has been applied. */

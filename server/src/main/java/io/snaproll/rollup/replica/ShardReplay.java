@@ -4,6 +4,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.CombinedTotals;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SliceIndex;
 import io.snaproll.runtime.Trigger;
 import io.snaproll.schema.Schema;
 import java.io.IOException;
@@ -32,6 +33,12 @@ public final class ShardReplay {
   /** Called on the replay's executor; it may close the replay. */
   interface Listener {
     void onProgress(ShardReplay replay);
+
+    /**
+     * A replay without a {@link ParallelApplier} passes the changes of all shards, unless it spills
+     * them.
+     */
+    default void onChunks(long snapshotId, ChangeFeed.Chunks chunks) {}
 
     /** The next changes have expired, and every shard has a newer checkpoint. */
     void onSuperseded(ShardReplay replay);
@@ -102,7 +109,7 @@ public final class ShardReplay {
     trigger = new Trigger(executor, this::advance);
     evictor = new ShardEvictor(context, this.shards, trigger::fire);
     maxCombinedBytes = context.memory().getCombinedTotalsBytes();
-    subscription = context.feed().subscribe(shardIds, snapshotId + 1, executor, trigger::fire);
+    subscription = subscribeToChanges();
   }
 
   List<Shard> getShards() {
@@ -115,13 +122,14 @@ public final class ShardReplay {
   }
 
   /** The first call at which all shards of the lake are level creates their combined totals. */
-  ServedShards toServedShards(long commitTimeMillis) {
+  ServedShards toServedShards(SliceIndex slices, long commitTimeMillis) {
     if (combinedTotals == null
         && shards.size() == shardsById.length
         && shards.stream().allMatch(shard -> shard.snapshotId() == snapshotId)) {
       combinedTotals = CombinedTotals.create(updateSchema(), shards, maxCombinedBytes);
     }
-    return new ServedShards(shardsById, shardIds, combinedTotals, snapshotId, commitTimeMillis);
+    return new ServedShards(
+        shardsById, shardIds, combinedTotals, slices, snapshotId, commitTimeMillis);
   }
 
   /** Schedules an attempt to advance, from any thread. */
@@ -140,6 +148,14 @@ public final class ShardReplay {
     closed = true;
     subscription.close();
     evictor.close();
+  }
+
+  private ChangeFeed.Subscription subscribeToChanges() {
+    BitSet subscribedIds = (BitSet) shardIds.clone();
+    if (parallelApplier == null) {
+      subscribedIds.set(0, shardsById.length);
+    }
+    return context.feed().subscribe(subscribedIds, snapshotId + 1, executor, trigger::fire);
   }
 
   private void advance() {
@@ -164,6 +180,7 @@ public final class ShardReplay {
               () -> executor.execute(() -> finishSpillBatch(endsSnapshot)));
     } else if (parallelApplier == null) {
       appliers.getFirst().applyChunks(batch.getFirst(), combinedTotals);
+      listener.onChunks(snapshotId + 1, batch.getFirst());
       finishBatch(batch);
     } else {
       applying = true;
@@ -257,7 +274,7 @@ public final class ShardReplay {
             .map(group -> new SnapshotSpill(context, group, snapshotId + 1, groupBytes))
             .toList();
     subscription.close();
-    subscription = context.feed().subscribe(shardIds, snapshotId + 1, executor, trigger::fire);
+    subscription = subscribeToChanges();
   }
 
   private void finishSpillBatch(boolean endsSnapshot) {

@@ -5,7 +5,9 @@ import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SliceSet;
 import io.snaproll.runtime.Environment;
 import java.util.BitSet;
 import java.util.Collection;
@@ -36,6 +38,8 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private final ShardRestorer foregroundRestorer;
 
   private final SnapshotWaiters waiters;
+  private final SliceReplicator sliceReplicator;
+  private final SliceSet slices;
   private final BitSet repairShardIds = new BitSet();
   private volatile @Nullable ShardReplay replay;
   private volatile ServedShards served = ServedShards.NONE;
@@ -54,9 +58,14 @@ public final class ShardReplicator implements ShardReplay.Listener {
         new ShardRestorer(context, this::isCaughtUp, environment::createBackgroundExecutor);
     foregroundRestorer = new ShardRestorer(context, this::isCaughtUp, environment::createExecutor);
     waiters = new SnapshotWaiters();
+    sliceReplicator = new SliceReplicator(cluster, context.memory(), executor);
+    slices = sliceReplicator.getSlices();
   }
 
   public void start() {
+    new SliceServer(
+            cluster.environment(), cluster.transport(), cluster.lake()::schema, this::getServed)
+        .start(waiters);
     cluster.log().addListener(this::handleLogEntry);
     cluster.environment().repeat(RECONCILE_INTERVAL_MILLIS, executor, this::reconcile);
   }
@@ -67,6 +76,10 @@ public final class ShardReplicator implements ShardReplay.Listener {
 
   public SnapshotWaiters getWaiters() {
     return waiters;
+  }
+
+  public SliceDemand getSliceDemand() {
+    return sliceReplicator.getDemand();
   }
 
   /** Restores a served shard again, because it lacks a held snapshot. Any thread may call. */
@@ -86,9 +99,15 @@ public final class ShardReplicator implements ShardReplay.Listener {
       Snapshot snapshot = cluster.state().findSnapshot(snapshotId);
       if (snapshot != null) {
         replayPublished = true;
-        publish(current.toServedShards(snapshot.commitTimeMillis()));
+        publish(current.toServedShards(slices.getIndex(), snapshot.commitTimeMillis()));
       }
     }
+  }
+
+  @Override
+  public void onChunks(long snapshotId, ChangeFeed.Chunks chunks) {
+    slices.removeDroppedViews(cluster.lake().schema());
+    slices.addChunks(snapshotId, chunks.changes(), chunks.endsSnapshot());
   }
 
   @Override
@@ -149,6 +168,8 @@ public final class ShardReplicator implements ShardReplay.Listener {
       ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
       restorer.restore(missingIds, restored -> executor.execute(() -> adopt(restored)));
     }
+    sliceReplicator.reconcile(served.shardIds());
+    served = served.withSlices(slices.getIndex());
     reportProgress();
     waiters.expire(cluster.environment().monotonicMillis());
     wake();
@@ -189,7 +210,9 @@ public final class ShardReplicator implements ShardReplay.Listener {
       replay = null;
       publish(ServedShards.NONE);
     } else {
-      replay = new ShardReplay(context, shards, executor, null, this);
+      ShardReplay next = new ShardReplay(context, shards, executor, null, this);
+      slices.restartFeed(next.getSnapshotId());
+      replay = next;
       wake();
     }
   }

@@ -1,0 +1,228 @@
+package io.snaproll.rollup;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.snaproll.change.ChangeReader;
+import io.snaproll.change.DimensionValue;
+import io.snaproll.common.ByteReader;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.View;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the changes of all shards to a node's {@link Slice}s, each change exactly once. Slices
+ * only save time, so one that outgrows its share of the heap is removed, and so are all when a
+ * change may have been missed. A removed slice stays readable at the snapshots that it has. The
+ * writer thread of the shards owns it.
+ */
+public final class SliceSet {
+  private static final int MAX_SLICE_SHARE_DIVISOR = 3;
+
+  /**
+   * @param shardPosition the index of the shard value in a series key
+   */
+  private record RecordLayout(int shardPosition, long[] addends, Slice.Key totalsKey) {}
+
+  private final long maxBytes;
+  private final Consumer<Slice.Key> oversizeListener;
+  private final Map<Slice.Key, Slice> slicesByKey = new LinkedHashMap<>();
+  private final Int2ObjectMap<RecordLayout> layoutsByViewId = new Int2ObjectOpenHashMap<>();
+  private final ByteWriter totalsSeriesKey = new ByteWriter();
+
+  /** Null while it is out of date. */
+  private @Nullable SliceIndex index = SliceIndex.EMPTY;
+
+  private long snapshotId = -1;
+  private int schemaVersion;
+  private boolean hasPartialSnapshot;
+  private long sizeBytes;
+
+  public SliceSet(long maxBytes, Consumer<Slice.Key> oversizeListener) {
+    this.maxBytes = maxBytes;
+    this.oversizeListener = oversizeListener;
+  }
+
+  /** Returns the last snapshot whose changes are complete. */
+  public long getSnapshotId() {
+    return snapshotId;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public long getMaxSliceBytes() {
+    return maxBytes / MAX_SLICE_SHARE_DIVISOR;
+  }
+
+  public List<Slice> listSlices() {
+    return new ArrayList<>(slicesByKey.values());
+  }
+
+  public boolean containsKey(Slice.Key key) {
+    return slicesByKey.containsKey(key);
+  }
+
+  public SliceIndex getIndex() {
+    if (index == null) {
+      index = new SliceIndex(slicesByKey.values().stream().filter(Slice::isReadable).toList());
+    }
+    return index;
+  }
+
+  /** Returns false between two chunks of a snapshot, of which a new slice would miss the first. */
+  public boolean canCreateSlice() {
+    return !hasPartialSnapshot;
+  }
+
+  /** Creates a slice whose base is at {@link #getSnapshotId}. */
+  public Slice createSlice(Schema schema, View view, Slice.Key key) {
+    checkState(canCreateSlice() && !containsKey(key), "cannot create slice=%s", key);
+    int[] dimensions = TableLayout.of(view, false).seriesDimensions();
+    layoutsByViewId.put(
+        view.id(),
+        new RecordLayout(
+            Arrays.binarySearch(dimensions, view.shardDimensionIndex()),
+            new long[view.accumulatorCount()],
+            new Slice.Key(view.id(), null)));
+    Slice slice = new Slice(schema, view, key, snapshotId);
+    slicesByKey.put(key, slice);
+    sizeBytes += slice.getSizeBytes();
+    return slice;
+  }
+
+  /** Does nothing if {@code slice} has been removed already. */
+  public void removeSlice(Slice slice) {
+    if (slicesByKey.remove(slice.getKey(), slice)) {
+      sizeBytes -= slice.getSizeBytes();
+      index = slice.isReadable() ? null : index;
+    }
+  }
+
+  public void removeDroppedViews(Schema schema) {
+    if (schema.version() > schemaVersion) {
+      schemaVersion = schema.version();
+      layoutsByViewId.keySet().removeIf(viewId -> schema.findView(viewId).isEmpty());
+      listSlices().stream()
+          .filter(slice -> !layoutsByViewId.containsKey(slice.getKey().viewId()))
+          .forEach(this::removeSlice);
+    }
+  }
+
+  /** Runs {@link Slice#addBasePart}, unless {@code slice} has been removed. */
+  public void addBasePart(Slice slice, byte[] encoded, boolean isLast) {
+    if (slice.equals(slicesByKey.get(slice.getKey()))) {
+      slice.addBasePart(encoded, isLast);
+      var _ = admitChanges(slice);
+    }
+  }
+
+  /** Makes the loaded slices readable, unless a snapshot is incomplete. */
+  public void activateSlices() {
+    if (!hasPartialSnapshot) {
+      for (Slice slice : slicesByKey.values()) {
+        sizeBytes -= slice.getSizeBytes();
+        index = slice.tryActivate(snapshotId) ? null : index;
+        sizeBytes += slice.getSizeBytes();
+      }
+    }
+  }
+
+  /** Prepares for a new feed, which starts with the first chunk after {@code appliedId}. */
+  public void restartFeed(long appliedId) {
+    if (hasPartialSnapshot || appliedId > snapshotId) {
+      listSlices().forEach(this::removeSlice);
+      hasPartialSnapshot = false;
+      snapshotId = appliedId;
+    }
+  }
+
+  /** Adds the feed's next chunks, which are of {@code chunkSnapshotId}, unless that is applied. */
+  public void addChunks(long chunkSnapshotId, List<byte[]> chunks, boolean endsSnapshot) {
+    if (chunkSnapshotId <= snapshotId) {
+      return;
+    }
+    checkState(
+        chunkSnapshotId == snapshotId + 1,
+        "cannot apply snapshot=%s to slices at snapshot=%s",
+        chunkSnapshotId,
+        snapshotId);
+    hasPartialSnapshot = !endsSnapshot;
+    snapshotId += endsSnapshot ? 1 : 0;
+    if (slicesByKey.isEmpty()) {
+      return;
+    }
+    chunks.forEach(this::addChanges);
+    long turn = snapshotId;
+    for (Slice slice : listSlices()) {
+      if (admitChanges(slice) && endsSnapshot && slice.isReadable()) {
+        slice.applySnapshot(snapshotId);
+        if (turn++ % Slice.RETAINED_SNAPSHOT_COUNT == 0) {
+          sizeBytes -= slice.getSizeBytes();
+          slice.releaseSnapshots(snapshotId - Slice.RETAINED_SNAPSHOT_COUNT);
+          sizeBytes += slice.getSizeBytes();
+        }
+      }
+    }
+  }
+
+  /** Removes {@code slice}, and returns false, if its collected changes do not fit the heap. */
+  private boolean admitChanges(Slice slice) {
+    long oldBytes = slice.getSizeBytes();
+    slice.estimateCollectedChanges();
+    sizeBytes += slice.getSizeBytes() - oldBytes;
+    if (slice.getSizeBytes() > getMaxSliceBytes()) {
+      oversizeListener.accept(slice.getKey());
+    } else if (sizeBytes <= maxBytes || slice.getSizeBytes() <= oldBytes) {
+      return true;
+    }
+    removeSlice(slice);
+    return false;
+  }
+
+  private void addChanges(byte[] changes) {
+    ChangeReader change = new ChangeReader(changes);
+    ByteReader keyReader = new ByteReader(changes);
+    while (change.nextRecord()) {
+      if (layoutsByViewId.containsKey(change.viewId())) {
+        addChange(change, keyReader, requireNonNull(layoutsByViewId.get(change.viewId())));
+      }
+    }
+  }
+
+  private void addChange(ChangeReader change, ByteReader keyReader, RecordLayout layout) {
+    int keyLength = change.readSeriesKey();
+    int keyStart = change.seriesKeyOffset();
+    long time = change.readTime();
+    change.readAddends(layout.addends());
+    int sign = change.isRetraction() ? -1 : 1;
+    keyReader.seek(keyStart);
+    for (int i = 0; i < layout.shardPosition(); i++) {
+      var _ = DimensionValue.read(keyReader);
+    }
+    int valueStart = keyReader.position();
+    Slice groups = slicesByKey.get(new Slice.Key(change.viewId(), DimensionValue.read(keyReader)));
+    if (groups != null) {
+      groups.addChange(change.array(), keyStart, keyLength, time, layout.addends(), sign);
+    }
+    Slice totals = slicesByKey.get(layout.totalsKey());
+    if (totals != null) {
+      int valueEnd = keyReader.position();
+      totalsSeriesKey.clear();
+      totalsSeriesKey.writeRaw(change.array(), keyStart, valueStart - keyStart);
+      totalsSeriesKey.writeRaw(change.array(), valueEnd, keyStart + keyLength - valueEnd);
+      totals.addChange(
+          totalsSeriesKey.array(), 0, totalsSeriesKey.size(), time, layout.addends(), sign);
+    }
+  }
+}
