@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AddMember.class, name = "add_member"),
   @JsonSubTypes.Type(value = Command.RemoveMember.class, name = "remove_member"),
   @JsonSubTypes.Type(value = Command.DrainMember.class, name = "drain_member"),
+  @JsonSubTypes.Type(value = Command.SetReplicas.class, name = "set_replicas"),
   @JsonSubTypes.Type(value = Command.CreatePin.class, name = "create_pin"),
   @JsonSubTypes.Type(value = Command.RenewPin.class, name = "renew_pin"),
   @JsonSubTypes.Type(value = Command.DeletePin.class, name = "delete_pin"),
@@ -69,6 +70,9 @@ public sealed interface Command {
 
   /** Takes a member out of the placement for the rest of its process's life. */
   record DrainMember(Member member) implements Command {}
+
+  /** Replaces {@link LakeConfig#replicaCount} with a positive number. */
+  record SetReplicas(int replicaCount) implements Command {}
 
   /** Pins {@code snapshotId}, or the newest snapshot if it is null. */
   record CreatePin(String pinId, @Nullable Long snapshotId, long ttlMillis, Principal caller)

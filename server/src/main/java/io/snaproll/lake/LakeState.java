@@ -290,6 +290,10 @@ public final class LakeState {
         membership = membership.drain(member, config);
         yield new Outcome.Applied();
       }
+      case Command.SetReplicas(int replicaCount) -> {
+        membership = membership.withReplicaCount(replicaCount, config);
+        yield new Outcome.Applied();
+      }
       case Command.CreatePin pin ->
           putHold(pins, pin.pinId(), pin.snapshotId(), pin.ttlMillis(), pin.caller(), entry);
       case Command.RenewPin(String pinId, long ttlMillis, Principal caller) ->

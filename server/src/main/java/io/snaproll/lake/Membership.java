@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  *     removed stays listed until the next drain, so that a pause does not undo its drain.
  * @param homeBucketOwners the bucket owners when the last new node got buckets. A node that returns
  *     gets these buckets back, because its disk may hold terabytes of them.
+ * @param replicaCount null until a {@link Command.SetReplicas}
  */
 public record Membership(
     List<Member> members,
     List<Member> drainedMembers,
     List<List<String>> bucketOwners,
     List<List<String>> homeBucketOwners,
-    List<List<String>> shardOwners) {
+    List<List<String>> shardOwners,
+    @Nullable Integer replicaCount) {
   private static final int BUCKET_REPLICA_COUNT = 2;
 
   static Membership createEmpty(LakeConfig config) {
@@ -39,7 +41,8 @@ public record Membership(
         List.of(),
         Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.bucketCount(), List.of()),
-        Collections.nCopies(config.shardCount(), List.of()));
+        Collections.nCopies(config.shardCount(), List.of()),
+        null);
   }
 
   public @Nullable Member findMember(String nodeId) {
@@ -60,6 +63,21 @@ public record Membership(
 
   public BitSet getShardIds(String nodeId) {
     return selectOwned(shardOwners, nodeId);
+  }
+
+  public int resolveReplicaCount(LakeConfig config) {
+    return replicaCount == null ? config.replicaCount() : replicaCount;
+  }
+
+  /** Returns whether some node that owns shards, or could, is not assigned all of them. */
+  public boolean hasPartitionedShards() {
+    return shardOwners.getFirst().size() < listCandidates(Role.SERVE).size();
+  }
+
+  Membership withReplicaCount(int newCount, LakeConfig config) {
+    return new Membership(
+            members, drainedMembers, bucketOwners, homeBucketOwners, shardOwners, newCount)
+        .rebalance(members, drainedMembers, config);
   }
 
   Membership add(Member member, LakeConfig config) {
@@ -121,7 +139,7 @@ public record Membership(
 
   private Membership rebalance(List<Member> updated, List<Member> drained, LakeConfig config) {
     Membership unbalanced =
-        new Membership(updated, drained, bucketOwners, homeBucketOwners, shardOwners);
+        new Membership(updated, drained, bucketOwners, homeBucketOwners, shardOwners, replicaCount);
     List<Member> mergers = unbalanced.listCandidates(Role.MERGE);
     List<List<String>> newBucketOwners =
         assign(returnHomeBuckets(mergers), mergers, BUCKET_REPLICA_COUNT);
@@ -132,7 +150,8 @@ public record Membership(
         drained,
         newBucketOwners,
         hasNewOwner ? newBucketOwners : homeBucketOwners,
-        assign(shardOwners, unbalanced.listCandidates(Role.SERVE), config.replicaCount()));
+        assign(shardOwners, unbalanced.listCandidates(Role.SERVE), resolveReplicaCount(config)),
+        replicaCount);
   }
 
   /** Returns the bucket owners, with each returning merger in place of its substitutes. */
@@ -170,6 +189,11 @@ public record Membership(
       result.getLast().forEach(nodeId -> loads.merge(nodeId, 1, Integer::sum));
     }
     for (List<String> owners : result) {
+      while (owners.size() > replicaCount) {
+        String nodeId = Collections.max(owners, byLoad);
+        owners.remove(nodeId);
+        loads.merge(nodeId, -1, Integer::sum);
+      }
       while (owners.size() < Math.min(replicaCount, loads.size())) {
         owners.add(
             loads.keySet().stream().filter(id -> !owners.contains(id)).min(byLoad).orElseThrow());

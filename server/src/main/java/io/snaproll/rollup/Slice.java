@@ -31,9 +31,7 @@ public final class Slice {
   private static final int PAGE_BYTES_PER_ACCUMULATOR = 400;
   private static final int MIN_ENCODED_SERIES_BYTES = 64;
 
-  /**
-   * @param shardValue null for the totals
-   */
+  /** {@code shardValue} is null for the totals. */
   public record Key(int viewId, @Nullable DimensionValue shardValue) {
     public BitSet computeShardIds(int shardCount) {
       BitSet shardIds = new BitSet(shardCount);

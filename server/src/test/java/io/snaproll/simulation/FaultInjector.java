@@ -3,7 +3,10 @@ package io.snaproll.simulation;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
+import io.snaproll.lake.Command;
+import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Outcome;
 import io.snaproll.simulation.SimulatedStore.Step;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -46,6 +49,7 @@ final class FaultInjector {
     CLOCK_JUMP,
     ADD_NODE,
     DRAIN,
+    SET_REPLICAS,
     DAMAGE_DERIVED_DATA,
     CORRUPT_DISK,
     STORE_TRIGGER
@@ -97,6 +101,16 @@ final class FaultInjector {
         }
       }
       case DRAIN -> machine.requestDrain();
+      case SET_REPLICAS -> {
+        int replicaCount = scheduler.drawElement(List.of(1, 2, LakeConfig.ALL_REPLICAS));
+        machine.propose(
+            new Command.SetReplicas(replicaCount),
+            outcome -> {
+              if (outcome instanceof Outcome.Applied) {
+                scheduler.count(Coverage.REPLICA_COUNT_CHANGE);
+              }
+            });
+      }
       case DAMAGE_DERIVED_DATA -> damageDerivedData();
       case CORRUPT_DISK -> machine.corruptDisk();
       case STORE_TRIGGER ->

@@ -4,10 +4,15 @@ import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.LakeConfig;
+import io.snaproll.lake.Member.Role;
 import io.snaproll.simulation.EventModel.Question;
 import io.snaproll.simulation.ReadClients.Request;
 import io.snaproll.simulation.ScriptedCluster.Reply;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,6 +54,42 @@ class PlacementScenarioTest {
 
       assertThat(replies).allMatch(reply -> reply.isDone() && reply.join().answer() != null);
     }
+  }
+
+  @ScriptedTest
+  void replicaCountChangesWithoutARefusalAndSurvivesRestarts(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, LakeConfig.ALL_REPLICAS, 60_000)) {
+      List<Machine> nodes = cluster.simulation.machines;
+      while (nodes.size() < 4) {
+        cluster.addNode(Role.SERVE);
+      }
+      for (int replicaCount : new int[] {1, 2, LakeConfig.ALL_REPLICAS, 2}) {
+        cluster.commitCommand(nodes.getFirst(), new Command.SetReplicas(replicaCount));
+        for (int i = 0; i < 15; i++) {
+          long snapshotId = cluster.commitRequest(nodes.getFirst());
+          for (Machine node : nodes) {
+            assertThat(node.isReady()).isTrue();
+            cluster.readAnswer(node, new Request(listQuestions(), snapshotId, null, null, null));
+          }
+          cluster.scheduler.runFor(100 * MILLISECOND);
+        }
+        int shardCount = 2 * Math.min(replicaCount, nodes.size());
+        cluster.waitUntil(
+            "each node has shard_count=" + shardCount,
+            () -> nodes.stream().allMatch(node -> countShards(node) == shardCount));
+      }
+      nodes.forEach(Machine::crash);
+      nodes.forEach(Machine::start);
+      cluster.waitUntilReady();
+
+      assertThat(nodes).allMatch(node -> countShards(node) == 4);
+    }
+  }
+
+  private static int countShards(Machine node) {
+    Cluster cluster = node.getCluster();
+    return BitSet.valueOf(cluster.peers().getServeProgress(cluster.self()).shardIds())
+        .cardinality();
   }
 
   /** Reads each commit's tiles one by one, and as a page. */

@@ -141,6 +141,9 @@ final class ReadClients {
 
   private CompletableFuture<Answer> read(Node node, Request request, HedgeCounter loop) {
     ServeService serve = node.getServe();
+    if (serve.countSlices() > 0) {
+      scheduler.count(Coverage.READ_ON_NODE_WITH_SLICES);
+    }
     return node.getSchemaRetry()
         .run(loop, () -> parseAndRead(node.getCluster(), serve, request, loop));
   }

@@ -95,6 +95,7 @@ public final class ApiRouter {
     QueryEndpoints queries = new QueryEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
     DrainEndpoints drains = new DrainEndpoints(node.getCluster());
+    PlacementEndpoints placement = new PlacementEndpoints(node.getCluster());
     SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
     publicPagesByPath.put("/health/ready", _ -> status.getReadiness());
@@ -149,6 +150,10 @@ public final class ApiRouter {
             new Route(PUT, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.startDrain(id)),
             new Route(
                 GET, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.getProgress(id).toFuture()),
+            new Route(
+                GET, "/v1/placement", READ_STATUS, (_, _) -> placement.getPlacement().toFuture()),
+            new Route(
+                PUT, "/v1/placement", ADMINISTER, (request, _) -> placement.setReplicas(request)),
             new Route(GET, "/v1/status", READ_STATUS, (_, _) -> status.getStatus().toFuture()),
             new Route(GET, "/metrics", READ_METRICS, (_, _) -> metrics.scrape()));
   }

@@ -2,7 +2,6 @@ package io.snaproll.rollup.replica;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
-import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeFeed;
@@ -150,8 +149,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
 
   private void reconcile() {
     Membership membership = cluster.state().getMembership();
-    peersReadShardsHere =
-        cluster.lake().config().replicaCount() < membership.listMembers(Member.Role.SERVE).size();
+    peersReadShardsHere = membership.hasPartitionedShards();
     BitSet assignedIds = membership.getShardIds(cluster.self().nodeId());
     Map<Integer, Shard> shards = getShardsById();
     if (cluster.isMember()

@@ -3,8 +3,7 @@ package io.snaproll.tool.cli;
 import static io.snaproll.tool.cli.BaseCommand.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.primitives.Ints;
-import io.snaproll.lake.BucketLayout;
+import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.schema.SchemaDefinition;
@@ -38,7 +37,6 @@ final class LakeSettings {
   private static final Map<String, Function<LakeConfig, Object>> SETTINGS_BY_OPTION =
       Map.of(
           "--shards", LakeConfig::shardCount,
-          "--replicas", LakeSettings::formatReplicas,
           "--buckets", LakeConfig::bucketCount,
           "--snapshot-retention", config -> config.snapshotRetentionMillis() + "ms",
           "--replaced-file-grace", config -> config.replacedFileGraceMillis() + "ms",
@@ -110,18 +108,31 @@ final class LakeSettings {
   }
 
   /** Refuses an option on the command line that an existing lake would ignore. */
-  void checkMatches(Lake lake, ParseResult arguments) {
+  void checkMatches(Lake lake, ParseResult arguments) throws IOException {
     LakeConfig requested = createConfig(lake.config().schema());
+    if (arguments.hasMatchedOption("--replicas")) {
+      int replicaCount =
+          new CommitLog(lake).loadLatestState().getMembership().resolveReplicaCount(lake.config());
+      checkSetting(
+          lake,
+          "--replicas",
+          LakeConfig.formatReplicas(requested.replicaCount()),
+          LakeConfig.formatReplicas(replicaCount));
+    }
     SETTINGS_BY_OPTION.forEach(
         (option, setting) -> {
-          Object existing = setting.apply(lake.config());
-          if (arguments.hasMatchedOption(option) && !existing.equals(setting.apply(requested))) {
-            throw new IllegalArgumentException(
-                "%s %s differs from the %s of the existing lake %s; omit it or use another --dir"
-                    .formatted(
-                        option, setting.apply(requested), existing, lake.store().locate("")));
+          if (arguments.hasMatchedOption(option)) {
+            checkSetting(lake, option, setting.apply(requested), setting.apply(lake.config()));
           }
         });
+  }
+
+  private static void checkSetting(Lake lake, String option, Object requested, Object existing) {
+    if (!existing.equals(requested)) {
+      throw new IllegalArgumentException(
+          "%s %s differs from the %s of the existing lake %s; omit it or use another --dir"
+              .formatted(option, requested, existing, lake.store().locate("")));
+    }
   }
 
   private LakeConfig createConfig(SchemaDefinition schema) {
@@ -150,20 +161,11 @@ final class LakeSettings {
   }
 
   private int parseReplicas() {
-    if (replicas.equals("all")) {
-      return LakeConfig.ALL_REPLICAS;
-    }
-    Integer count = Ints.tryParse(replicas);
-    if (count == null || count < 1) {
+    Integer count = LakeConfig.tryParseReplicas(replicas);
+    if (count == null) {
       throw new IllegalArgumentException(
           "--replicas " + replicas + " must be a positive integer or 'all'");
     }
     return count;
-  }
-
-  private static String formatReplicas(LakeConfig config) {
-    return config.replicaCount() == LakeConfig.ALL_REPLICAS
-        ? "all"
-        : Integer.toString(config.replicaCount());
   }
 }

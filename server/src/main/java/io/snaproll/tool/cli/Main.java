@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       SchemaCommand.class,
       DrainCommand.class,
+      ReplicasCommand.class,
       VerifyCommand.class,
       DuckDbViewCommand.class
     },

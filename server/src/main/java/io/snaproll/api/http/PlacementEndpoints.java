@@ -1,0 +1,98 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.LakeConfig;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
+import io.snaproll.lake.Outcome;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.View;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.databind.JsonNode;
+
+/** {@code GET} and {@code PUT /v1/placement}: where the shards are, and how many copies exist. */
+final class PlacementEndpoints {
+  record ViewBody(String name, String shardColumn, String shardColumnType) {}
+
+  /**
+   * @param shardIds the shards that the node is assigned and serves
+   */
+  record NodeBody(String nodeId, String url, int[] shardIds) {}
+
+  /**
+   * @param pendingCopyCount the copies that nodes have yet to restore or to drop
+   */
+  record PlacementBody(
+      String replicas,
+      int shardCount,
+      int pendingCopyCount,
+      List<ViewBody> views,
+      List<NodeBody> nodes) {}
+
+  private final Cluster cluster;
+
+  PlacementEndpoints(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<ApiResponse> setReplicas(ApiRequest request) {
+    JsonNode replicas = request.readObject(Set.of("replicas")).path("replicas");
+    Integer replicaCount =
+        replicas.isString() || replicas.isIntegralNumber()
+            ? LakeConfig.tryParseReplicas(replicas.asString())
+            : null;
+    if (replicaCount == null) {
+      throw RequestException.invalid(
+          "replicas=" + replicas + " must be a positive integer or \"all\"");
+    }
+    CompletableFuture<Outcome> decided = new CompletableFuture<>();
+    cluster.proposer().propose(new Command.SetReplicas(replicaCount), decided::complete);
+    return decided.thenApply(
+        outcome ->
+            switch (outcome) {
+              case Outcome.Refused(ErrorCode code, String detail) ->
+                  throw new RequestException(code, detail);
+              case Outcome.Unknown(String detail) ->
+                  throw RequestException.unavailable("the outcome is unknown: " + detail);
+              default -> getPlacement();
+            });
+  }
+
+  ApiResponse getPlacement() {
+    Membership membership = cluster.state().getMembership();
+    List<NodeBody> nodes = new ArrayList<>();
+    int pendingCopyCount = 0;
+    for (Member member : membership.listMembers(Member.Role.SERVE)) {
+      if (!membership.isDrained(member)) {
+        BitSet assignedIds = membership.getShardIds(member.nodeId());
+        BitSet servedIds = BitSet.valueOf(cluster.peers().getServeProgress(member).shardIds());
+        int[] shardIds = assignedIds.stream().filter(servedIds::get).toArray();
+        nodes.add(new NodeBody(member.nodeId(), member.formatUrl(), shardIds));
+        servedIds.xor(assignedIds);
+        pendingCopyCount += servedIds.cardinality();
+      }
+    }
+    LakeConfig config = cluster.lake().config();
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK,
+        new PlacementBody(
+            LakeConfig.formatReplicas(membership.resolveReplicaCount(config)),
+            config.shardCount(),
+            pendingCopyCount,
+            cluster.lake().schema().views().stream().map(PlacementEndpoints::describeView).toList(),
+            nodes));
+  }
+
+  private static ViewBody describeView(View view) {
+    Column column = view.dimensions().get(view.shardDimensionIndex());
+    return new ViewBody(view.name(), column.name(), column.type().kind().name());
+  }
+}
