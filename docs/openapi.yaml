@@ -401,6 +401,34 @@ paths:
               schema: { $ref: "#/components/schemas/Status" }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/placement:
+    put:
+      operationId: setReplicas
+      summary: Changes the number of copies of each shard.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [replicas]
+              additionalProperties: false
+              properties:
+                replicas:
+                  oneOf:
+                    - { type: integer, minimum: 1 }
+                    - { type: string, pattern: "^(all|[1-9][0-9]*)$" }
+            example: { replicas: 2 }
+      responses:
+        "200": { $ref: "#/components/responses/Placement" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getPlacement
+      summary: Returns the shards of each serving node.
+      responses:
+        "200": { $ref: "#/components/responses/Placement" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/nodes/{node_id}/drain:
     parameters:
       - { name: node_id, in: path, required: true, schema: { type: string } }
@@ -547,6 +575,35 @@ components:
       content:
         application/json:
           schema: { $ref: "#/components/schemas/Tag" }
+    Placement:
+      description: The assigned shards that each node serves, and the copies yet to be restored or dropped.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [replicas, shard_count, pending_copy_count, views, nodes]
+            properties:
+              replicas: { type: string, description: A number or "all". }
+              shard_count: { $ref: "#/components/schemas/Count" }
+              pending_copy_count: { $ref: "#/components/schemas/Count" }
+              views:
+                type: array
+                items:
+                  type: object
+                  required: [name, shard_column, shard_column_type]
+                  properties:
+                    name: { type: string }
+                    shard_column: { type: string }
+                    shard_column_type: { type: string }
+              nodes:
+                type: array
+                items:
+                  type: object
+                  required: [node_id, url, shard_ids]
+                  properties:
+                    node_id: { type: string }
+                    url: { type: string }
+                    shard_ids: { type: array, items: { $ref: "#/components/schemas/Count" } }
     Drain:
       description: What the node still holds.
       content:
