@@ -42,6 +42,11 @@ record ApiTileServer(ClusterEndpoints endpoints, TileProtocol protocol, Answers 
   }
 
   @Override
+  public List<List<Integer>> fetchShardOwners() throws InterruptedException {
+    return answers == Answers.COMPUTED ? SellerRouter.fetchOwners(endpoints) : TileServer.super.fetchShardOwners();
+  }
+
+  @Override
   public boolean takesWholePages() {
     return protocol == TileProtocol.PAGES;
   }

@@ -86,6 +86,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--protocol", description = "How tiles reach snaproll: ${COMPLETION-CANDIDATES}.")
   private TileProtocol protocol = TileProtocol.HTTP;
 
+  @Option(names = "--routing", description = "Choice of a tile's node: ${COMPLETION-CANDIDATES}.")
+  private SessionGroup.Routing routing = SessionGroup.Routing.RANDOM;
+
   @Mixin private final EventRateOptions eventOptions = new EventRateOptions();
 
   @Option(
@@ -374,7 +377,7 @@ final class BenchCommand implements Callable<Integer> {
                     tailRunner.getEndpoints(), protocol, ApiTileServer.Answers.COMPUTED),
             workload.marketplace,
             tileMix,
-            SessionGroup.Routing.RANDOM,
+routing,
             marketplaceOptions.chooseSampling(),
             workload.checker::submitSample,
             workload.monitor);

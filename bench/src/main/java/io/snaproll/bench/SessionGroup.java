@@ -33,7 +33,9 @@ final class SessionGroup {
   enum Routing {
     RANDOM,
     /** Of two random nodes, the one with fewer open requests, as in a load balancer. */
-    LEAST_REQUESTS;
+    LEAST_REQUESTS,
+    /** Like {@link #LEAST_REQUESTS}, among the owners of the seller unless its shard is hot. */
+    SELLER;
 
     @Override
     public String toString() {
@@ -82,6 +84,7 @@ final class SessionGroup {
   private final int groupCount;
   private final EventLoop eventLoop;
   private final List<ConnectionPool> pools;
+  private final SellerRouter sellerRouter;
   private final SplittableRandom random;
   private final long[] sessionTokens;
   private final Map<TileType, Long> nextSampleNanos = new EnumMap<>(TileType.class);
@@ -102,7 +105,9 @@ final class SessionGroup {
       int groupCount,
       EventLoop eventLoop,
       List<ConnectionPool> pools,
+      SellerRouter sellerRouter,
       SplittableRandom random) {
+    this.sellerRouter = sellerRouter;
     this.settings = settings;
     this.groupCount = groupCount;
     this.eventLoop = eventLoop;
@@ -206,17 +211,26 @@ final class SessionGroup {
         Tile tile = settings.tileMix().drawTile(settings.marketplace(), random, sellerId);
         tiles.add(settings.server().substituteTile(tile));
       }
-      choosePool().submit(new TileRequest(page, tiles));
+      choosePool(tiles).submit(new TileRequest(page, tiles));
     }
   }
 
-  private ConnectionPool choosePool() {
-    ConnectionPool first = drawPool();
+  private ConnectionPool choosePool(List<Tile> tiles) {
     if (settings.routing() == Routing.RANDOM) {
-      return first;
+      return drawPool();
     }
-    ConnectionPool second = drawPool();
-    return second.getOpenRequestCount() < first.getOpenRequestCount() ? second : first;
+    ConnectionPool best = null;
+    for (ConnectionPool owner : sellerRouter.findOwners(tiles)) {
+      if (owner.isReachable() && activePools.contains(owner)) {
+        best = best == null ? owner : chooseLessBusy(best, owner);
+      }
+    }
+    return best != null ? best : chooseLessBusy(drawPool(), drawPool());
+  }
+
+  private ConnectionPool chooseLessBusy(ConnectionPool first, ConnectionPool second) {
+    int difference = first.getOpenRequestCount() - second.getOpenRequestCount();
+    return difference < 0 || (difference == 0 && random.nextBoolean()) ? first : second;
   }
 
   /** Draws a node, and redraws like a load balancer while it accepts no connections. */

@@ -15,6 +15,11 @@ interface TileServer {
 
   TileConnection createConnection(URI tileUrl, ConnectionPool pool);
 
+  /** Returns, for each shard, the indexes of the URLs of its owners. */
+  default List<List<Integer>> fetchShardOwners() throws InterruptedException {
+    throw new RunFailedException("--routing=seller needs a snaproll cluster");
+  }
+
   /** Whether all tiles of a page go in one request. */
   default boolean takesWholePages() {
     return false;

@@ -48,16 +48,19 @@ final class Nodes {
       Duration retryTimeout) {}
 
   private final Settings settings;
+  private final @Nullable ShardRouting routing;
   private volatile int preferredIndex;
 
-  Nodes(Settings settings) {
+  Nodes(Settings settings, @Nullable ShardRouting routing) {
+    this.routing = routing;
     this.settings = settings;
     preferredIndex = ThreadLocalRandom.current().nextInt(settings.urls().size());
   }
 
-  /** Returns the body of a 2xx response. */
-  byte[] send(Request request) {
-    Call call = new Call(request);
+  /** Returns the body of a 2xx response. A request with {@code queries} may go to their owner. */
+  byte[] send(Request request, Query... queries) {
+    int firstIndex = routing == null ? preferredIndex : routing.chooseUrlIndex(queries).orElse(preferredIndex);
+    Call call = new Call(request, firstIndex);
     try {
       return call.run();
     } catch (SnaprollException e) {
@@ -70,12 +73,14 @@ final class Nodes {
   /** The attempts at one request. */
   private final class Call {
     private final Request request;
+    private int firstIndex;
     private final long deadlineNanos = System.nanoTime() + settings.retryTimeout().toNanos();
     private long attemptTimeoutNanos = settings.attemptTimeout().toNanos();
     private boolean hasTimedOut;
     private boolean mayHaveEffect;
 
-    Call(Request request) {
+    Call(Request request, int firstIndex) {
+      this.firstIndex = firstIndex;
       this.request = request;
     }
 
@@ -96,6 +101,7 @@ final class Nodes {
             hasTimedOut = false;
           }
           Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+          firstIndex = preferredIndex;
         }
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
@@ -106,7 +112,6 @@ final class Nodes {
 
     private byte[] tryEachNode() throws InterruptedException {
       SnaprollException failure = null;
-      int firstIndex = preferredIndex;
       for (int i = 0; i < settings.urls().size() && (i == 0 || !isPastDeadline()); i++) {
         int index = (firstIndex + i) % settings.urls().size();
         try {
@@ -116,6 +121,9 @@ final class Nodes {
         } catch (SnaprollException e) {
           if (isTransient(e)) {
             failure = e;
+            if (routing != null) {
+ routing.discardPlacement();
+}
           } else if (lacksRole(e)) {
             failure = requireNonNullElse(failure, e);
           } else {

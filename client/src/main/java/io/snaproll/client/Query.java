@@ -1,5 +1,7 @@
 package io.snaproll.client;
 
+import java.net.URLDecoder;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
@@ -8,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 
@@ -81,6 +84,18 @@ public final class Query {
   @Override
   public String toString() {
     return text.substring(0, text.length() - 1);
+  }
+
+  /** Returns the value of {@code dimension}, if this query is of {@code view} and names one. */
+  @Nullable String findSingleValue(String view, String dimension) {
+    String viewPrefix = encode(view) + "?";
+    if (!text.startsWith(viewPrefix)) {
+      return null;
+    }
+    String prefix = encode(dimension) + "=";
+    List<String> parameters =
+        Arrays.stream(text.substring(viewPrefix.length()).split("&", -1)).filter(parameter -> parameter.startsWith(prefix)).toList();
+    return parameters.size() == 1 ? URLDecoder.decode(parameters.getFirst().substring(prefix.length()), UTF_8) : null;
   }
 
   private Query addParameter(String name, Object value) {

@@ -138,6 +138,7 @@ public final class SnaprollClient {
     private Duration attemptTimeout = Duration.ofSeconds(3);
     private Duration retryTimeout = Duration.ofSeconds(60);
     private Duration pinLifetime = Duration.ofMinutes(10);
+    private boolean routesByShard;
 
     private Builder(String[] urls) {
       if (urls.length == 0
@@ -182,11 +183,21 @@ public final class SnaprollClient {
       return this;
     }
 
+    /**
+     * Sends a page about one seller, or other value of a shard column, to an owner of its shard.
+     * The URLs must be those that the nodes advertise, and the token must not be a seller's.
+     */
+    public Builder enableShardRouting() {
+      routesByShard = true;
+      return this;
+    }
+
     /** The client needs no closing: its connections end when it is no longer reachable. */
     public SnaprollClient build() {
       Nodes.Settings settings =
           new Nodes.Settings(httpClient.build(), urls, tokenSupplier, attemptTimeout, retryTimeout);
-      return new SnaprollClient(new Nodes(settings), new Nodes(settings), pinLifetime);
+      Nodes readNodes = new Nodes(settings, routesByShard ? new ShardRouting(settings) : null);
+ return new SnaprollClient(readNodes, new Nodes(settings, null), pinLifetime);
     }
   }
 }
