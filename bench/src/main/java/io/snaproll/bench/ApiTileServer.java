@@ -43,7 +43,9 @@ record ApiTileServer(ClusterEndpoints endpoints, TileProtocol protocol, Answers 
 
   @Override
   public List<List<Integer>> fetchShardOwners() throws InterruptedException {
-    return answers == Answers.COMPUTED ? SellerRouter.fetchOwners(endpoints) : TileServer.super.fetchShardOwners();
+    return answers == Answers.COMPUTED
+        ? SellerRouter.fetchOwners(endpoints)
+        : TileServer.super.fetchShardOwners();
   }
 
   @Override

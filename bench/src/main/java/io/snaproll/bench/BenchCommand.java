@@ -377,7 +377,7 @@ final class BenchCommand implements Callable<Integer> {
                     tailRunner.getEndpoints(), protocol, ApiTileServer.Answers.COMPUTED),
             workload.marketplace,
             tileMix,
-routing,
+            routing,
             marketplaceOptions.chooseSampling(),
             workload.checker::submitSample,
             workload.monitor);

@@ -38,7 +38,8 @@ final class CompetingLoad implements AutoCloseable {
 
   /** Starts the load. The seller offers {@code floodRate} tiles a second. */
   CompetingLoad(
-      ClusterEndpoints endpoints, Marketplace marketplace, int floodRate, RunMonitor monitor) throws InterruptedException {
+      ClusterEndpoints endpoints, Marketplace marketplace, int floodRate, RunMonitor monitor)
+      throws InterruptedException {
     this.marketplace = marketplace;
     var settings =
         new SessionGroup.Settings(

@@ -50,7 +50,8 @@ final class QueryLoad implements AutoCloseable {
       SessionGroup.Settings settings,
       int generatorCount,
       int connectionCount,
-      SplittableRandom random) throws InterruptedException {
+      SplittableRandom random)
+      throws InterruptedException {
     monitor = settings.monitor();
     // One core stays free for the event stream, the checker and the collector.
     int loopCount =
@@ -64,7 +65,8 @@ final class QueryLoad implements AutoCloseable {
     int groupCount = loopCount * generatorCount;
     TileServer server = settings.server();
     List<URI> nodeUrls = server.getTileUrls();
-    List<List<Integer>> owners = settings.routing() == SessionGroup.Routing.SELLER ? server.fetchShardOwners() : List.of();
+    List<List<Integer>> owners =
+        settings.routing() == SessionGroup.Routing.SELLER ? server.fetchShardOwners() : List.of();
     eventLoops =
         new MultiThreadIoEventLoopGroup(loopCount, createIoHandlerFactory(nodeUrls.getFirst()));
     int poolSize = Math.max(1, connectionCount / groupCount / nodeUrls.size());
@@ -80,7 +82,14 @@ final class QueryLoad implements AutoCloseable {
           nodeUrls.stream()
               .map(url -> new ConnectionPool(bootstrap, server, url, poolSize, monitor))
               .toList();
-      groups.add(new SessionGroup(settings, groupCount, eventLoop, pools, new SellerRouter(owners, pools), random.split()));
+      groups.add(
+          new SessionGroup(
+              settings,
+              groupCount,
+              eventLoop,
+              pools,
+              new SellerRouter(owners, pools),
+              random.split()));
     }
   }
 

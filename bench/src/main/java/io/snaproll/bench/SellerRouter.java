@@ -54,7 +54,8 @@ final class SellerRouter {
         long hash = Hashing.xxh3_64().hashLongToLong(tile.sellerIds()[0]);
         int shardId = (int) Math.unsignedMultiplyHigh(hash, readCounts.length);
         long meanReadCount = ++totalReadCount / readCounts.length;
-        boolean isHot = ++readCounts[shardId] > MIN_HOT_READ_COUNT + HOT_SHARD_FACTOR * meanReadCount;
+        boolean isHot =
+            ++readCounts[shardId] > MIN_HOT_READ_COUNT + HOT_SHARD_FACTOR * meanReadCount;
         return isHot ? List.of() : ownersByShardId.get(shardId);
       }
     }

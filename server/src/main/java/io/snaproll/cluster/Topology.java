@@ -37,12 +37,7 @@ final class Topology {
     this.self = self;
     this.membership = membership;
     this.leader = leader;
-    long serverCount =
-        membership.listMembers(Member.Role.SERVE).stream()
-            .filter(member -> !membership.isDrained(member))
-            .count();
-    hasPartitionedShards =
-        membership.shardOwners().stream().anyMatch(owners -> owners.size() < serverCount);
+    hasPartitionedShards = membership.hasPartitionedShards();
     Set<Member> members = new LinkedHashSet<>();
     if (leader != null) {
       members.add(leader);

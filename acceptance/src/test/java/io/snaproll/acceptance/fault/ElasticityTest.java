@@ -63,12 +63,18 @@ class ElasticityTest {
   @Test
   void keepsEveryPromiseWhileTheReplicaCountChanges() {
     Cluster.Builder builder =
-        Cluster.builder("replica-count").setRetention(Duration.ofSeconds(10)).addJavaOptions(List.of("-Xmx2g")).addNodes(3);
+        Cluster.builder("replica-count")
+            .setRetention(Duration.ofSeconds(10))
+            .addJavaOptions(List.of("-Xmx2g"))
+            .addNodes(3);
     try (Cluster cluster = builder.startCluster();
         Workload workload =
             Workload.startWorkload(cluster, new Workload.Options(7, EVENT_RATE, QUERY_RATE, 500))) {
       Node node = cluster.getNode(0);
-      assertProblem(node.getClient().sendWithRetries("PUT", "/v1/placement", "{\"replicas\":0}"), 400, "replicas=0");
+      assertProblem(
+          node.getClient().sendWithRetries("PUT", "/v1/placement", "{\"replicas\":0}"),
+          400,
+          "replicas=0");
       assertClean(
           workload.runScenario(
               () -> {
@@ -76,7 +82,11 @@ class ElasticityTest {
                 runStep(workload, "set replicas=1 on", node, () -> setReplicas(node, "1", 64));
                 Waiting.waitUntil(
                     "node=" + node.getId() + " has slices",
-                    () -> !node.getClient().getPath("/metrics").body().contains("\nsnaproll_rollup_slices 0"));
+                    () ->
+                        !node.getClient()
+                            .getPath("/metrics")
+                            .body()
+                            .contains("\nsnaproll_rollup_slices 0"));
                 runStep(workload, "set replicas=2 on", node, () -> setReplicas(node, "2", 128));
                 runStep(workload, "restart", node, () -> restartNode(node));
                 runStep(workload, "set replicas=all on", node, () -> setReplicas(node, "all", 192));
@@ -138,7 +148,8 @@ class ElasticityTest {
 
   private static void setReplicas(Node node, String replicas, int expectedCopyCount) {
     ApiClient client = node.getClient();
-    Launcher.Result result = Launcher.runCommand("replicas", "--url", client.getUrl(), "--set", replicas);
+    Launcher.Result result =
+        Launcher.runCommand("replicas", "--url", client.getUrl(), "--set", replicas);
     assertThat(result.exitCode()).as(result.getOutput()).isZero();
     assertThat(result.standardOutput()).contains("replicas: " + replicas);
     assertThat(client.getPath("/v1/status").getField("shards").size()).isEqualTo(expectedCopyCount);

@@ -1,6 +1,7 @@
 package io.snaproll.query.coordinate;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
@@ -24,6 +25,8 @@ final class ShardRouter {
   private record Replica(Member member, ServeProgress progress, boolean preferred) {}
 
   private final Membership membership;
+  private final Peers peers;
+  private final String region;
   private final List<Replica> replicas = new ArrayList<>();
 
   /**
@@ -33,6 +36,8 @@ final class ShardRouter {
    */
   ShardRouter(Cluster cluster, int rotation, boolean needsPeers) {
     membership = cluster.state().getMembership();
+    peers = cluster.peers();
+    region = cluster.self().region();
     ServeProgress own = cluster.peers().getServeProgress(cluster.self());
     long stalenessMillis = cluster.log().getStalenessMillis(own.snapshotId());
     replicas.add(
@@ -118,6 +123,8 @@ final class ShardRouter {
         Comparator.comparing((Replica replica) -> avoided.contains(replica.member()))
             .thenComparing(replica -> !replica.preferred())
             .thenComparing(replica -> membership.isDrained(replica.member()))
+            .thenComparing(replica -> !peers.hasContact(replica.member()))
+            .thenComparing(replica -> !replica.member().region().equals(region))
             .thenComparingLong(replica -> -Math.min(snapshotId, replica.progress().snapshotId())));
     Map<Member, BitSet> shardIdsByMember = new LinkedHashMap<>();
     BitSet remainingIds = (BitSet) shardIds.clone();
