@@ -59,7 +59,8 @@ final class Nodes {
 
   /** Returns the body of a 2xx response. A request with {@code queries} may go to their owner. */
   byte[] send(Request request, Query... queries) {
-    int firstIndex = routing == null ? preferredIndex : routing.chooseUrlIndex(queries).orElse(preferredIndex);
+    int firstIndex =
+        routing == null ? preferredIndex : routing.chooseUrlIndex(queries).orElse(preferredIndex);
     Call call = new Call(request, firstIndex);
     try {
       return call.run();
@@ -122,8 +123,8 @@ final class Nodes {
           if (isTransient(e)) {
             failure = e;
             if (routing != null) {
- routing.discardPlacement();
-}
+              routing.discardPlacement();
+            }
           } else if (lacksRole(e)) {
             failure = requireNonNullElse(failure, e);
           } else {

@@ -27,7 +27,8 @@ final class PageReader {
     byte[] body =
         nodes.send(
             Nodes.Request.ofJson(
-                "POST", "/v1/queries", Map.of(selectorName, selector, "queries", queryTexts)), queries);
+                "POST", "/v1/queries", Map.of(selectorName, selector, "queries", queryTexts)),
+            queries);
     PageBody page = Json.MAPPER.readValue(body, PageBody.class);
     return new Answer(
         page.snapshotId(),

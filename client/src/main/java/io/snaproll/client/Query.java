@@ -1,10 +1,9 @@
 package io.snaproll.client;
 
-import java.net.URLDecoder;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -13,6 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query of one view. Immutable: each method returns a copy with one more parameter. Values are
@@ -94,8 +94,12 @@ public final class Query {
     }
     String prefix = encode(dimension) + "=";
     List<String> parameters =
-        Arrays.stream(text.substring(viewPrefix.length()).split("&", -1)).filter(parameter -> parameter.startsWith(prefix)).toList();
-    return parameters.size() == 1 ? URLDecoder.decode(parameters.getFirst().substring(prefix.length()), UTF_8) : null;
+        Arrays.stream(text.substring(viewPrefix.length()).split("&", -1))
+            .filter(parameter -> parameter.startsWith(prefix))
+            .toList();
+    return parameters.size() == 1
+        ? URLDecoder.decode(parameters.getFirst().substring(prefix.length()), UTF_8)
+        : null;
   }
 
   private Query addParameter(String name, Object value) {

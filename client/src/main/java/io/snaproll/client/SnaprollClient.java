@@ -197,7 +197,7 @@ public final class SnaprollClient {
       Nodes.Settings settings =
           new Nodes.Settings(httpClient.build(), urls, tokenSupplier, attemptTimeout, retryTimeout);
       Nodes readNodes = new Nodes(settings, routesByShard ? new ShardRouting(settings) : null);
- return new SnaprollClient(readNodes, new Nodes(settings, null), pinLifetime);
+      return new SnaprollClient(readNodes, new Nodes(settings, null), pinLifetime);
     }
   }
 }

@@ -23,7 +23,8 @@ class ShardRoutingTest {
       Waiting.waitUntil("the client has the placement", () -> !causesRemoteReads(cluster, client));
       client.write("orders", List.of(new Order("routed", 0, 700)));
 
-      assertThat(client.query(createQuery(0)).rows().getFirst().getLong("net_cents")).isEqualTo(700);
+      assertThat(client.query(createQuery(0)).rows().getFirst().getLong("net_cents"))
+          .isEqualTo(700);
     }
   }
 

@@ -103,7 +103,8 @@ public record Membership(
     owners = assign(owners, listCandidates(Role.MERGE), BUCKET_REPLICA_COUNT);
     List<List<String>> homeOwners = new ArrayList<>(homeBucketOwners);
     homeOwners.add(owners.getLast());
-    return new Membership(members, drainedMembers, owners, List.copyOf(homeOwners), shardOwners);
+    return new Membership(
+        members, drainedMembers, owners, List.copyOf(homeOwners), shardOwners, replicaCount);
   }
 
   Outcome.@Nullable Refused findDrainRefusal(Member member) {

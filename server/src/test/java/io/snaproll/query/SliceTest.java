@@ -3,6 +3,10 @@ package io.snaproll.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.query.execute.PartialResult;
+import io.snaproll.query.execute.ShardSet;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.Slice;
 import io.snaproll.rollup.SliceIndex;

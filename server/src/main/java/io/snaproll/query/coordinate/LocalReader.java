@@ -4,10 +4,11 @@ import com.google.common.collect.Lists;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
-import io.snaproll.query.PointQuery;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryResult;
-import io.snaproll.query.ShardSet;
+import io.snaproll.query.execute.PartialResult;
+import io.snaproll.query.execute.PointQuery;
+import io.snaproll.query.execute.ShardSet;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SliceIndex;
@@ -117,6 +118,13 @@ final class LocalReader {
       List<ShardSet> sets = selectShards(served, shards, parts);
       List<PointQuery> plans =
           served.isRecent(snapshotId) ? planPointQueries(parts, sets, snapshotId) : null;
+      PartialResult ranking =
+          plans == null && parts.size() == 1 && served.isRecent(snapshotId)
+              ? tryRank(queries.getFirst(), sets.getFirst(), snapshotId)
+              : null;
+      if (ranking != null) {
+        return CompletableFuture.completedFuture(List.of(new QueryPart.Partial(ranking)));
+      }
       return scanPool.run(
           plans == null, context, limits -> execute(parts, sets, plans, snapshotId, limits));
     }
@@ -171,6 +179,14 @@ final class LocalReader {
     return plans;
   }
 
+  private static @Nullable PartialResult tryRank(Query query, ShardSet shards, long snapshotId) {
+    try {
+      return query.options().csv() ? null : shards.tryRankPart(query, snapshotId);
+    } catch (SnapshotUnavailableException | MissingExtentException e) {
+      return null; // The execution refuses it.
+    }
+  }
+
   private List<QueryPart.Result> execute(
       List<QueryPart> parts,
       List<ShardSet> sets,
@@ -182,8 +198,7 @@ final class LocalReader {
     try {
       for (int i = 0; i < parts.size(); i++) {
         if (plans != null && parts.get(i).whole() && plans.get(i).isComplete()) {
-          QueryResult result = plans.get(i).execute();
-          result.retainJson();
+          QueryResult result = QueryResult.ofRows(parts.get(i).query(), plans.get(i).execute(null));
           results.add(new QueryPart.Final(result));
         } else {
           results.add(

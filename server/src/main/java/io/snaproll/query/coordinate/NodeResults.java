@@ -1,9 +1,9 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.PartialResult;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryResult;
 import io.snaproll.query.coordinate.RemoteReads.EncodedResult;
+import io.snaproll.query.execute.PartialResult;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.query.PartialResult;
-import io.snaproll.query.Query;
-import io.snaproll.query.QueryResult;
+import io.snaproll.query.execute.PartialResult;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.SliceIndex;
 import java.util.BitSet;
 import java.util.List;

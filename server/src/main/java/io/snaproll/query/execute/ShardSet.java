@@ -1,14 +1,17 @@
 package io.snaproll.query.execute;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SliceIndex;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,19 +32,18 @@ public record ShardSet(
    * millisecond.
    */
   public @Nullable OrderedRows tryRankCheaply(Query query, long snapshotId) {
+    PartialResult ranked =
+        Arrays.asList(shardsById).contains(null) ? null : tryRankPart(query, snapshotId);
+    return ranked == null ? null : OrderedRows.merge(query, List.of(ranked), WorkLimits.NONE);
+  }
+
+  /** Like {@link #tryRankCheaply}, for the part of a top N that these shards hold. */
+  public @Nullable PartialResult tryRankPart(Query query, long snapshotId) {
     if (!QueryExecutor.mayRankCheaply(query)) {
       return null;
     }
-    List<Shard> shards = new ArrayList<>(shardsById.length);
-    for (Shard shard : shardsById) {
-      if (shard == null) {
-        return null;
-      }
-      shards.add(shard);
-    }
-    PartialResult ranked =
-        shards.isEmpty() ? null : QueryExecutor.tryRankCheaply(query, shards, snapshotId);
-    return ranked == null ? null : OrderedRows.merge(query, List.of(ranked), WorkLimits.NONE);
+    List<Shard> shards = Arrays.stream(shardsById).filter(Objects::nonNull).toList();
+    return shards.isEmpty() ? null : QueryExecutor.tryRankCheaply(query, shards, snapshotId);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.snaproll.tool.cli;
 import static io.snaproll.tool.cli.BaseCommand.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
+import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
