@@ -626,6 +626,7 @@ components:
             required: [status]
             properties:
               status: { type: string }
+              restoring: { type: boolean, description: "Only from /health/live, while the node lacks its shards." }
     Problem:
       description: An RFC 9457 problem. After a 5xx, the outcome of a write is unknown.
       headers:

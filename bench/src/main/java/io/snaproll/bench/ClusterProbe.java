@@ -49,14 +49,24 @@ final class ClusterProbe {
     return seconds;
   }
 
+  /** Waits until each node, ready or not, answers at the newest acknowledged snapshot. */
+  void awaitCurrentAnswers(List<LocalNode> awaitedNodes) throws InterruptedException {
+    for (LocalNode node : awaitedNodes) {
+      measureWait(node.nodeId + " answers", () -> isCurrent(node));
+    }
+  }
+
   private boolean isServing(LocalNode node) {
+    return client.isNodeReady(node.index) && isCurrent(node);
+  }
+
+  private boolean isCurrent(LocalNode node) {
     EventStream events = workload.events;
-    return client.isNodeReady(node.index)
-        && client.isAnswered(
-            node.index,
-            Tile.formatProbeTarget(workload.marketplace)
-                + "&min_snapshot="
-                + events.getAcknowledgedSnapshotId());
+    return client.isAnswered(
+        node.index,
+        Tile.formatProbeTarget(workload.marketplace)
+            + "&min_snapshot="
+            + events.getAcknowledgedSnapshotId());
   }
 
   double awaitDrainedBacklog() throws InterruptedException {

@@ -177,12 +177,16 @@ final class TailDrillRunner {
 
   private Recovery observeRecovery(List<LocalNode> affectedNodes, long startNanos)
       throws InterruptedException {
-    probe.awaitServing(affectedNodes);
+    probe.awaitCurrentAnswers(affectedNodes);
     probe.measureWait("commits resume", () -> workload.events.hasCommittedSince(startNanos));
     double currentSeconds = (System.nanoTime() - startNanos) / 1e9;
+    double readySeconds = currentSeconds + probe.awaitServing(affectedNodes);
     monitor.sleep(settings.recoveryDuration());
     return new Recovery(
-        affectedNodes.stream().map(node -> node.nodeId).toList(), startNanos, currentSeconds);
+        affectedNodes.stream().map(node -> node.nodeId).toList(),
+        startNanos,
+        currentSeconds,
+        readySeconds);
   }
 
   private Findings restartNodes(QueryLoad queryLoad) throws IOException, InterruptedException {

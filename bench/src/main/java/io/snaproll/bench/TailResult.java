@@ -5,15 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The outcome of one tail drill, as a row of the summary and as a report of each second. */
 record TailResult(TailDrill drill, Timeline timeline, Findings findings) {
-  private static final String ROW_FORMAT = "%-16s %7s %5s %5s %7s %7s %5s %s";
+  private static final String ROW_FORMAT = "%-16s %7s %5s %5s %7s %7s %5s %5s %s";
   static final String HEADER =
-      "p99 of pages and of their worst second in ms; visible, current and full speed in s\n"
+      "p99 of pages and of their worst second in ms; visible, current, ready and full speed in s\n"
           + ROW_FORMAT
-              .formatted("drill", "failed%", "p99", "worst", "visible", "current", "full", "")
+              .formatted(
+                  "drill", "failed%", "p99", "worst", "visible", "current", "ready", "full", "")
               .strip();
 
   /** Nodes whose process started, or whose fault ended, at {@code startNanos}. */
-  record Recovery(List<String> nodeIds, long startNanos, double currentSeconds) {}
+  record Recovery(
+      List<String> nodeIds, long startNanos, double currentSeconds, double readySeconds) {}
 
   /** What a drill measured besides its timeline. {@code note} is short enough for the summary. */
   record Findings(@Nullable Recovery recovery, String note, String details) {
@@ -41,6 +43,7 @@ record TailResult(TailDrill drill, Timeline timeline, Findings findings) {
                 .formatWholeMillis(99),
             "%.2f".formatted(events.visibility.getPercentileMicros(100) / 1e6),
             recovery == null ? "-" : "%.1f".formatted(recovery.currentSeconds),
+            recovery == null ? "-" : "%.1f".formatted(recovery.readySeconds),
             recovery == null ? "-" : formatFullSpeed(recovery),
             events.skippedRequestCount == 0 || !findings.note.isEmpty()
                 ? findings.note

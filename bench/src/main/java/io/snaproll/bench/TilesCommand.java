@@ -93,6 +93,9 @@ final class TilesCommand implements Callable<Integer> {
   @Option(names = "--progress", description = "Prints a line for each second of a step.")
   private boolean printsProgress;
 
+  @Option(names = "--analysts", description = "Adds the load of the analysts drill to each step.")
+  private boolean hasAnalysts;
+
   private volatile Recording.@Nullable Step currentStep;
 
   @Override
@@ -130,7 +133,20 @@ final class TilesCommand implements Callable<Integer> {
         Instant stepStart = startTime;
         for (int queryRate : queryRates) {
           var step = new Recording.Step(stepStart, stepDuration, queryRate, generatorCount);
-          runStep(step, load, recording, monitor);
+          if (hasAnalysts) {
+            monitor.sleepUntil(stepStart.minusSeconds(1));
+            try (var analysts =
+                new CompetingLoad(
+                    createEndpoints(),
+                    settings.marketplace(),
+                    queryRate / generatorCount,
+                    monitor)) {
+              runStep(step, load, recording, monitor);
+              spec.commandLine().getOut().println(analysts.formatReport());
+            }
+          } else {
+            runStep(step, load, recording, monitor);
+          }
           stepStart = stepStart.plus(stepDuration).plus(PAUSE_BETWEEN_STEPS);
         }
       }
@@ -147,11 +163,18 @@ final class TilesCommand implements Callable<Integer> {
             || (secretFile != null
                 && options.servingUrls.stream().allMatch(url -> url.getScheme().equals("https"))),
         "--workload=production needs --secret-file, and https in --url=" + options.servingUrls);
-    var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of());
     return new ApiTileServer(
-        secretFile == null ? endpoints : endpoints.withSellerTokens(new SellerTokens(secretFile)),
+        createEndpoints(),
         protocol,
         isFixedBody ? ApiTileServer.Answers.FIXED_BODY : ApiTileServer.Answers.COMPUTED);
+  }
+
+  private ClusterEndpoints createEndpoints() {
+    Main.requireOption(spec, !hasAnalysts || secretFile != null, "--analysts needs --secret-file");
+    var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of());
+    return secretFile == null
+        ? endpoints
+        : endpoints.withSellerTokens(new SellerTokens(secretFile));
   }
 
   private void runStep(Recording.Step step, QueryLoad load, Recording recording, RunMonitor monitor)

@@ -1,5 +1,6 @@
 package io.snaproll.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -33,6 +34,7 @@ class LoadBalancerTest {
   private final AtomicInteger failedCheckCount = new AtomicInteger();
   private final CompletableFuture<?> testEnd = new CompletableFuture<>();
   private volatile int readinessStatus = 200;
+  private volatile String livenessBody = "{\"status\":\"live\"}";
 
   @Test
   void repeatsReadsButNoWritesWithAndWithoutReadyNodes() throws Exception {
@@ -46,6 +48,12 @@ class LoadBalancerTest {
       monitor.requireWithin(
           Duration.ofMinutes(1), "the checks fail", () -> failedCheckCount.get() >= 20);
       assertOnlyReadsAreRepeated(client, "unready");
+
+      livenessBody = "{\"status\":\"live\",\"restoring\":true}";
+      monitor.requireWithin(
+          Duration.ofMinutes(1),
+          "restoring nodes get no requests",
+          () -> !client.isAnswered(0, "/health/live"));
     } finally {
       servers.forEach(server -> server.stop(0));
     }
@@ -129,6 +137,12 @@ class LoadBalancerTest {
         return;
       }
       exchange.getRequestBody().readAllBytes();
+      if (exchange.getRequestURI().getPath().equals("/health/live")) {
+        byte[] body = livenessBody.getBytes(UTF_8);
+        exchange.sendResponseHeaders(200, body.length);
+        exchange.getResponseBody().write(body);
+        return;
+      }
       exchange.sendResponseHeaders(
           chooseStatus(exchange.getRequestURI().toString(), exchange.getLocalAddress().getPort()),
           -1);

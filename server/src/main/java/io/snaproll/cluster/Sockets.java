@@ -76,7 +76,7 @@ public final class Sockets {
     return bound.channel();
   }
 
-  static ChannelFuture connect(
+  public static ChannelFuture connect(
       EventLoopGroup eventLoops, String host, int port, Consumer<Channel> initializer) {
     Bootstrap bootstrap =
         new Bootstrap()

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the pins of a role may hold. The cost of pins grows with their distinct snapshots: each
- * keeps old versions in memory while there is room, and replaced segments in the lake. Every role has
- * limits of its own, so sellers cannot keep an analyst or {@code verify} from pinning.
+ * keeps old versions in memory while there is room, and replaced segments in the lake. Every role
+ * has limits of its own, so sellers cannot keep an analyst or {@code verify} from pinning.
  */
 public record PinLimits(
     AccessRole role, int maxCallerPinCount, int maxRolePinCount, int maxRoleSnapshotCount) {

@@ -28,7 +28,6 @@ public final class Node {
   private final @Nullable MergeService merge;
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
-  private final QuerySample querySample;
   private final SchemaRetry schemaRetry;
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
@@ -50,7 +49,6 @@ public final class Node {
                 cluster, keyIndexFactory, checkpointMillis, schedule.maxBucketBytes())
             : null;
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
-    querySample = new QuerySample(cluster);
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     startupGate = new StartupGate(cluster);
     readiness = new Readiness(cluster.log(), cluster.health(), serve, this::areRolesRestored);
@@ -125,12 +123,18 @@ public final class Node {
     return isCurrent() && !warmingUp;
   }
 
-  public void setWarmingUp(boolean warmingUp) {
-    this.warmingUp = warmingUp;
+  /**
+   * Returns whether the node has its shards and takes events. All begin together after an outage.
+   */
+  public boolean isServing() {
+    return cluster.isActingMember()
+        && !startupGate.isClosed()
+        && serve != null
+        && serve.isCaughtUp();
   }
 
-  public QuerySample getQuerySample() {
-    return querySample;
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
   }
 
   /** Returns whether the node is ready, apart from its warm-up. */

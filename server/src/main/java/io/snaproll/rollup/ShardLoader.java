@@ -73,20 +73,8 @@ public final class ShardLoader {
   public static Shard loadShard(
       Schema schema, int shardId, long snapshotId, List<Segment> segments, long maxHeapBytes)
       throws IOException {
-    ToLongFunction<TableLayout> sizes =
-        layout -> estimateHeapBytes(layout, Segment.findTables(segments, layout.tableId()));
-    BitSet copiedTableIds = new BitSet();
-    long heapBytes = 0;
-    for (TableLayout layout :
-        TableLayout.listLayouts(schema).stream().sorted(Comparator.comparingLong(sizes)).toList()) {
-      heapBytes += sizes.applyAsLong(layout);
-      if (heapBytes <= maxHeapBytes) {
-        copiedTableIds.set(layout.tableId());
-        for (SegmentTable layer : Segment.findTables(segments, layout.tableId())) {
-          layer.getPagesRange().extendThrough(layer.getIndexRange()).loadBytes();
-        }
-      }
-    }
+    BitSet copiedTableIds = selectCopiedTables(schema, segments, maxHeapBytes);
+    fetchTables(segments, copiedTableIds);
     return new Shard(
         schema,
         shardId,
@@ -98,6 +86,30 @@ public final class ShardLoader {
               ? Table.createOverlay(layout, snapshotId, layers)
               : new ShardLoader(layout, snapshotId).copyLayers(layers);
         });
+  }
+
+  /** Returns the ids of the tables that {@link #loadShard} copies. */
+  public static BitSet selectCopiedTables(
+      Schema schema, List<Segment> segments, long maxHeapBytes) {
+    ToLongFunction<TableLayout> sizes =
+        layout -> estimateHeapBytes(layout, Segment.findTables(segments, layout.tableId()));
+    BitSet tableIds = new BitSet();
+    long heapBytes = 0;
+    for (TableLayout layout :
+        TableLayout.listLayouts(schema).stream().sorted(Comparator.comparingLong(sizes)).toList()) {
+      heapBytes += sizes.applyAsLong(layout);
+      tableIds.set(layout.tableId(), heapBytes <= maxHeapBytes);
+    }
+    return tableIds;
+  }
+
+  /** Blocks until the local disk has an intact copy of the tables. */
+  public static void fetchTables(List<Segment> segments, BitSet tableIds) throws IOException {
+    for (int tableId : tableIds.stream().toArray()) {
+      for (SegmentTable layer : Segment.findTables(segments, tableId)) {
+        layer.getPagesRange().extendThrough(layer.getIndexRange()).loadBytes();
+      }
+    }
   }
 
   /** A series or cell counts once in each layer, so the estimate errs on the high side. */

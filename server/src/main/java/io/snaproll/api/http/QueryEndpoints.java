@@ -48,7 +48,6 @@ final class QueryEndpoints {
     if (query.options().csv() && request.head().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
       throw RequestException.invalid("format=csv needs HTTP/1.1; the request is HTTP/1.0");
     }
-    node.getQuerySample().offer(query);
     return serve.readAndEncode(
         List.of(query),
         query.options(),

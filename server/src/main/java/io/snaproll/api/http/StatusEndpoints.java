@@ -104,7 +104,11 @@ final class StatusEndpoints {
   }
 
   ApiResponse getLiveness() {
-    return ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("status", "live"));
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK,
+        node.findServe().filter(ServeService::isRestoring).isPresent()
+            ? Map.of("status", "live", "restoring", true)
+            : Map.of("status", "live"));
   }
 
   private NodeStatus describe(Member member) {

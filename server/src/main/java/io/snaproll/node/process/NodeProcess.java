@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.netty.util.ResourceLeakDetector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.snaproll.access.Secrets;
+import io.snaproll.access.Tokens;
 import io.snaproll.api.http.ApiRouter;
 import io.snaproll.api.http.HttpServer;
 import io.snaproll.api.http.NodeMetrics;
@@ -34,6 +36,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,13 +50,21 @@ public final class NodeProcess {
 
   private NodeProcess() {}
 
-  /** Blocks until SIGTERM or SIGINT, then finishes the requests in flight. */
-  public static void run(NodeOptions options) throws IOException, InterruptedException {
-    Logging.configureForNode(options.nodeId());
+  /** Configures the process, and opens its lake while the caller loads its other settings. */
+  public static Future<Lake> openLake(String nodeId, String lakeUri) {
+    Logging.configureForNode(nodeId);
     // Sampling buffers for leaks takes 2% of a tile's time. In-process tests keep it on.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    Future<Lake> lake = Preloader.startTask(() -> Lake.open(ObjectStores.open(lakeUri)));
+    Preloader.loadLibraries();
+    return lake;
+  }
+
+  /** Blocks until SIGTERM or SIGINT, then finishes the requests in flight. */
+  public static void run(NodeOptions options, Future<Lake> openedLake)
+      throws IOException, InterruptedException {
     PrometheusRegistry registry = new PrometheusRegistry();
-    Lake unbound = Lake.open(ObjectStores.open(options.lakeUri()));
+    Lake unbound = Preloader.awaitResult(openedLake);
     BoundStore store = ObjectStores.bind(unbound.store(), Lake.CONFIG_KEY);
     store.startRenewals();
     Lake lake =
@@ -87,6 +99,12 @@ public final class NodeProcess {
       throws IOException, InterruptedException {
     SystemEnvironment environment =
         new SystemEnvironment(NodeProcess::halt, options.dataDirectory());
+    Future<?> writeCheck =
+        Preloader.startTask(
+            () -> {
+              lake.store().checkConditionalWrites();
+              return true;
+            });
     ListenerSettings listener = options.listener();
     ListenerSecurity security =
         ListenerSecurity.create(listener, lake.config().lakeId(), environment);
@@ -116,17 +134,10 @@ public final class NodeProcess {
                   options.dataDirectory(), lake, DownloadSettings.create(environment)),
               RollupStorage.create(options.dataDirectory(), environment.heapBytes()),
               schedule);
-      checkLakeIsWritable(node.getCluster());
+      checkLakeIsWritable(node.getCluster(), writeCheck);
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);
       ApiRouter router = new ApiRouter(node, metrics, security.authenticator());
-      WarmUp.start(
-          node,
-          () ->
-              new ApiRouter(
-                  node,
-                  new NodeMetrics(node, options.dataDirectory(), new PrometheusRegistry()),
-                  security.authenticator()),
-          listener.secrets());
+      startWarmUp(node, options, security, schedule);
       InetSocketAddress address = new InetSocketAddress(listener.address(), options.port());
       try (HttpServer server = new HttpServer(router, address, security.clientTls(), environment)) {
         PostgresListener.start(
@@ -159,10 +170,33 @@ public final class NodeProcess {
     node.findMerge().ifPresent(MergeService::close);
   }
 
+  private static void startWarmUp(
+      Node node, NodeOptions options, ListenerSecurity security, MaintenanceSchedule schedule) {
+    Secrets secrets = options.listener().secrets();
+    Supplier<ApiRouter> routerFactory =
+        () ->
+            new ApiRouter(
+                node,
+                new NodeMetrics(node, options.dataDirectory(), new PrometheusRegistry()),
+                security.authenticator());
+    WarmUp.start(
+        node,
+        new WarmUp.Listener(
+            routerFactory, secrets == null ? null : new Tokens(secrets), security.clientTls()),
+        WarmUp.MIN_ROW_COUNT);
+    ClassArchive.start(
+        node.getCluster().environment(),
+        schedule.checkpointIntervalMillis(),
+        () ->
+            node.getCluster().state().getLatest().totalRowCount() >= WarmUp.MIN_ROW_COUNT
+                && node.isReady());
+  }
+
   /** A lake that has had members can be read while it is full. */
-  private static void checkLakeIsWritable(Cluster cluster) throws IOException {
+  private static void checkLakeIsWritable(Cluster cluster, Future<?> writeCheck)
+      throws IOException, InterruptedException {
     try {
-      cluster.lake().store().checkConditionalWrites();
+      Preloader.awaitResult(writeCheck);
     } catch (IOException e) {
       if (e instanceof UnsupportedStoreException
           || cluster.state().getMembership().members().isEmpty()) {

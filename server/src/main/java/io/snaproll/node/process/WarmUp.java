@@ -1,146 +1,147 @@
 package io.snaproll.node.process;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import io.snaproll.access.AccessRole;
-import io.snaproll.access.Caller;
-import io.snaproll.access.Secrets;
+import io.netty.channel.EventLoopGroup;
+import io.snaproll.access.TlsContext;
 import io.snaproll.access.Tokens;
 import io.snaproll.api.http.ApiRouter;
 import io.snaproll.api.http.HttpServer;
-import io.snaproll.lake.Member.Role;
+import io.snaproll.cluster.Sockets;
 import io.snaproll.node.Node;
-import io.snaproll.node.QuerySample.SampledQueries;
 import io.snaproll.runtime.Environment;
-import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delays the readiness of a node that joins a busy cluster until the JIT has compiled the read
- * path. Interpreted, that path cannot take a share of the traffic, and the backlog then starves the
- * compiler. The node replays a {@link QuerySample} against a listener of its own on loopback, which
- * has the same authentication as the public one, but its own metrics and no TLS.
+ * Has the JIT compile the read path before clients depend on it. Interpreted, that path cannot take
+ * a share of the traffic, and the backlog then starves the compiler. The node sends {@link
+ * WarmUpQueries} to a listener of its own on loopback, which has the TLS and authentication of the
+ * public one, but its own metrics.
+ *
+ * <p>A node that starts on a large lake is ready only afterwards. On a small lake it is ready at
+ * once, and warms up when the lake has grown. Runs on a thread of its own.
  */
 final class WarmUp {
+  /** A smaller lake is a test or a trial, for which a quick start matters more. */
+  static final long MIN_ROW_COUNT = Long.getLong("snaproll.warm-up.min-rows", 2_000_000);
+
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration MAX_DURATION = Duration.ofSeconds(10);
-  private static final String LENGTH_PREFIX = "content-length: ";
+  private static final Duration RESTORE_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration GROWTH_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAX_READINESS_DELAY = Duration.ofSeconds(3);
+  private static final Duration MAX_BACKGROUND_DURATION = Duration.ofSeconds(20);
+  private static final int MAX_REQUEST_COUNT = 100_000;
+
+  /** {@code tokens} is null without a secret, and {@code tls} without a certificate. */
+  record Listener(
+      Supplier<ApiRouter> routerFactory, @Nullable Tokens tokens, @Nullable TlsContext tls) {}
 
   private final Node node;
-  private final Supplier<ApiRouter> routerFactory;
-  private final @Nullable Secrets secrets;
+  private final Listener listener;
+  private final long minRowCount;
   private final Environment environment;
+  private final AtomicInteger refusedCount = new AtomicInteger();
+  private final AtomicInteger answeredCount = new AtomicInteger();
+  private final CompletableFuture<?> lastResponse = new CompletableFuture<>();
 
-  private WarmUp(Node node, Supplier<ApiRouter> routerFactory, @Nullable Secrets secrets) {
+  private WarmUp(Node node, Listener listener, long minRowCount) {
     this.node = node;
-    this.routerFactory = routerFactory;
-    this.secrets = secrets;
+    this.listener = listener;
+    this.minRowCount = minRowCount;
     environment = node.getCluster().environment();
   }
 
-  /** Keeps {@code node} from being ready until a thread of its own has warmed it up. */
-  static void start(Node node, Supplier<ApiRouter> routerFactory, @Nullable Secrets secrets) {
-    if (node.getCluster().self().hasRole(Role.SERVE)) {
-      node.setWarmingUp(true);
-      Thread.ofPlatform()
-          .name("warm-up")
-          .daemon()
-          .start(new WarmUp(node, routerFactory, secrets)::run);
+  /** Warms {@code node} up once its lake has {@code minRowCount} events. */
+  static void start(Node node, Listener listener, long minRowCount) {
+    if (node.findServe().isPresent()) {
+      WarmUp warmUp = new WarmUp(node, listener, minRowCount);
+      boolean delaysReadiness = warmUp.isLakeLarge();
+      node.setWarmingUp(delaysReadiness);
+      Duration maxDuration = delaysReadiness ? MAX_READINESS_DELAY : MAX_BACKGROUND_DURATION;
+      warmUp.environment.createExecutor("warm-up", 1).execute(() -> warmUp.run(maxDuration));
     }
   }
 
-  private void run() {
+  private boolean isLakeLarge() {
+    return node.getCluster().state().getLatest().totalRowCount() >= minRowCount;
+  }
+
+  private void run(Duration maxDuration) {
     try {
-      while (!node.isCurrent()) {
-        Thread.sleep(POLL_INTERVAL);
+      waitUntil(this::isLakeLarge, GROWTH_POLL_INTERVAL);
+      InetAddress host = InetAddress.getLoopbackAddress();
+      EventLoopGroup eventLoop = Sockets.createEventLoops("warm-up", 1);
+      try (HttpServer server =
+          new HttpServer(
+              listener.routerFactory().get(),
+              new InetSocketAddress(host, 0),
+              listener.tls(),
+              environment)) {
+        var address = new InetSocketAddress(host, server.getPort());
+        sendQueries(
+            WarmUpConnection.openAll(eventLoop, address, listener.tls() != null), maxDuration);
+      } finally {
+        var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
       }
-      SampledQueries sample = node.getQuerySample().fetchFromPeers();
-      if (sample.queriesPerSecond() > 0) {
-        replayQueries(sample);
-      }
-    } catch (IOException | InterruptedException e) {
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
       LOG.atWarn().addKeyValue("error", e.toString()).log("Skipping the warm-up");
     } finally {
       node.setWarmingUp(false);
     }
   }
 
-  /**
-   * Replays a second of the other node's traffic. One connection leaves the other processors to the
-   * compiler.
-   */
-  private void replayQueries(SampledQueries sample) throws IOException {
-    String headers = " HTTP/1.1\r\nHost: localhost\r\n" + formatAuthorization() + "\r\n";
-    List<byte[]> requests =
-        sample.queryTexts().stream()
-            .map(text -> ("GET " + ApiRouter.ROLLUPS_PREFIX + text + headers).getBytes(ISO_8859_1))
-            .toList();
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private void sendQueries(List<WarmUpConnection> connections, Duration maxDuration)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    waitUntil(node::isServing, RESTORE_POLL_INTERVAL);
     long startMillis = environment.monotonicMillis();
-    int answeredCount = 0;
-    try (HttpServer server = new HttpServer(routerFactory.get(), address, null, environment);
-        Socket socket = new Socket(address.getAddress(), server.getPort())) {
-      socket.setSoTimeout((int) MAX_DURATION.toMillis());
-      BufferedReader responses =
-          new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
-      for (int i = 0;
-          i < sample.queriesPerSecond()
-              && environment.monotonicMillis() - startMillis < MAX_DURATION.toMillis();
-          i++) {
-        socket.getOutputStream().write(requests.get(i % requests.size()));
-        answeredCount += skipResponse(responses) ? 1 : 0;
-      }
+    var _ = lastResponse.completeOnTimeout(null, maxDuration.toMillis(), TimeUnit.MILLISECONDS);
+    WarmUpQueries queries =
+        new WarmUpQueries(
+            node.getCluster().lake().schema(), listener.tokens(), connections.getFirst());
+    if (queries.isEmpty()) {
+      return;
     }
+    connections.forEach(connection -> sendNextQuery(connection, queries));
+    lastResponse.get();
+    node.setWarmingUp(false);
     LOG.atInfo()
-        .addKeyValue("answered_count", answeredCount)
+        .addKeyValue("answered_count", answeredCount.get())
+        .addKeyValue("refused_count", refusedCount.get())
         .addKeyValue("duration_ms", environment.monotonicMillis() - startMillis)
-        .log("Warmed up with the queries of another node");
+        .log("Warmed up");
   }
 
-  private String formatAuthorization() {
-    if (secrets == null) {
-      return "";
+  private void sendNextQuery(WarmUpConnection connection, WarmUpQueries queries) {
+    if (lastResponse.isDone() || answeredCount.get() + refusedCount.get() >= MAX_REQUEST_COUNT) {
+      lastResponse.complete(null);
+      return;
     }
-    Caller caller = new Caller(AccessRole.ANALYST, "warm-up", null);
-    Instant expiryTime = Instant.now().plus(MAX_DURATION.multipliedBy(2));
-    return "Authorization: Bearer " + new Tokens(secrets).issue(caller, null, expiryTime) + "\r\n";
+    connection.sendRequest(
+        queries.drawRequest(),
+        body -> {
+          (body == null ? refusedCount : answeredCount).incrementAndGet();
+          sendNextQuery(connection, queries);
+        });
   }
 
-  /**
-   * Returns whether the status is 200. Compiling an HTTP client would take longer than the rest.
-   */
-  private static boolean skipResponse(BufferedReader responses) throws IOException {
-    boolean isAnswer = readLine(responses).startsWith("HTTP/1.1 200");
-    long bodyLength = 0;
-    for (String line = readLine(responses); !line.isEmpty(); line = readLine(responses)) {
-      if (line.startsWith(LENGTH_PREFIX)) {
-        bodyLength = Long.parseLong(line.substring(LENGTH_PREFIX.length()));
-      }
+  private static void waitUntil(BooleanSupplier condition, Duration interval)
+      throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(interval);
     }
-    if (responses.skip(bodyLength) < bodyLength) {
-      throw new EOFException("the listener closed the connection");
-    }
-    return isAnswer;
-  }
-
-  private static String readLine(BufferedReader responses) throws IOException {
-    String line = responses.readLine();
-    if (line == null) {
-      throw new EOFException("the listener closed the connection");
-    }
-    return line;
   }
 }

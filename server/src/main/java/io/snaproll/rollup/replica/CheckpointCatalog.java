@@ -4,8 +4,8 @@ import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Retention;
 import io.snaproll.rollup.Shard;
-import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.rollup.segment.Segment;
 import io.snaproll.runtime.Environment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointCatalog {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointCatalog.class);
   private static final int IO_THREAD_COUNT = 8;
+
+  interface ShardFactory {
+    Shard createShard(Checkpoint checkpoint, List<Segment> segments) throws IOException;
+  }
 
   private final Cluster cluster;
   private final ShardCheckpoints checkpoints;
@@ -93,13 +97,14 @@ public final class CheckpointCatalog {
   }
 
   /** Loads the restore point of each shard and passes on those that could be loaded. */
-  void loadAll(BitSet shardIds, long maxShardHeapBytes, Consumer<List<Shard>> callback) {
+  void loadAll(
+      BitSet shardIds, Executor executor, ShardFactory factory, Consumer<List<Shard>> callback) {
     AtomicReferenceArray<@Nullable Shard> shards = new AtomicReferenceArray<>(shardIds.length());
     AtomicInteger remainingCount = new AtomicInteger(shardIds.cardinality());
     for (int shardId : shardIds.stream().toArray()) {
-      ioExecutor.execute(
+      executor.execute(
           () -> {
-            shards.set(shardId, tryLoad(shardId, chooseRestorePoint(shardId), maxShardHeapBytes));
+            shards.set(shardId, tryLoad(shardId, chooseRestorePoint(shardId), factory));
             if (remainingCount.decrementAndGet() == 0) {
               callback.accept(
                   IntStream.range(0, shards.length())
@@ -118,17 +123,12 @@ public final class CheckpointCatalog {
             || Longs.contains(retention.listHeldSnapshotIds(), snapshotId));
   }
 
-  private @Nullable Shard tryLoad(int shardId, long snapshotId, long maxHeapBytes) {
+  private @Nullable Shard tryLoad(int shardId, long snapshotId, ShardFactory factory) {
     try {
       Checkpoint checkpoint = writer.readAndMigrate(shardId, snapshotId);
       return checkpoint == null
           ? null
-          : ShardLoader.loadShard(
-              cluster.lake().schema(),
-              shardId,
-              snapshotId,
-              segments.openShared(checkpoint),
-              maxHeapBytes);
+          : factory.createShard(checkpoint, segments.openShared(checkpoint));
     } catch (IOException | MissingExtentException e) {
       LOG.atWarn()
           .addKeyValue("shard_id", shardId)

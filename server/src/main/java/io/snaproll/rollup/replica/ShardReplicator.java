@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardReplicator implements ShardReplay.Listener {
   private static final long RECONCILE_INTERVAL_MILLIS = 100;
+  private static final int SHARDS_PER_COPY = 16;
   private static final long CAUGHT_UP_STALENESS_MILLIS = 1_000;
   private static final long MIN_ANNOUNCE_INTERVAL_MILLIS = 10;
 
@@ -40,6 +41,10 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private final SliceReplicator sliceReplicator;
   private final SliceSet slices;
   private final BitSet repairShardIds = new BitSet();
+
+  /** Served shards that still read tables in place which would fit the heap. */
+  private final BitSet uncopiedShardIds = new BitSet();
+
   private volatile @Nullable ShardReplay replay;
   private volatile ServedShards served = ServedShards.NONE;
   private boolean replayPublished;
@@ -164,13 +169,31 @@ public final class ShardReplicator implements ShardReplay.Listener {
       restoring = true;
       repairShardIds.clear();
       ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
-      restorer.restore(missingIds, restored -> executor.execute(() -> adopt(restored)));
+      var mode = shards.isEmpty() ? ShardRestorer.Mode.DEFER_COPY : ShardRestorer.Mode.COPY;
+      restorer.restore(missingIds, mode, restored -> executor.execute(() -> adopt(restored)));
+    } else if (!restoring) {
+      copyNextShards(assignedIds);
     }
     sliceReplicator.reconcile(served.shardIds());
     served = served.withSlices(slices.getIndex());
     reportProgress();
     waiters.expire(cluster.environment().monotonicMillis());
     wake();
+  }
+
+  private void copyNextShards(BitSet assignedIds) {
+    BitSet shardIds = new BitSet();
+    uncopiedShardIds.stream()
+        .filter(assignedIds::get)
+        .limit(SHARDS_PER_COPY)
+        .forEach(shardIds::set);
+    if (!shardIds.isEmpty()) {
+      restoring = true;
+      backgroundRestorer.restore(
+          shardIds,
+          ShardRestorer.Mode.FINISH_COPY,
+          restored -> executor.execute(() -> adopt(restored)));
+    }
   }
 
   private boolean isHandedOver(int shardId, Membership membership) {
@@ -182,6 +205,8 @@ public final class ShardReplicator implements ShardReplay.Listener {
 
   private void adopt(List<Shard> restored) {
     restoring = false;
+    restored.forEach(shard -> uncopiedShardIds.clear(shard.shardId()));
+    uncopiedShardIds.or(foregroundRestorer.takeDeferredIds());
     if (!restored.isEmpty()) {
       Map<Integer, Shard> shards = getShardsById();
       restored.forEach(shard -> shards.put(shard.shardId(), shard));

@@ -2,6 +2,9 @@ package io.snaproll.rollup.replica;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardLoader;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -20,11 +23,23 @@ import org.slf4j.LoggerFactory;
 final class ShardRestorer {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRestorer.class);
 
+  private static final int EAGER_COPY_DIVISOR = 16;
+
+  /** Copying tables to the heap, where they are read fastest, is most of a restore's work. */
+  enum Mode {
+    COPY,
+    /** Reads large tables in place, and leaves their shards to {@link #takeDeferredIds}. */
+    DEFER_COPY,
+    /** Copies on one thread, for shards that are in service meanwhile. */
+    FINISH_COPY
+  }
+
   private final ShardReplay.Context context;
   private final Cluster cluster;
   private final LongPredicate isCaughtUp;
   private final Executor executor;
   private final ParallelApplier parallelApplier;
+  private final BitSet deferredIds = new BitSet();
   private volatile @Nullable ShardReplay replay;
 
   ShardRestorer(
@@ -41,7 +56,11 @@ final class ShardRestorer {
   }
 
   /** Hands over the caught-up shards, or none if the restore failed and should be repeated. */
-  void restore(BitSet shardIds, Consumer<List<Shard>> callback) {
+  void restore(BitSet shardIds, Mode mode, Consumer<List<Shard>> callback) {
+    long shareBytes =
+        context
+            .memory()
+            .computeShardShareBytes(mode == Mode.FINISH_COPY ? 0 : shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
     catalog.executeIo(
         () -> {
@@ -49,13 +68,35 @@ final class ShardRestorer {
             catalog.getCheckpoints().listAllShards();
             catalog.loadAll(
                 shardIds,
-                context.memory().computeShardShareBytes(shardIds.cardinality()),
-                shards -> executor.execute(() -> replay(shards, callback)));
+                mode == Mode.FINISH_COPY ? executor : catalog::executeIo,
+                (checkpoint, segments) -> loadShard(checkpoint, segments, mode, shareBytes),
+                shards -> executor.execute(() -> replay(shards, mode, callback)));
           } catch (IOException e) {
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
             callback.accept(List.of());
           }
         });
+  }
+
+  synchronized BitSet takeDeferredIds() {
+    BitSet shardIds = (BitSet) deferredIds.clone();
+    deferredIds.clear();
+    return shardIds;
+  }
+
+  private Shard loadShard(Checkpoint checkpoint, List<Segment> segments, Mode mode, long shareBytes)
+      throws IOException {
+    Schema schema = cluster.lake().schema();
+    long copiedBytes = mode == Mode.DEFER_COPY ? shareBytes / EAGER_COPY_DIVISOR : shareBytes;
+    BitSet tableIds = ShardLoader.selectCopiedTables(schema, segments, shareBytes);
+    if (!tableIds.equals(ShardLoader.selectCopiedTables(schema, segments, copiedBytes))) {
+      ShardLoader.fetchTables(segments, tableIds);
+      synchronized (this) {
+        deferredIds.set(checkpoint.shardId());
+      }
+    }
+    return ShardLoader.loadShard(
+        schema, checkpoint.shardId(), checkpoint.snapshotId(), segments, copiedBytes);
   }
 
   void wake() {
@@ -65,7 +106,7 @@ final class ShardRestorer {
     }
   }
 
-  private void replay(List<Shard> shards, Consumer<List<Shard>> callback) {
+  private void replay(List<Shard> shards, Mode mode, Consumer<List<Shard>> callback) {
     if (shards.isEmpty()) {
       callback.accept(shards);
       return;
@@ -78,6 +119,7 @@ final class ShardRestorer {
               LOG.atInfo()
                   .addKeyValue("shard_count", shards.size())
                   .addKeyValue("snapshot_id", current.getSnapshotId())
+                  .addKeyValue("mode", mode)
                   .log("Restored shards");
               finish(current, shards);
             }
@@ -91,7 +133,7 @@ final class ShardRestorer {
           @Override
           public void onReplaced(ShardReplay current, List<Shard> replacements) {
             current.close();
-            replay(replacements, callback);
+            replay(replacements, mode, callback);
           }
 
           private void finish(ShardReplay current, List<Shard> restored) {

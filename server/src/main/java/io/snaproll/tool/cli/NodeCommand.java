@@ -74,6 +74,7 @@ final class NodeCommand extends BaseCommand {
       throw new IllegalArgumentException("--kafka-config needs the ingest role in --roles");
     }
 
+    var lake = NodeProcess.openLake(nodeId, lakeOption.getUri());
     NodeProcess.run(
         new NodeOptions(
             lakeOption.getUri(),
@@ -83,7 +84,8 @@ final class NodeCommand extends BaseCommand {
             checkRange("--port", port, 1, LocalCluster.computeMaxFirstPort(1)),
             roles.stream().distinct().sorted().toList(),
             region,
-            kafka));
+            kafka),
+        lake);
     return 0;
   }
 

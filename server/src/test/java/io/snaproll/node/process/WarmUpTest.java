@@ -6,37 +6,64 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
-import io.snaproll.access.Caller;
 import io.snaproll.access.Secrets;
+import io.snaproll.access.ServerCertificate;
+import io.snaproll.access.TestCredentials;
 import io.snaproll.access.TokenAuthenticator;
+import io.snaproll.access.Tokens;
 import io.snaproll.api.http.ApiRouter;
 import io.snaproll.api.http.HttpAuthenticator;
 import io.snaproll.api.http.NodeMetrics;
 import io.snaproll.node.Node;
 import io.snaproll.node.TestNode;
-import io.snaproll.query.plan.Query;
-import java.nio.file.Files;
+import io.snaproll.schema.SchemaDefinition;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
-  private static final int BUSY_QUERY_COUNT = 300_000;
+  private static final SchemaDefinition SCHEMA =
+      SchemaDefinition.capture(
+          """
+          CREATE TABLE sales (
+            id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL, shop VARCHAR, day DATE
+          ) WITH (version_column = 'version');
+          CREATE MATERIALIZED VIEW totals WITH (shard_column = 'shop') AS
+          SELECT shop, day, COUNT(*) AS row_count FROM sales GROUP BY 1, 2;
+          GRANT SELECT ON totals TO seller;
+          """);
+  private static final String ROWS =
+      """
+      {"id":1,"version":1,"shop":"Caf\\u00e9 \\"A&B\\"","day":"2027-01-05"}
+      {"id":2,"version":1,"shop":null,"day":"2027-01-05"}
+      {"id":3,"version":1,"shop":"","day":"2027-01-05"}
+      {"id":4,"version":1,"shop":"c","day":null}
+      """;
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private TestNode testNode;
   private Node node;
-  private Secrets secrets;
+  private WarmUp.Listener listener;
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
-    testNode = new TestNode(directory.resolve("lake"), 60_000);
-    testNode.waitUntilVisible(testNode.commitRows(10, 1));
+    testNode = new TestNode(directory.resolve("lake"), SCHEMA, 60_000, (_, _) -> {});
     node = testNode.getNode();
-    secrets =
-        Secrets.read(Files.writeString(directory.resolve("secret"), "0123456789abcdef".repeat(4)));
+    waitUntil(node::isReady, TIMEOUT);
+    Secrets secrets = TestCredentials.createSecrets(directory, "secret");
+    ApiRouter router =
+        new ApiRouter(
+            node,
+            new NodeMetrics(node, Path.of(""), registry),
+            HttpAuthenticator.ofBearerTokens(
+                new TokenAuthenticator(secrets, "lake", System::currentTimeMillis)));
+    var keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    var certificate =
+        new ServerCertificate(TestCredentials.writeCertificate(directory, "node", keys));
+    listener = new WarmUp.Listener(() -> router, new Tokens(secrets), certificate.getContext());
   }
 
   @AfterEach
@@ -45,41 +72,25 @@ class WarmUpTest {
   }
 
   @Test
-  void replaysTheQueriesOfABusyNodeBeforeItIsReady() throws Exception {
-    offerQueries("totals?id=1", BUSY_QUERY_COUNT);
-    startWarmUp();
+  void nodeThatStartsOnALargeLakeIsReadyOnlyAfterItsWarmUp() throws Exception {
+    testNode.waitUntilVisible(testNode.commitLines(ROWS));
+    WarmUp.start(node, listener, 4);
 
     assertThat(node.isReady()).isFalse();
     waitUntil(node::isReady, TIMEOUT);
-    assertThat(countAnsweredQueries()).isGreaterThan(10);
+    assertThat(countAnsweredQueries()).isPositive();
   }
 
   @Test
-  void skipsTheReplayAfterFewQueriesOrOnlyExportsAndPinnedReads() throws Exception {
-    offerQueries("totals?id=1", 1_000);
-    offerQueries("totals?format=csv", BUSY_QUERY_COUNT);
-    offerQueries("totals?snapshot=1", BUSY_QUERY_COUNT);
-    startWarmUp();
-
-    waitUntil(node::isReady, TIMEOUT);
+  void nodeOnASmallLakeIsReadyAtOnceAndWarmsUpWhenTheLakeHasGrown() throws Exception {
+    WarmUp.start(node, listener, 5);
+    testNode.waitUntilVisible(testNode.commitLines(ROWS));
+    assertThat(node.isReady()).isTrue();
     assertThat(countAnsweredQueries()).isZero();
-  }
 
-  private void offerQueries(String queryText, int count) {
-    Query query = node.getServe().parse(Caller.LOCAL, queryText);
-    for (int i = 0; i < count; i++) {
-      node.getQuerySample().offer(query);
-    }
-  }
-
-  private void startWarmUp() {
-    ApiRouter router =
-        new ApiRouter(
-            node,
-            new NodeMetrics(node, Path.of(""), registry),
-            HttpAuthenticator.ofBearerTokens(
-                new TokenAuthenticator(secrets, "lake", System::currentTimeMillis)));
-    WarmUp.start(node, () -> router, secrets);
+    testNode.commitLines(ROWS);
+    waitUntil(() -> countAnsweredQueries() > 500, TIMEOUT);
+    assertThat(node.isReady()).isTrue();
   }
 
   private long countAnsweredQueries() {
