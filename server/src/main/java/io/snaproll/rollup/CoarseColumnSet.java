@@ -60,7 +60,9 @@ final class CoarseColumnSet {
   /** Stores a new cell in the columns of its page. */
   static void setCell(Table table, Page page, int seriesIndex, int slot, long[] cell) {
     for (CoarseColumns columns : page.listColumns()) {
-      if (!columns.trySetCell(seriesIndex, slot, cell[columns.accumulatorIndex()])) {
+      long location = page.findLocation(seriesIndex);
+long total = Blocks.sumAccumulator(page.slab(), location, cell.length, 0, Blocks.countRows(location), columns.accumulatorIndex());
+if (!columns.trySetCell(seriesIndex, slot, cell[columns.accumulatorIndex()], total)) {
         buildColumns(table, page, columns.accumulatorIndex());
       }
     }

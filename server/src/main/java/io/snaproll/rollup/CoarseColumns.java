@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 /**
  * One accumulator of a {@link Page} in the other layout: for each slot, a column over the series
  * with the 16 leading bits of the cells. A ranking of similar series, which {@link SeriesBounds}
- * cannot tell apart, streams 2 bytes for each cell and then reads only a few blocks.
+ * cannot tell apart, streams 2 bytes for each cell and then reads only a few blocks. One more column has the blocks' totals, for the pages that a long range covers entirely.
  *
  * <p>The writer changes an element after it has published the cell's undo record, and replaces the
  * columns when a cell does not fit. They are therefore valid for each series that has no undo
@@ -19,7 +19,9 @@ final class CoarseColumns {
   /** The largest cell of a new column has this many bits, which leaves it room to grow fourfold. */
   private static final int INITIAL_BITS = Short.SIZE - 3;
 
-  private static final int LANE_COUNT = Long.SIZE / Short.SIZE;
+  private static final int TOTAL_COLUMN = SLOT_COUNT;
+private static final int COLUMN_COUNT = SLOT_COUNT + 1;
+private static final int LANE_COUNT = Long.SIZE / Short.SIZE;
   private static final long LANE_MASK = 0xFFFF;
   private static final long SIGN_BITS = 0x8000_8000_8000_8000L;
   private static final long EVEN_LANE_ONES = 0x0000_0001_0000_0001L;
@@ -27,8 +29,8 @@ final class CoarseColumns {
   private final int accumulatorIndex;
   private final int columnLength;
 
-  /** By slot, the number of low bits that its elements omit; they are rounded down. */
-  private final byte[] shifts = new byte[SLOT_COUNT];
+  /** By column, the number of low bits that its elements omit; they are rounded down. */
+  private final byte[] shifts = new byte[COLUMN_COUNT];
 
   /** Each word has the elements of four series, so that one addition serves several. */
   private final long[] words;
@@ -48,18 +50,18 @@ final class CoarseColumns {
   CoarseColumns(Consumer<CellVisitor> cells, int accumulatorIndex, int seriesCount) {
     this.accumulatorIndex = accumulatorIndex;
     columnLength = computeColumnLength(seriesCount);
-    words = new long[Math.multiplyExact(columnLength, SLOT_COUNT)];
-    long[] magnitudes = new long[SLOT_COUNT];
-    cells.accept((_, slot, cell) -> magnitudes[slot] |= Math.abs(cell));
-    for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      int bitCount = Long.SIZE - Long.numberOfLeadingZeros(magnitudes[slot]);
-      shifts[slot] = (byte) Math.max(0, bitCount - INITIAL_BITS);
-    }
-    cells.accept(this::trySetCell);
-  }
+    words = new long[Math.multiplyExact(columnLength, COLUMN_COUNT)];
+    long[] magnitudes = new long[COLUMN_COUNT];
+long[] totals = new long[seriesCount];
+cells.accept((seriesIndex, slot, cell) -> { magnitudes[slot] |= Math.abs(cell); totals[seriesIndex] += cell; });
+for (long total : totals) { magnitudes[TOTAL_COLUMN] |= Math.abs(total); }
+for (int column = 0; column < COLUMN_COUNT; column++) { int bitCount = Long.SIZE - Long.numberOfLeadingZeros(magnitudes[column]); shifts[column] = (byte) Math.max(0, bitCount - INITIAL_BITS); }
+cells.accept(this::trySetElement);
+for (int seriesIndex = 0; seriesIndex < seriesCount; seriesIndex++) { trySetElement(seriesIndex, TOTAL_COLUMN, totals[seriesIndex]); }
+}
 
-  static long estimateSizeBytes(int seriesCount) {
-    return (long) computeColumnLength(seriesCount) * SLOT_COUNT * Long.BYTES;
+static long estimateSizeBytes(int seriesCount) {
+    return (long) computeColumnLength(seriesCount) * COLUMN_COUNT * Long.BYTES;
   }
 
   int accumulatorIndex() {
@@ -70,13 +72,17 @@ final class CoarseColumns {
     return (long) words.length * Long.BYTES;
   }
 
-  /** Returns false if the series or the cell does not fit. Writer only. */
-  boolean trySetCell(int seriesIndex, int slot, long cell) {
-    long element = cell >> shifts[slot];
+  /** Returns the mask of the columns that add up to some slots. */
+static long selectColumns(int slotMask) { return slotMask == -1 ? 1L << TOTAL_COLUMN : Integer.toUnsignedLong(slotMask); }
+
+/** Returns false if the series, the cell or the total does not fit. Writer only. */
+boolean trySetCell(int seriesIndex, int slot, long cell, long blockTotal) { return trySetElement(seriesIndex, slot, cell) && trySetElement(seriesIndex, TOTAL_COLUMN, blockTotal); }
+
+private boolean trySetElement(int seriesIndex, int column, long value) { long element = value >> shifts[column];
     if (seriesIndex / LANE_COUNT >= columnLength || element != (short) element) {
       return false;
     }
-    int index = slot * columnLength + seriesIndex / LANE_COUNT;
+    int index = column * columnLength + seriesIndex / LANE_COUNT;
     int laneShift = seriesIndex % LANE_COUNT * Short.SIZE;
     words[index] =
         (words[index] & ~(LANE_MASK << laneShift)) | ((element & LANE_MASK) << laneShift);
@@ -97,9 +103,7 @@ final class CoarseColumns {
 
   int findMaxShift(int slotMask) {
     int maxShift = 0;
-    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
-      int slot = Integer.numberOfTrailingZeros(slots);
-      maxShift = Math.max(maxShift, shifts[slot]);
+    for (long columns = selectColumns(slotMask); columns != 0; columns &= columns - 1) { maxShift = Math.max(maxShift, shifts[Long.numberOfTrailingZeros(columns)]);
     }
     return maxShift;
   }
@@ -118,12 +122,11 @@ final class CoarseColumns {
       recentlyRead = true;
     }
     int wordCount = Math.min(totalsLength / 2, columnLength);
-    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
-      int slot = Integer.numberOfTrailingZeros(slots);
-      int extraShift = Math.min(Short.SIZE - 1, shift - shifts[slot]);
+    for (long columns = selectColumns(slotMask); columns != 0; columns &= columns - 1) { int column = Long.numberOfTrailingZeros(columns);
+      int extraShift = Math.min(Short.SIZE - 1, shift - shifts[column]);
       long mask = (LANE_MASK >>> extraShift) * EVEN_LANE_ONES;
       long bias = (1L << (Short.SIZE - 1 - extraShift)) * EVEN_LANE_ONES;
-      int offset = slot * columnLength;
+      int offset = column * columnLength;
       for (int i = 0; i < wordCount; i++) {
         long biased = (words[offset + i] ^ SIGN_BITS) >>> extraShift;
         totals[2 * i] += (biased & mask) - bias;

@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sum of slices of {@link CoarseColumns}, for each series. Each cell has lost less than one
- * unit, so a total is below its coarse total plus the number of slots. One thread owns it.
+ * The sum of slices of {@link CoarseColumns}, for each series. Each element has lost less than one
+ * unit, so a total is below its coarse total plus the number of columns. One thread owns it.
  */
 final class CoarseTotals {
   /** The coarse totals of this many slices fit an int. */
@@ -22,13 +22,13 @@ final class CoarseTotals {
   private long[] words = LongArrays.EMPTY_ARRAY;
   private int wordCount;
   private int shift;
-  private int slotCount;
+  private int columnCount;
 
   void clear() {
     columns.clear();
     slotMasks.clear();
     shift = 0;
-    slotCount = 0;
+    columnCount = 0;
   }
 
   /** {@code sliceColumns} is null for a page that has none. */
@@ -37,7 +37,7 @@ final class CoarseTotals {
     if (sliceColumns != null) {
       columns.add(sliceColumns);
       shift = Math.max(shift, sliceColumns.findMaxShift(slotMask));
-      slotCount += Integer.bitCount(slotMask);
+      columnCount += Long.bitCount(CoarseColumns.selectColumns(slotMask));
     }
   }
 
@@ -60,7 +60,7 @@ final class CoarseTotals {
     CoarseColumns.selectSeries(
         words,
         wordCount,
-        min == Long.MIN_VALUE ? min : LongMath.saturatedSubtract(min >> shift, slotCount),
+        min == Long.MIN_VALUE ? min : LongMath.saturatedSubtract(min >> shift, columnCount),
         max == Long.MAX_VALUE ? max : max >> shift,
         series);
   }
@@ -76,6 +76,6 @@ final class CoarseTotals {
 
   /** Returns the most by which a total exceeds its lower bound. */
   long getMaxError() {
-    return slotCount * ((1L << shift) - 1);
+    return columnCount * ((1L << shift) - 1);
   }
 }
