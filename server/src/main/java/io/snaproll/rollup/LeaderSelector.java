@@ -102,8 +102,8 @@ public final class LeaderSelector {
       otherBound = Math.max(otherBound, selectLeaders(reader.slices(), partition, threshold));
     }
     // So many leaders cost nearly as much as all series, which will probably be read anyway.
-    if (otherBound >= threshold
-        && selected.size()
+    // Without a threshold they are the cheaper way to one.
+if (threshold > Long.MIN_VALUE && otherBound >= threshold && selected.size()
             > reader.catalog().seriesCount() / MAX_USEFUL_SHARE_DIVISOR + MAX_LEADER_COUNT) {
       return UNBOUNDED;
     }

@@ -17,6 +17,7 @@ import java.util.List;
  */
 final class SeriesTotals {
   private static final int BATCH_SIZE = 128;
+private static final int MAX_REREAD_BLOCK_COUNT = 4;
 
   /** A probe costs as much as passing this many entries of a directory. */
   private static final int PROBE_COST = 4;
@@ -153,7 +154,7 @@ final class SeriesTotals {
     List<Slice> slices = reader.slices();
     TableLayout layout = reader.table().layout();
     // A few series are read exactly for less than a second pass over the log would cost.
-    boolean undoes = modifiedBlockCount > BATCH_SIZE && slices.size() <= BATCH_SIZE;
+    boolean undoes = modifiedBlockCount > MAX_REREAD_BLOCK_COUNT && slices.size() <= BATCH_SIZE;
     BitSet modifiedSeries = new BitSet();
     for (int position = 0; position < series.length; position++) {
       if ((flags[position] & (NEEDS_UNDO | UNKNOWN)) == NEEDS_UNDO) {
