@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CellScanner {
   private static final int MAX_BATCH_SIZE = 128;
+private static final int SPAN_LENGTH = 3;
+private static final int CACHE_LINE_LENGTH = 16;
 
   /** A directory that has fewer entries than 1/4 of a scan's series is traversed, not probed. */
   private static final int TRAVERSAL_RATIO = 4;
@@ -36,6 +38,10 @@ public final class CellScanner {
   private final int[] entries;
 
   private final long[] locations;
+
+/** For each block that has rows to read: its index in the batch, and its first and last slab index. */
+private final int[] spans;
+
   private int batchSize;
   private boolean stampsAreAmbiguous;
 
@@ -62,7 +68,7 @@ public final class CellScanner {
     slices = new Slice[capacity];
     positions = new int[capacity];
     entries = new int[capacity];
-    locations = new long[capacity];
+    locations = new long[capacity]; spans = new int[SPAN_LENGTH * capacity];
   }
 
   /** Returns the length of the buffer that {@link #scan} needs. */
@@ -175,17 +181,11 @@ public final class CellScanner {
     for (int i = 0; i < count; i++) {
       bits |= slices[i].page().prefetchEntry(entries[i]);
     }
-    for (int i = 0; i < count; i++) {
-      Page page = slices[i].page();
-      int entry = page.findEntry(entries[i]);
-      entries[i] = entry;
-      locations[i] = entry == Page.ABSENT ? 0 : page.getLocation(entry);
-    }
-    for (int i = 0; i < count; i++) {
-      Slice slice = slices[i];
-      bits |= slice.page().prefetchRows(locations[i], slice.fromSlot(), slice.toSlot(), byTime);
-    }
-    prefetchedBits = bits;
+    int end = findBlocks(count);
+for (int i = 0; i < end; i += SPAN_LENGTH) { int[] slab = slices[spans[i]].page().slab(); bits |= slab[spans[i + 1]] | slab[spans[i + 2]]; }
+for (int i = 0; byTime && i < end; i += SPAN_LENGTH) { int[] slab = slices[spans[i]].page().slab();
+ for (int index = spans[i + 1] + CACHE_LINE_LENGTH; index < spans[i + 2]; index += CACHE_LINE_LENGTH) { bits |= slab[index]; } }
+prefetchedBits = bits;
     for (int i = 0; i < count; i++) {
       if (entries[i] != Page.ABSENT) {
         readBlock(slices[i], entries[i], locations[i], positions[i]);
@@ -193,7 +193,28 @@ public final class CellScanner {
     }
   }
 
-  private void readBlock(Slice slice, int entry, long location, int position) {
+  /** Looks up the blocks of the batch, and returns the used length of {@code spans}. */
+private int findBlocks(int count) {
+ int end = 0;
+ for (int i = 0; i < count; i++) {
+  Slice slice = slices[i];
+  entries[i] = slice.page().findEntry(entries[i]);
+  if (entries[i] != Page.ABSENT) {
+   long location = slice.page().getLocation(entries[i]);
+   locations[i] = location;
+   int fromRow = countRowsBefore(Blocks.getSlotMask(location), slice.fromSlot());
+   int toRow = countRowsBefore(Blocks.getSlotMask(location), slice.toSlot());
+   int firstRow = fromRow > 0 || byTime ? Math.max(0, fromRow - 1) : toRow - 1;
+   spans[end] = i;
+   spans[end + 1] = Blocks.getSlabIndex(location, firstRow * width);
+   spans[end + 2] = Blocks.getSlabIndex(location, toRow * width) - 1;
+   end += toRow > 0 ? SPAN_LENGTH : 0;
+  }
+ }
+ return end;
+}
+
+private void readBlock(Slice slice, int entry, long location, int position) {
     Page page = slice.page();
     int slotMask = Blocks.getSlotMask(location);
     int fromRow = countRowsBefore(slotMask, slice.fromSlot());

@@ -60,8 +60,8 @@ final class Cells {
       if (page != null) {
         int slot = layout.computeSlot(deltas.getTime(number));
         bits |=
-            page.prefetchRows(
-                page.findLocation(deltas.getSeriesIndex(number)), slot, slot + 1, false);
+            page.prefetchCell(
+                page.findLocation(deltas.getSeriesIndex(number)), slot);
         for (CoarseColumns columns : page.listColumns()) {
           bits |= columns.prefetchCell(deltas.getSeriesIndex(number), slot);
         }
