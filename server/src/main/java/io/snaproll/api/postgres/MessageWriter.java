@@ -1,11 +1,11 @@
 package io.snaproll.api.postgres;
 
+import tools.jackson.core.io.NumberOutput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
-import io.snaproll.query.format.IntegerText;
 import io.snaproll.query.format.TextCache;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
@@ -122,7 +122,7 @@ final class MessageWriter {
   /** Writes a length and then the text of {@code value}. */
   void writeIntegerField(long value) {
     reserve(MAX_NUMBER_FIELD_BYTES);
-    endField(IntegerText.format(value, buffer, length + Integer.BYTES));
+    endField(NumberOutput.outputLong(value, buffer, length + Integer.BYTES));
   }
 
   /** Writes a length and then the text of a date. */

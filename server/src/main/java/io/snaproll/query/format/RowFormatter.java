@@ -1,5 +1,6 @@
 package io.snaproll.query.format;
 
+import tools.jackson.core.io.NumberOutput;
 import static io.snaproll.change.Changes.NULL_TIME;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -134,7 +135,7 @@ abstract sealed class RowFormatter permits JsonWriter, CsvWriter {
       Sums sums, int sumIndex, int[] indexes, byte[] target, int start) {
     int end = start;
     for (int index : indexes) {
-      end = IntegerText.format(sums.getValue(sumIndex + index), target, end);
+      end = NumberOutput.outputLong(sums.getValue(sumIndex + index), target, end);
       target[end++] = ',';
     }
     return end;
