@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CellScanner {
   private static final int MAX_BATCH_SIZE = 128;
-private static final int SPAN_LENGTH = 3;
-private static final int CACHE_LINE_LENGTH = 16;
+  private static final int SPAN_LENGTH = 3;
+  private static final int CACHE_LINE_LENGTH = 16;
 
   /** A directory that has fewer entries than 1/4 of a scan's series is traversed, not probed. */
   private static final int TRAVERSAL_RATIO = 4;
@@ -39,8 +39,11 @@ private static final int CACHE_LINE_LENGTH = 16;
 
   private final long[] locations;
 
-/** For each block that has rows to read: its index in the batch, and its first and last slab index. */
-private final int[] spans;
+  /**
+   * For each block that has rows to read: its index in the batch, and its first and last slab
+   * index.
+   */
+  private final int[] spans;
 
   private int batchSize;
   private boolean stampsAreAmbiguous;
@@ -68,7 +71,8 @@ private final int[] spans;
     slices = new Slice[capacity];
     positions = new int[capacity];
     entries = new int[capacity];
-    locations = new long[capacity]; spans = new int[SPAN_LENGTH * capacity];
+    locations = new long[capacity];
+    spans = new int[SPAN_LENGTH * capacity];
   }
 
   /** Returns the length of the buffer that {@link #scan} needs. */
@@ -182,10 +186,19 @@ private final int[] spans;
       bits |= slices[i].page().prefetchEntry(entries[i]);
     }
     int end = findBlocks(count);
-for (int i = 0; i < end; i += SPAN_LENGTH) { int[] slab = slices[spans[i]].page().slab(); bits |= slab[spans[i + 1]] | slab[spans[i + 2]]; }
-for (int i = 0; byTime && i < end; i += SPAN_LENGTH) { int[] slab = slices[spans[i]].page().slab();
- for (int index = spans[i + 1] + CACHE_LINE_LENGTH; index < spans[i + 2]; index += CACHE_LINE_LENGTH) { bits |= slab[index]; } }
-prefetchedBits = bits;
+    for (int i = 0; i < end; i += SPAN_LENGTH) {
+      int[] slab = slices[spans[i]].page().slab();
+      bits |= slab[spans[i + 1]] | slab[spans[i + 2]];
+    }
+    for (int i = 0; byTime && i < end; i += SPAN_LENGTH) {
+      int[] slab = slices[spans[i]].page().slab();
+      for (int index = spans[i + 1] + CACHE_LINE_LENGTH;
+          index < spans[i + 2];
+          index += CACHE_LINE_LENGTH) {
+        bits |= slab[index];
+      }
+    }
+    prefetchedBits = bits;
     for (int i = 0; i < count; i++) {
       if (entries[i] != Page.ABSENT) {
         readBlock(slices[i], entries[i], locations[i], positions[i]);
@@ -194,27 +207,27 @@ prefetchedBits = bits;
   }
 
   /** Looks up the blocks of the batch, and returns the used length of {@code spans}. */
-private int findBlocks(int count) {
- int end = 0;
- for (int i = 0; i < count; i++) {
-  Slice slice = slices[i];
-  entries[i] = slice.page().findEntry(entries[i]);
-  if (entries[i] != Page.ABSENT) {
-   long location = slice.page().getLocation(entries[i]);
-   locations[i] = location;
-   int fromRow = countRowsBefore(Blocks.getSlotMask(location), slice.fromSlot());
-   int toRow = countRowsBefore(Blocks.getSlotMask(location), slice.toSlot());
-   int firstRow = fromRow > 0 || byTime ? Math.max(0, fromRow - 1) : toRow - 1;
-   spans[end] = i;
-   spans[end + 1] = Blocks.getSlabIndex(location, firstRow * width);
-   spans[end + 2] = Blocks.getSlabIndex(location, toRow * width) - 1;
-   end += toRow > 0 ? SPAN_LENGTH : 0;
+  private int findBlocks(int count) {
+    int end = 0;
+    for (int i = 0; i < count; i++) {
+      Slice slice = slices[i];
+      entries[i] = slice.page().findEntry(entries[i]);
+      if (entries[i] != Page.ABSENT) {
+        long location = slice.page().getLocation(entries[i]);
+        locations[i] = location;
+        int fromRow = countRowsBefore(Blocks.getSlotMask(location), slice.fromSlot());
+        int toRow = countRowsBefore(Blocks.getSlotMask(location), slice.toSlot());
+        int firstRow = fromRow > 0 || byTime ? Math.max(0, fromRow - 1) : toRow - 1;
+        spans[end] = i;
+        spans[end + 1] = Blocks.getSlabIndex(location, firstRow * width);
+        spans[end + 2] = Blocks.getSlabIndex(location, toRow * width) - 1;
+        end += toRow > 0 ? SPAN_LENGTH : 0;
+      }
+    }
+    return end;
   }
- }
- return end;
-}
 
-private void readBlock(Slice slice, int entry, long location, int position) {
+  private void readBlock(Slice slice, int entry, long location, int position) {
     Page page = slice.page();
     int slotMask = Blocks.getSlotMask(location);
     int fromRow = countRowsBefore(slotMask, slice.fromSlot());

@@ -59,9 +59,7 @@ final class Cells {
       Page page = deltaPages[number];
       if (page != null) {
         int slot = layout.computeSlot(deltas.getTime(number));
-        bits |=
-            page.prefetchCell(
-                page.findLocation(deltas.getSeriesIndex(number)), slot);
+        bits |= page.prefetchCell(page.findLocation(deltas.getSeriesIndex(number)), slot);
         for (CoarseColumns columns : page.listColumns()) {
           bits |= columns.prefetchCell(deltas.getSeriesIndex(number), slot);
         }

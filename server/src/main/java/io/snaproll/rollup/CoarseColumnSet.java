@@ -61,8 +61,15 @@ final class CoarseColumnSet {
   static void setCell(Table table, Page page, int seriesIndex, int slot, long[] cell) {
     for (CoarseColumns columns : page.listColumns()) {
       long location = page.findLocation(seriesIndex);
-long total = Blocks.sumAccumulator(page.slab(), location, cell.length, 0, Blocks.countRows(location), columns.accumulatorIndex());
-if (!columns.trySetCell(seriesIndex, slot, cell[columns.accumulatorIndex()], total)) {
+      long total =
+          Blocks.sumAccumulator(
+              page.slab(),
+              location,
+              cell.length,
+              0,
+              Blocks.countRows(location),
+              columns.accumulatorIndex());
+      if (!columns.trySetCell(seriesIndex, slot, cell[columns.accumulatorIndex()], total)) {
         buildColumns(table, page, columns.accumulatorIndex());
       }
     }

@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 /**
  * One accumulator of a {@link Page} in the other layout: for each slot, a column over the series
  * with the 16 leading bits of the cells. A ranking of similar series, which {@link SeriesBounds}
- * cannot tell apart, streams 2 bytes for each cell and then reads only a few blocks. One more column has the blocks' totals, for the pages that a long range covers entirely.
+ * cannot tell apart, streams 2 bytes for each cell and then reads only a few blocks. One more
+ * column has the blocks' totals, for the pages that a long range covers entirely.
  *
  * <p>The writer changes an element after it has published the cell's undo record, and replaces the
  * columns when a cell does not fit. They are therefore valid for each series that has no undo
@@ -20,8 +21,8 @@ final class CoarseColumns {
   private static final int INITIAL_BITS = Short.SIZE - 3;
 
   private static final int TOTAL_COLUMN = SLOT_COUNT;
-private static final int COLUMN_COUNT = SLOT_COUNT + 1;
-private static final int LANE_COUNT = Long.SIZE / Short.SIZE;
+  private static final int COLUMN_COUNT = SLOT_COUNT + 1;
+  private static final int LANE_COUNT = Long.SIZE / Short.SIZE;
   private static final long LANE_MASK = 0xFFFF;
   private static final long SIGN_BITS = 0x8000_8000_8000_8000L;
   private static final long EVEN_LANE_ONES = 0x0000_0001_0000_0001L;
@@ -52,15 +53,26 @@ private static final int LANE_COUNT = Long.SIZE / Short.SIZE;
     columnLength = computeColumnLength(seriesCount);
     words = new long[Math.multiplyExact(columnLength, COLUMN_COUNT)];
     long[] magnitudes = new long[COLUMN_COUNT];
-long[] totals = new long[seriesCount];
-cells.accept((seriesIndex, slot, cell) -> { magnitudes[slot] |= Math.abs(cell); totals[seriesIndex] += cell; });
-for (long total : totals) { magnitudes[TOTAL_COLUMN] |= Math.abs(total); }
-for (int column = 0; column < COLUMN_COUNT; column++) { int bitCount = Long.SIZE - Long.numberOfLeadingZeros(magnitudes[column]); shifts[column] = (byte) Math.max(0, bitCount - INITIAL_BITS); }
-cells.accept(this::trySetElement);
-for (int seriesIndex = 0; seriesIndex < seriesCount; seriesIndex++) { trySetElement(seriesIndex, TOTAL_COLUMN, totals[seriesIndex]); }
-}
+    long[] totals = new long[seriesCount];
+    cells.accept(
+        (seriesIndex, slot, cell) -> {
+          magnitudes[slot] |= Math.abs(cell);
+          totals[seriesIndex] += cell;
+        });
+    for (long total : totals) {
+      magnitudes[TOTAL_COLUMN] |= Math.abs(total);
+    }
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      int bitCount = Long.SIZE - Long.numberOfLeadingZeros(magnitudes[column]);
+      shifts[column] = (byte) Math.max(0, bitCount - INITIAL_BITS);
+    }
+    cells.accept(this::trySetElement);
+    for (int seriesIndex = 0; seriesIndex < seriesCount; seriesIndex++) {
+      trySetElement(seriesIndex, TOTAL_COLUMN, totals[seriesIndex]);
+    }
+  }
 
-static long estimateSizeBytes(int seriesCount) {
+  static long estimateSizeBytes(int seriesCount) {
     return (long) computeColumnLength(seriesCount) * COLUMN_COUNT * Long.BYTES;
   }
 
@@ -73,12 +85,18 @@ static long estimateSizeBytes(int seriesCount) {
   }
 
   /** Returns the mask of the columns that add up to some slots. */
-static long selectColumns(int slotMask) { return slotMask == -1 ? 1L << TOTAL_COLUMN : Integer.toUnsignedLong(slotMask); }
+  static long selectColumns(int slotMask) {
+    return slotMask == -1 ? 1L << TOTAL_COLUMN : Integer.toUnsignedLong(slotMask);
+  }
 
-/** Returns false if the series, the cell or the total does not fit. Writer only. */
-boolean trySetCell(int seriesIndex, int slot, long cell, long blockTotal) { return trySetElement(seriesIndex, slot, cell) && trySetElement(seriesIndex, TOTAL_COLUMN, blockTotal); }
+  /** Returns false if the series, the cell or the total does not fit. Writer only. */
+  boolean trySetCell(int seriesIndex, int slot, long cell, long blockTotal) {
+    return trySetElement(seriesIndex, slot, cell)
+        && trySetElement(seriesIndex, TOTAL_COLUMN, blockTotal);
+  }
 
-private boolean trySetElement(int seriesIndex, int column, long value) { long element = value >> shifts[column];
+  private boolean trySetElement(int seriesIndex, int column, long value) {
+    long element = value >> shifts[column];
     if (seriesIndex / LANE_COUNT >= columnLength || element != (short) element) {
       return false;
     }
@@ -103,7 +121,8 @@ private boolean trySetElement(int seriesIndex, int column, long value) { long el
 
   int findMaxShift(int slotMask) {
     int maxShift = 0;
-    for (long columns = selectColumns(slotMask); columns != 0; columns &= columns - 1) { maxShift = Math.max(maxShift, shifts[Long.numberOfTrailingZeros(columns)]);
+    for (long columns = selectColumns(slotMask); columns != 0; columns &= columns - 1) {
+      maxShift = Math.max(maxShift, shifts[Long.numberOfTrailingZeros(columns)]);
     }
     return maxShift;
   }
@@ -122,7 +141,8 @@ private boolean trySetElement(int seriesIndex, int column, long value) { long el
       recentlyRead = true;
     }
     int wordCount = Math.min(totalsLength / 2, columnLength);
-    for (long columns = selectColumns(slotMask); columns != 0; columns &= columns - 1) { int column = Long.numberOfTrailingZeros(columns);
+    for (long columns = selectColumns(slotMask); columns != 0; columns &= columns - 1) {
+      int column = Long.numberOfTrailingZeros(columns);
       int extraShift = Math.min(Short.SIZE - 1, shift - shifts[column]);
       long mask = (LANE_MASK >>> extraShift) * EVEN_LANE_ONES;
       long bias = (1L << (Short.SIZE - 1 - extraShift)) * EVEN_LANE_ONES;

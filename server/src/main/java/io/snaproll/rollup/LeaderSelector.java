@@ -103,7 +103,9 @@ public final class LeaderSelector {
     }
     // So many leaders cost nearly as much as all series, which will probably be read anyway.
     // Without a threshold they are the cheaper way to one.
-if (threshold > Long.MIN_VALUE && otherBound >= threshold && selected.size()
+    if (threshold > Long.MIN_VALUE
+        && otherBound >= threshold
+        && selected.size()
             > reader.catalog().seriesCount() / MAX_USEFUL_SHARE_DIVISOR + MAX_LEADER_COUNT) {
       return UNBOUNDED;
     }

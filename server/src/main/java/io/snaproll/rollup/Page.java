@@ -31,7 +31,7 @@ final class Page {
   private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final CoarseColumns[] NO_COLUMNS = {};
   private static final int ENTRY_LENGTH = 2;
-  
+
   private static final int GOLDEN_RATIO = 0x9E3779B9;
   private static final int OBJECT_BYTES = 160;
 
@@ -136,11 +136,15 @@ final class Page {
   }
 
   /** Loads the cache lines of a block that a read of one slot needs. */
-long prefetchCell(long location, int slot) {
-int toRow = countRowsBefore(getSlotMask(location), slot + 1);
-return toRow == 0 ? 0 : slab[Blocks.getSlabIndex(location, Math.max(0, toRow - 2) * width)] | slab[Blocks.getSlabIndex(location, toRow * width) - 1]; }
+  long prefetchCell(long location, int slot) {
+    int toRow = countRowsBefore(getSlotMask(location), slot + 1);
+    return toRow == 0
+        ? 0
+        : slab[Blocks.getSlabIndex(location, Math.max(0, toRow - 2) * width)]
+            | slab[Blocks.getSlabIndex(location, toRow * width) - 1];
+  }
 
-/** Returns the location of a series' block, which is 0 if it has none. */
+  /** Returns the location of a series' block, which is 0 if it has none. */
   long findLocation(int seriesIndex) {
     int entry = findEntry(seriesIndex);
     return entry == ABSENT ? 0 : getLocation(entry);

@@ -17,7 +17,7 @@ import java.util.List;
  */
 final class SeriesTotals {
   private static final int BATCH_SIZE = 128;
-private static final int MAX_REREAD_BLOCK_COUNT = 4;
+  private static final int MAX_REREAD_BLOCK_COUNT = 4;
 
   /** A probe costs as much as passing this many entries of a directory. */
   private static final int PROBE_COST = 4;

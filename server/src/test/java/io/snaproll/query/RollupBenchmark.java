@@ -254,7 +254,12 @@ final class RollupBenchmark {
 
   /** A release creates the coarse columns that earlier queries have requested. */
   private void timeQuery(String label, Supplier<String> parameters, boolean releases) {
-    for (int i = 0; i < 3; i++) { measureWarmNanos(parameters, 1); if (releases) { data.fixture.release(0, pinnedId); } }
+    for (int i = 0; i < 3; i++) {
+      measureWarmNanos(parameters, 1);
+      if (releases) {
+        data.fixture.release(0, pinnedId);
+      }
+    }
     long nanos = measureWarmNanos(parameters, 1);
     int batchSize = Math.clamp(2_000_000 / nanos, 1, 1_000);
     long warmNanos =

@@ -1,6 +1,5 @@
 package io.snaproll.api.postgres;
 
-import tools.jackson.core.io.NumberOutput;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -15,6 +14,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import tools.jackson.core.io.NumberOutput;
 
 /**
  * Collects backend messages in an array, because a ByteBuf checks its state and bounds on each

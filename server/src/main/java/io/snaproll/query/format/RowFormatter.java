@@ -1,6 +1,5 @@
 package io.snaproll.query.format;
 
-import tools.jackson.core.io.NumberOutput;
 import static io.snaproll.change.Changes.NULL_TIME;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -19,6 +18,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberOutput;
 
 /**
  * Formats comma-separated rows; a subclass supplies its format's text and NULL syntax. The text of

@@ -1,8 +1,7 @@
 package io.snaproll.query.format;
 
-
-import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -14,8 +13,9 @@ public final class TextCache {
   /** The number of bytes that are accessed from the start of a text. */
   static final int ACCESSED_LENGTH = 3 * Long.BYTES;
 
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-private static final int ENTRY_LENGTH = 4;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int ENTRY_LENGTH = 4;
   private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
 
   private final long[] entries;
