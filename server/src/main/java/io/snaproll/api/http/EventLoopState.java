@@ -19,6 +19,7 @@ public record EventLoopState(
     LoadShedder shedder,
     EventLoopQuota quota,
     ResponseHeads heads,
+    RequestBatch batch,
     AtomicInteger activeRequestCount) {
   static EventLoopState start(EventExecutor eventLoop, Environment environment) {
     eventLoop.execute(ThreadPriority::shortenCurrentTimeSlice);
@@ -40,8 +41,9 @@ public record EventLoopState(
     var _ =
         eventLoop.scheduleWithFixedDelay(
             probe, 0, LoadShedder.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    Executor executor = Sockets.toExecutor(eventLoop);
     return new EventLoopState(
-        Sockets.toExecutor(eventLoop), shedder, quota, heads, new AtomicInteger());
+        executor, shedder, quota, heads, new RequestBatch(executor), new AtomicInteger());
   }
 
   public boolean shouldRefuseQuery() {

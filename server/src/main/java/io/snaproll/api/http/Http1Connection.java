@@ -1,5 +1,9 @@
 package io.snaproll.api.http;
 
+import static java.util.Objects.requireNonNull;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,9 +34,10 @@ import org.jspecify.annotations.Nullable;
  * amount of memory. When the connection closes, the work of its request stops. Runs on the
  * connection's event loop.
  */
-final class Http1Connection extends HttpConnection {
+final class Http1Connection extends HttpConnection implements RequestBatch.Member, Consumer<byte[]> {
   private static final int DISCARD_TIMEOUT_SECONDS = 10;
   private static final int MAX_REQUESTS_PER_ROUND = 16;
+  private static final int MAX_BATCHED_RESPONSE_BYTES = 16 * 1024;
   private static final Pattern ABSOLUTE_TARGET =
       Pattern.compile("https?://([^/?]+)/?(.*)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
@@ -45,15 +50,21 @@ final class Http1Connection extends HttpConnection {
   }
 
   private final MeteredRequestDecoder decoder;
+  private final @Nullable DirectSocket socket;
+  private final Http1Output output;
   private final Queue<HttpObject> backlog = new ArrayDeque<>();
   private State state = State.OPEN;
   private @Nullable Http1Exchange exchange;
+  private @Nullable FullHttpRequest batchedRequest;
+  private @Nullable ByteBuf batchedResponse;
   private int roundRequestCount;
   private long lastWriteProgress;
 
-  Http1Connection(Services services, EventLoopState eventLoop, MeteredRequestDecoder decoder) {
+  Http1Connection(Services services, EventLoopState eventLoop, MeteredRequestDecoder decoder, Channel channel, @Nullable DirectSocket socket) {
     super(services, eventLoop);
     this.decoder = decoder;
+    this.socket = socket;
+    output = new Http1Output(channel, socket);
   }
 
   @Override
@@ -62,14 +73,53 @@ final class Http1Connection extends HttpConnection {
     return current != null && current.getState() != Exchange.State.RECEIVING;
   }
 
+  /** Takes what the direct socket has read between two requests. */
+  @Override
+  public void accept(byte[] input) {
+    FullHttpRequest request = SimpleRequestParser.tryParse(input);
+    if (request == null) {
+      context.pipeline().fireChannelRead(Unpooled.wrappedBuffer(input)).fireChannelReadComplete();
+    } else {
+      channelRead(context, request);
+    }
+  }
+
+  @Override
+  public void answerBatchedRequest() {
+    try {
+      consumeMessage(requireNonNull(batchedRequest));
+      roundRequestCount = 0;
+      if (exchange != null) {
+        endRound();
+      }
+    } catch (RuntimeException | Error e) {
+      exceptionCaught(context, e);
+    }
+    batchedRequest = null;
+  }
+
+  @Override
+  public void sendBatchedResponse() {
+    if (batchedResponse != null) {
+      var _ = output.writeBytes(batchedResponse);
+      batchedResponse = null;
+    }
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext unused, Object message) {
+    if (batchedRequest != null) {
+      eventLoop.batch().runStages();
+    }
     if (state == State.OPEN && isAnswering()) {
       state = State.PAUSED;
       context.channel().config().setAutoRead(false);
     }
     if (state == State.PAUSED) {
       backlog.add((HttpObject) message);
+    } else if (message instanceof FullHttpRequest request) {
+      batchedRequest = request;
+      eventLoop.batch().addMember(this);
     } else {
       consumeMessage((HttpObject) message);
     }
@@ -130,6 +180,10 @@ final class Http1Connection extends HttpConnection {
       closeChannel();
     }
     setActive(exchange != null);
+    if (socket != null) {
+      boolean isIdle = state == State.OPEN && exchange == null && decoder.isBetweenRequests();
+      socket.setReceiver(isIdle ? this : null);
+    }
   }
 
   private void consumeMessage(HttpObject message) {
@@ -239,7 +293,16 @@ final class Http1Connection extends HttpConnection {
       if (isStreamed && supportsChunks()) {
         framed = framed.withHeader("transfer-encoding", "chunked");
       }
-      return writeBytes(ResponseSender.frameResponse(eventLoop.heads(), framed, contentLength));
+      ByteBuf bytes = ResponseSender.frameResponse(eventLoop.heads(), framed, contentLength);
+      if (batchedRequest == null
+          || !keepsAlive
+          || isStreamed
+          || bytes.readableBytes() > MAX_BATCHED_RESPONSE_BYTES
+          || output.hasPendingWrite()) {
+        return writeBytes(bytes);
+      }
+      batchedResponse = bytes;
+      return true;
     }
 
     @Override
@@ -267,8 +330,8 @@ final class Http1Connection extends HttpConnection {
     }
 
     private boolean writeBytes(ByteBuf bytes) {
-      ChannelFuture written = context.writeAndFlush(bytes);
-      if (written.isSuccess()) {
+      ChannelFuture written = output.writeBytes(bytes);
+      if (written == null) {
         return true;
       }
       Runnable continuation =

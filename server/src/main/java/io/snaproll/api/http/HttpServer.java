@@ -1,5 +1,10 @@
 package io.snaproll.api.http;
 
+import java.util.concurrent.Executor;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -37,6 +42,7 @@ public final class HttpServer implements AutoCloseable {
   private final @Nullable TlsContext tls;
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, EventLoopState> statesByEventLoop = new HashMap<>();
+  private final Map<Executor, DirectIoHandler> handlersByEventLoop = new HashMap<>();
   private final List<Channel> listeners = new ArrayList<>();
   private final int port;
 
@@ -61,7 +67,7 @@ public final class HttpServer implements AutoCloseable {
     FairExecutor streamExecutor =
         FairExecutor.createInBackground(environment, "stream", 2 * environment.processorCount());
     services = new HttpConnection.Services(router, environment, streamExecutor, stallTimeout);
-    eventLoops = Sockets.createEventLoops("http", environment.processorCount());
+    eventLoops = createEventLoops(environment.processorCount());
     for (EventExecutor eventLoop : eventLoops) {
       statesByEventLoop.put(eventLoop, EventLoopState.start(eventLoop, environment));
     }
@@ -113,8 +119,22 @@ public final class HttpServer implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  private EventLoopGroup createEventLoops(int threadCount) {
+    if (tls != null || !Epoll.isAvailable()) {
+      return Sockets.createEventLoops("http", threadCount);
+    }
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory("http", true),
+        eventLoop ->
+            handlersByEventLoop.computeIfAbsent(
+                eventLoop, _ -> new DirectIoHandler(EpollIoHandler.newFactory().newHandler(eventLoop))));
+  }
+
   private void initialize(Channel channel, EventLoopState eventLoop) {
-    channel.pipeline().addLast(new ProtocolSelector(services, eventLoop));
+    DirectIoHandler handler = handlersByEventLoop.get(channel.eventLoop());
+    DirectSocket socket = handler == null ? null : handler.findSocket(channel);
+    channel.pipeline().addLast(new ProtocolSelector(services, eventLoop, socket));
     if (tls != null) {
       tls.secure(channel);
     }

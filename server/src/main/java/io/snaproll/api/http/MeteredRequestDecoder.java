@@ -65,6 +65,10 @@ final class MeteredRequestDecoder extends HttpRequestDecoder {
     }
   }
 
+  boolean isBetweenRequests() {
+    return isBetweenRequests;
+  }
+
   long computeChargedBytes(int waitingMessageCount) {
     long waitingBytes =
         waitingMessageCount == 0

@@ -1,5 +1,6 @@
 package io.snaproll.api.http;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -13,10 +14,12 @@ import io.netty.channel.ChannelHandlerContext;
 final class ProtocolSelector extends HttpConnection {
   private static final byte[] PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1);
 
+  private final @Nullable DirectSocket socket;
   private int matchedBytes;
 
-  ProtocolSelector(Services services, EventLoopState eventLoop) {
+  ProtocolSelector(Services services, EventLoopState eventLoop, @Nullable DirectSocket socket) {
     super(services, eventLoop);
+    this.socket = socket;
   }
 
   @Override
@@ -26,7 +29,7 @@ final class ProtocolSelector extends HttpConnection {
     for (int index = input.readerIndex(); index < input.writerIndex(); index++) {
       if (input.getByte(index) != PREFACE[matchedBytes]) {
         MeteredRequestDecoder decoder = new MeteredRequestDecoder();
-        context.pipeline().addLast(decoder, new Http1Connection(services, eventLoop, decoder));
+        context.pipeline().addLast(decoder, new Http1Connection(services, eventLoop, decoder, context.channel(), socket));
         if (earlierBytes > 0) {
           context.fireChannelRead(Unpooled.copiedBuffer(PREFACE, 0, earlierBytes));
         }

@@ -31,7 +31,7 @@ final class SimpleRequestParser {
   static final HttpHeadersFactory UNVALIDATED_HEADERS =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-  private static final int MAX_REQUEST_BYTES = 4 * 1024;
+  static final int MAX_REQUEST_BYTES = 4 * 1024;
   private static final byte[] GET_PREFIX = "GET /".getBytes(ISO_8859_1);
   private static final byte[] POST_PREFIX = "POST /".getBytes(ISO_8859_1);
   private static final byte[] VERSION_SUFFIX = " HTTP/1.1".getBytes(ISO_8859_1);
@@ -43,10 +43,11 @@ final class SimpleRequestParser {
 
   /** Returns a request that does not refer to {@code input}, or null. */
   static @Nullable FullHttpRequest tryParse(ByteBuf input) {
-    if (input.readableBytes() > MAX_REQUEST_BYTES) {
-      return null;
-    }
-    byte[] bytes = ByteBufUtil.getBytes(input);
+    return input.readableBytes() > MAX_REQUEST_BYTES ? null : tryParse(ByteBufUtil.getBytes(input));
+  }
+
+  /** Returns a request that refers to {@code bytes}, or null. */
+  static @Nullable FullHttpRequest tryParse(byte[] bytes) {
     boolean isGet = matchesAt(bytes, 0, GET_PREFIX);
     int lineEnd = findLineEnd(bytes, 0);
     int targetEnd = lineEnd - VERSION_SUFFIX.length;
