@@ -18,6 +18,8 @@ The client's histogram gets slower with more threads; it keeps the sum and the b
 needs. Plain arrays for each event loop were not tried: they could save at most the 16 to 46 ns above the floor. Store operations
 take at least tens of microseconds, so they keep the client's histogram.
 
+`LatencyHistogram` and its benchmark were later removed. Its gain of 0.1 to 0.2 µs is under 1% of a tile, which no run of a node resolves.
+
 ## Where the last `verify` result lives
 
 | option | why not |

@@ -1,5 +1,7 @@
 package io.snaproll.api.http;
 
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.model.snapshots.Unit;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -11,15 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The latency of answered queries and commits, and the count of refusals. Thread-safe. */
 public final class RequestMetrics {
-  private final LatencyHistogram queryDuration =
-      new LatencyHistogram("snaproll_query_duration_seconds", "Time to answer a query");
-  private final LatencyHistogram commitDuration =
-      new LatencyHistogram("snaproll_commit_duration_seconds", "Time to acknowledge events");
+  private static final double[] UPPER_BOUND_SECONDS = {
+    25e-6, 100e-6, 250e-6, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10
+  };
+
+  private final Histogram queryDuration;
+  private final Histogram commitDuration;
   private final Counter refusals;
 
   RequestMetrics(PrometheusRegistry registry) {
-    registry.register(queryDuration);
-    registry.register(commitDuration);
+    queryDuration =
+        registerHistogram(registry, "snaproll_query_duration_seconds", "Time to answer a query");
+    commitDuration =
+        registerHistogram(registry, "snaproll_commit_duration_seconds", "Time to acknowledge events");
     refusals =
         Counter.builder()
             .name("snaproll_refusals_total")
@@ -42,12 +48,12 @@ public final class RequestMetrics {
     } else if (ApiRouter.isQuery(request)) {
       recordQuery(System.nanoTime() - startNanos);
     } else if (isCommit(request)) {
-      commitDuration.recordNanos(System.nanoTime() - startNanos);
+      commitDuration.observe(Unit.nanosToSeconds(System.nanoTime() - startNanos));
     }
   }
 
   public void recordQuery(long durationNanos) {
-    queryDuration.recordNanos(durationNanos);
+    queryDuration.observe(Unit.nanosToSeconds(durationNanos));
   }
 
   public void recordQueryRefusal(ErrorCode code) {
@@ -62,6 +68,10 @@ public final class RequestMetrics {
         return;
       }
     }
+  }
+
+  private static Histogram registerHistogram(PrometheusRegistry registry, String name, String help) {
+    return Histogram.builder().name(name).help(help).classicOnly().classicUpperBounds(UPPER_BOUND_SECONDS).withoutExemplars().register(registry);
   }
 
   private static String classifyRequest(@Nullable HttpRequest request) {
