@@ -21,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("try") // Netty declares close() to throw Exception.
 final class DirectSocket implements EpollIoHandle {
+  /** Takes what one read returned. */
+  interface Receiver {
+    void receiveBytes(byte[] input);
+  }
+
   private final EpollIoHandle channelHandle;
   private final Socket socket;
   private final MemorySegment receiveBuffer;
   private final Runnable removalListener;
-  private @Nullable Consumer<byte[]> receiver;
+  private @Nullable Receiver receiver;
 
   DirectSocket(
       EpollIoHandle channelHandle,
@@ -39,7 +44,7 @@ final class DirectSocket implements EpollIoHandle {
   }
 
   /** With null, input goes to the pipeline. */
-  void setReceiver(@Nullable Consumer<byte[]> newReceiver) {
+  void setReceiver(@Nullable Receiver newReceiver) {
     receiver = newReceiver;
   }
 
@@ -63,7 +68,7 @@ final class DirectSocket implements EpollIoHandle {
       if (byteCount > 0) {
         byte[] bytes = new byte[byteCount];
         MemorySegment.copy(receiveBuffer, ValueLayout.JAVA_BYTE, 0, bytes, 0, byteCount);
-        receiver.accept(bytes);
+        receiver.receiveBytes(bytes);
         return;
       }
     }

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * amount of memory. When the connection closes, the work of its request stops. Runs on the
  * connection's event loop.
  */
-final class Http1Connection extends HttpConnection implements RequestBatch.Member, Consumer<byte[]> {
+final class Http1Connection extends HttpConnection implements RequestBatch.Member, DirectSocket.Receiver {
   private static final int DISCARD_TIMEOUT_SECONDS = 10;
   private static final int MAX_REQUESTS_PER_ROUND = 16;
   private static final int MAX_BATCHED_RESPONSE_BYTES = 16 * 1024;
@@ -75,7 +75,7 @@ final class Http1Connection extends HttpConnection implements RequestBatch.Membe
 
   /** Takes what the direct socket has read between two requests. */
   @Override
-  public void accept(byte[] input) {
+  public void receiveBytes(byte[] input) {
     FullHttpRequest request = SimpleRequestParser.tryParse(input);
     if (request == null) {
       context.pipeline().fireChannelRead(Unpooled.wrappedBuffer(input)).fireChannelReadComplete();

@@ -76,6 +76,28 @@ class HttpServerTest {
   }
 
   @Test
+  void keepsTheOrderOfResponsesWhenSeparateRequestsFillTheSocket() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    int requestCount = 1_000;
+    node.waitUntilVisible(node.commitRows(requestCount + 10, 1_000));
+    RawHttpClient client = send("");
+    RawHttpClient other = send("");
+
+    List<RawHttpClient.Response> expected = new ArrayList<>();
+    for (int id = 0; id < requestCount; id++) {
+      String request = formatGet("%s?id.gte=%d&id.lt=%d".formatted(ALL_GROUPS, id, id + 10));
+      client.send(request);
+      other.send(request);
+      expected.add(other.readResponse());
+    }
+
+    for (RawHttpClient.Response response : expected) {
+      assertThat(client.readResponse().body())
+          .endsWith(response.body().substring(response.body().indexOf("\"rows\"")));
+    }
+  }
+
+  @Test
   void responsesWithoutABodyKeepThePipelineAligned() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
     String rows = node.formatRows(3, 1);

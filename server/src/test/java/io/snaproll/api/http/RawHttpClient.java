@@ -25,6 +25,7 @@ public final class RawHttpClient implements AutoCloseable {
   public RawHttpClient(int port) throws IOException {
     socket.setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
+    socket.setTcpNoDelay(true);
     socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     input = new BufferedInputStream(socket.getInputStream());
   }
