@@ -10,7 +10,6 @@ import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

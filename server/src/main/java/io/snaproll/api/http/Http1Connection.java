@@ -1,10 +1,12 @@
 package io.snaproll.api.http;
 
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import java.util.function.Consumer;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -34,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * amount of memory. When the connection closes, the work of its request stops. Runs on the
  * connection's event loop.
  */
-final class Http1Connection extends HttpConnection implements RequestBatch.Member, DirectSocket.Receiver {
+final class Http1Connection extends HttpConnection
+    implements RequestBatch.Member, DirectSocket.Receiver {
   private static final int DISCARD_TIMEOUT_SECONDS = 10;
   private static final int MAX_REQUESTS_PER_ROUND = 16;
   private static final int MAX_BATCHED_RESPONSE_BYTES = 16 * 1024;
@@ -60,11 +63,17 @@ final class Http1Connection extends HttpConnection implements RequestBatch.Membe
   private int roundRequestCount;
   private long lastWriteProgress;
 
-  Http1Connection(Services services, EventLoopState eventLoop, MeteredRequestDecoder decoder, Channel channel, @Nullable DirectSocket socket) {
+  Http1Connection(
+      Services services,
+      EventLoopState eventLoop,
+      MeteredRequestDecoder decoder,
+      Channel channel,
+      @Nullable DirectSocket socket) {
     super(services, eventLoop);
     this.decoder = decoder;
     this.socket = socket;
     output = new Http1Output(channel, socket);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
   }
 
   @Override
@@ -128,6 +137,15 @@ final class Http1Connection extends HttpConnection implements RequestBatch.Membe
   @Override
   public void channelReadComplete(ChannelHandlerContext unused) {
     endRound();
+  }
+
+  /** A client may end its output together with its request, which is then still in the batch. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext unused, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      eventLoop.batch().runStages();
+      closeChannel();
+    }
   }
 
   @Override

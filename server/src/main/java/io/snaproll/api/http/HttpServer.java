@@ -1,14 +1,13 @@
 package io.snaproll.api.http;
 
-import java.util.concurrent.Executor;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.snaproll.access.TlsContext;
 import io.snaproll.cluster.Sockets;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +128,8 @@ public final class HttpServer implements AutoCloseable {
         new DefaultThreadFactory("http", true),
         eventLoop ->
             handlersByEventLoop.computeIfAbsent(
-                eventLoop, _ -> new DirectIoHandler(EpollIoHandler.newFactory().newHandler(eventLoop))));
+                eventLoop,
+                _ -> new DirectIoHandler(EpollIoHandler.newFactory().newHandler(eventLoop))));
   }
 
   private void initialize(Channel channel, EventLoopState eventLoop) {

@@ -1,11 +1,11 @@
 package io.snaproll.api.http;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection whose first bytes have not yet shown its version of HTTP. A client of HTTP/2 sends
@@ -29,7 +29,11 @@ final class ProtocolSelector extends HttpConnection {
     for (int index = input.readerIndex(); index < input.writerIndex(); index++) {
       if (input.getByte(index) != PREFACE[matchedBytes]) {
         MeteredRequestDecoder decoder = new MeteredRequestDecoder();
-        context.pipeline().addLast(decoder, new Http1Connection(services, eventLoop, decoder, context.channel(), socket));
+        context
+            .pipeline()
+            .addLast(
+                decoder,
+                new Http1Connection(services, eventLoop, decoder, context.channel(), socket));
         if (earlierBytes > 0) {
           context.fireChannelRead(Unpooled.copiedBuffer(PREFACE, 0, earlierBytes));
         }

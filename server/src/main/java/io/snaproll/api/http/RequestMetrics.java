@@ -1,12 +1,12 @@
 package io.snaproll.api.http;
 
-import io.prometheus.metrics.core.metrics.Histogram;
-import io.prometheus.metrics.model.snapshots.Unit;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.Unit;
 import io.snaproll.common.ErrorCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,8 @@ public final class RequestMetrics {
     queryDuration =
         registerHistogram(registry, "snaproll_query_duration_seconds", "Time to answer a query");
     commitDuration =
-        registerHistogram(registry, "snaproll_commit_duration_seconds", "Time to acknowledge events");
+        registerHistogram(
+            registry, "snaproll_commit_duration_seconds", "Time to acknowledge events");
     refusals =
         Counter.builder()
             .name("snaproll_refusals_total")
@@ -70,8 +71,15 @@ public final class RequestMetrics {
     }
   }
 
-  private static Histogram registerHistogram(PrometheusRegistry registry, String name, String help) {
-    return Histogram.builder().name(name).help(help).classicOnly().classicUpperBounds(UPPER_BOUND_SECONDS).withoutExemplars().register(registry);
+  private static Histogram registerHistogram(
+      PrometheusRegistry registry, String name, String help) {
+    return Histogram.builder()
+        .name(name)
+        .help(help)
+        .classicOnly()
+        .classicUpperBounds(UPPER_BOUND_SECONDS)
+        .withoutExemplars()
+        .register(registry);
   }
 
   private static String classifyRequest(@Nullable HttpRequest request) {

@@ -98,6 +98,16 @@ class HttpServerTest {
   }
 
   @Test
+  void answersAClientThatEndsItsOutputWithItsRequest() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    for (int i = 0; i < 50; i++) {
+      RawHttpClient client = send(formatGet("/health/live"));
+      client.shutdownOutput();
+      assertThat(client.read(Integer.MAX_VALUE)).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
   void responsesWithoutABodyKeepThePipelineAligned() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
     String rows = node.formatRows(3, 1);
