@@ -7,25 +7,30 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.unix.Socket;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
+import io.snaproll.api.http.DirectSocket.SharedBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Netty's epoll handler, with a {@link DirectSocket} around each channel. Owned by its loop. */
 final class DirectIoHandler implements IoHandler {
+  final SharedBuffer socketBuffer = SharedBuffer.allocate();
+  final SharedBuffer plaintextBuffer = SharedBuffer.allocate();
+
   private final IoHandler delegate;
   private final Map<Object, DirectSocket> socketsByHandle = new HashMap<>();
-  private final MemorySegment receiveBuffer =
-      Arena.ofAuto().allocate(SimpleRequestParser.MAX_REQUEST_BYTES);
 
   DirectIoHandler(IoHandler delegate) {
     this.delegate = delegate;
   }
 
   @Nullable DirectSocket findSocket(Channel channel) {
-    return socketsByHandle.get(channel.unsafe());
+    DirectSocket socket = socketsByHandle.get(channel.unsafe());
+    return socket != null && socket.tryAttach(channel) ? socket : null;
+  }
+
+  void removeSocket(IoHandle handle) {
+    socketsByHandle.remove(handle);
   }
 
   @Override
@@ -33,8 +38,7 @@ final class DirectIoHandler implements IoHandler {
     if (!(handle instanceof EpollIoHandle epoll && epoll.fd() instanceof Socket descriptor)) {
       return delegate.register(handle);
     }
-    DirectSocket socket =
-        new DirectSocket(epoll, descriptor, receiveBuffer, () -> socketsByHandle.remove(handle));
+    DirectSocket socket = new DirectSocket(epoll, descriptor, this);
     IoRegistration registration = delegate.register(socket);
     socketsByHandle.put(handle, socket);
     return registration;

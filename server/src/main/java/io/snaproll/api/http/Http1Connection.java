@@ -1,15 +1,14 @@
 package io.snaproll.api.http;
 
-import io.netty.channel.ChannelOption;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -84,13 +83,12 @@ final class Http1Connection extends HttpConnection
 
   /** Takes what the direct socket has read between two requests. */
   @Override
-  public void receiveBytes(byte[] input) {
+  public boolean tryReceive(byte[] input) {
     FullHttpRequest request = SimpleRequestParser.tryParse(input);
-    if (request == null) {
-      context.pipeline().fireChannelRead(Unpooled.wrappedBuffer(input)).fireChannelReadComplete();
-    } else {
+    if (request != null) {
       channelRead(context, request);
     }
+    return request != null;
   }
 
   @Override

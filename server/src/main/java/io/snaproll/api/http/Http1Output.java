@@ -23,15 +23,9 @@ final class Http1Output {
 
   /** Returns null if the socket has taken all of {@code bytes}. */
   @Nullable ChannelFuture writeBytes(ByteBuf bytes) {
-    if (socket != null && pendingWriteCount == 0) {
-      socket.trySend(bytes);
-      if (!bytes.isReadable()) {
-        bytes.release();
-        return null;
-      }
-    }
-    ChannelFuture written = channel.writeAndFlush(bytes);
-    if (written.isSuccess()) {
+    ChannelFuture written =
+        socket == null ? channel.writeAndFlush(bytes) : socket.writeBytes(bytes);
+    if (written == null || written.isSuccess()) {
       return null;
     }
     pendingWriteCount++;

@@ -120,7 +120,7 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private EventLoopGroup createEventLoops(int threadCount) {
-    if (tls != null || !Epoll.isAvailable()) {
+    if (!Epoll.isAvailable()) {
       return Sockets.createEventLoops("http", threadCount);
     }
     return new MultiThreadIoEventLoopGroup(
@@ -133,11 +133,11 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void initialize(Channel channel, EventLoopState eventLoop) {
-    DirectIoHandler handler = handlersByEventLoop.get(channel.eventLoop());
-    DirectSocket socket = handler == null ? null : handler.findSocket(channel);
-    channel.pipeline().addLast(new ProtocolSelector(services, eventLoop, socket));
     if (tls != null) {
       tls.secure(channel);
     }
+    DirectIoHandler handler = handlersByEventLoop.get(channel.eventLoop());
+    DirectSocket socket = handler == null ? null : handler.findSocket(channel);
+    channel.pipeline().addLast(new ProtocolSelector(services, eventLoop, socket));
   }
 }

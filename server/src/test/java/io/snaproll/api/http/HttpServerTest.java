@@ -8,7 +8,14 @@ import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.snaproll.access.ServerCertificate;
+import io.snaproll.access.ServerCertificate.PemFiles;
+import io.snaproll.access.TestCredentials;
+import io.snaproll.access.TlsContext;
 import io.snaproll.cluster.StoreGate;
 import io.snaproll.common.Json;
 import io.snaproll.node.TestNode;
@@ -19,14 +26,20 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
@@ -40,6 +53,8 @@ class HttpServerTest {
   private TestNode node;
   private HttpServer server;
   private int port;
+  private @Nullable TlsContext tls;
+  private SocketFactory socketFactory = SocketFactory.getDefault();
 
   @BeforeEach
   void startNode(@TempDir Path directory) throws Exception {
@@ -75,8 +90,13 @@ class HttpServerTest {
     }
   }
 
-  @Test
-  void keepsTheOrderOfResponsesWhenSeparateRequestsFillTheSocket() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheOrderOfResponsesWhenSeparateRequestsFillTheSocket(
+      boolean usesTls, @TempDir Path directory) throws Exception {
+    if (usesTls) {
+      enableTls(directory);
+    }
     startServer(LONG_STALL_TIMEOUT);
     int requestCount = 1_000;
     node.waitUntilVisible(node.commitRows(requestCount + 10, 1_000));
@@ -104,6 +124,36 @@ class HttpServerTest {
       RawHttpClient client = send(formatGet("/health/live"));
       client.shutdownOutput();
       assertThat(client.read(Integer.MAX_VALUE)).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void mixesSmallAndLargeMessagesOnATlsConnection(String protocol, @TempDir Path directory)
+      throws Exception {
+    enableTls(directory);
+    startServer(LONG_STALL_TIMEOUT);
+    node.waitUntilVisible(node.commitRows(40, 1_000));
+    SSLSocket socket = (SSLSocket) socketFactory.createSocket();
+    socket.setEnabledProtocols(new String[] {protocol});
+    RawHttpClient client = new RawHttpClient(socket, port);
+    clients.add(client);
+
+    for (int rowCount = 0; rowCount < 40; rowCount++) {
+      String request =
+          formatPost(
+              "/v1/queries",
+              "{\"queries\":[\"totals?id.lt=%d\"]}".formatted(rowCount)
+                  + " ".repeat(rowCount % 2 * rowCount * 1_000));
+      int splitIndex = rowCount % 3 == 0 ? rowCount : 0;
+      client.send(request.substring(0, splitIndex));
+      if (protocol.equals("TLSv1.3") && rowCount % 4 == 0) {
+        // On an established connection this sends a KeyUpdate.
+        socket.startHandshake();
+      }
+      client.send(request.substring(splitIndex));
+      assertThat(Json.MAPPER.readTree(client.readResponse().body()).at("/results/0/rows").size())
+          .isEqualTo(rowCount);
     }
   }
 
@@ -311,6 +361,19 @@ class HttpServerTest {
     return server.isIdle() && node.getReservedBytes() == 0;
   }
 
+  private void enableTls(Path directory) throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(256);
+    PemFiles files =
+        TestCredentials.writeCertificate(directory, "node", generator.generateKeyPair());
+    tls = new ServerCertificate(files).getContext();
+    SslContextBuilder client =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(files.certificateFile().toFile());
+    socketFactory = ((JdkSslContext) client.build()).context().getSocketFactory();
+  }
+
   private void startServer(Duration stallTimeout) throws IOException {
     InetAddress address = InetAddress.getLoopbackAddress();
     try (ServerSocket probe = new ServerSocket(0, 1, address)) {
@@ -324,13 +387,13 @@ class HttpServerTest {
                 new NodeMetrics(node.getNode(), Path.of(""), new PrometheusRegistry()),
                 new SameOriginAuthenticator("localhost")),
             new InetSocketAddress(address, port),
-            null,
+            tls,
             node.getNode().getCluster().environment(),
             stallTimeout);
   }
 
   private RawHttpClient send(String text) throws IOException {
-    clients.add(new RawHttpClient(port));
+    clients.add(new RawHttpClient(socketFactory.createSocket(), port));
     clients.getLast().send(text);
     return clients.getLast();
   }

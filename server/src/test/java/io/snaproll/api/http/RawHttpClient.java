@@ -19,10 +19,15 @@ public final class RawHttpClient implements AutoCloseable {
 
   public record Response(int status, String body) {}
 
-  private final Socket socket = new Socket();
+  private final Socket socket;
   private final InputStream input;
 
   public RawHttpClient(int port) throws IOException {
+    this(new Socket(), port);
+  }
+
+  RawHttpClient(Socket socket, int port) throws IOException {
+    this.socket = socket;
     socket.setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     socket.setTcpNoDelay(true);
