@@ -61,11 +61,15 @@ final class Blocks {
    * Stores the first {@code count} of {@code totals} in a block, from {@code firstTotalIndex} on.
    */
   static void setTotals(int[] slab, long location, int firstTotalIndex, long[] totals, int count) {
-    for (int i = 0; i < count; i++) {
-      int index = getSlabIndex(location, firstTotalIndex + i);
-      slab[index] = (int) totals[i];
-      if (isWide(location)) {
-        slab[index + 1] = (int) (totals[i] >>> Integer.SIZE);
+    int start = getSlabIndex(location, firstTotalIndex);
+    if (isWide(location)) {
+      for (int i = 0; i < count; i++) {
+        slab[start + 2 * i] = (int) totals[i];
+        slab[start + 2 * i + 1] = (int) (totals[i] >>> Integer.SIZE);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        slab[start + i] = (int) totals[i];
       }
     }
   }

@@ -9,6 +9,9 @@ import java.util.Arrays;
  * A buffer that adds up the terms of one series in {@link #SLOT_COUNT} consecutive time buckets.
  * <em>Packed</em> cells are the accumulators of the slots of a mask, slot by slot. One thread owns
  * it.
+ *
+ * <p>A restart runs these loops before they are optimized, when each call and branch updates a
+ * profile counter that all threads share. They are therefore short, and call nothing.
  */
 public final class Block {
   public static final int SLOT_COUNT = Integer.SIZE;
@@ -51,10 +54,46 @@ public final class Block {
 
   public void addPackedCells(int mask, long[] packed, int offset) {
     for (int slots = mask; slots != 0; slots &= slots - 1) {
-      for (int i = 0; i < width; i++) {
-        addValue(Integer.numberOfTrailingZeros(slots), i, packed[offset++]);
+      for (int i = Integer.numberOfTrailingZeros(slots) * width, end = i + width; i < end; i++) {
+        cells[i] += packed[offset++];
       }
     }
+    slotMask |= mask;
+  }
+
+  /**
+   * Adds the cells in {@code mask} of a block that has a row for each of {@code occupiedMask}. Row
+   * 0 would start at {@code offset} of {@code totals}, which has their rows and the one before.
+   */
+  void addRunningTotals(int occupiedMask, int mask, long[] totals, int offset) {
+    for (long slots = Integer.toUnsignedLong(mask); slots != 0; ) {
+      int fromSlot = Long.numberOfTrailingZeros(slots);
+      int toSlot = Long.numberOfTrailingZeros(slots + Long.lowestOneBit(slots));
+      int row = Integer.bitCount(occupiedMask & ((1 << fromSlot) - 1));
+      int distance = offset + (row - fromSlot) * width;
+      int i = fromSlot * width;
+      for (int end = row == 0 ? i + width : i; i < end; i++) {
+        cells[i] += totals[i + distance];
+      }
+      for (int end = toSlot * width; i < end; i++) {
+        cells[i] += totals[i + distance] - totals[i + distance - width];
+      }
+      slots &= -1L << toSlot;
+    }
+    slotMask |= mask;
+  }
+
+  /** Adds the cells of {@code other}, and returns whether one of them may need a carry. */
+  boolean addBlock(Block other) {
+    long magnitudeBits = 0;
+    int end = (SLOT_COUNT - Integer.numberOfLeadingZeros(other.slotMask)) * width;
+    for (int i = Integer.numberOfTrailingZeros(other.slotMask) * width; i < end; i++) {
+      long value = other.cells[i];
+      cells[i] += value;
+      magnitudeBits |= value ^ (value >> (Long.SIZE - 1));
+    }
+    slotMask |= other.slotMask;
+    return magnitudeBits >>> (CELL_BITS - 1) != 0;
   }
 
   /**

@@ -173,13 +173,15 @@ public final class MergedSource implements TableSource {
     /** An excess is at most 2^7 for each row of the group, so it never carries. */
     @Override
     public void addTo(Block target) {
+      if (!target.addBlock(sum)) {
+        return;
+      }
       for (int slots = sum.slotMask(); slots != 0; slots &= slots - 1) {
         int slot = Integer.numberOfTrailingZeros(slots);
         for (int i = 0; i < width; i++) {
-          long value = sum.getValue(slot, i);
-          long carry = value / (1L << CELL_BITS);
-          target.addValue(slot, i, value - (carry << CELL_BITS));
+          long carry = sum.getValue(slot, i) / (1L << CELL_BITS);
           if (carry != 0) {
+            target.addValue(slot, i, -(carry << CELL_BITS));
             carryTerms.add(startTime, seriesIndex, carries.size());
             carries.add(new Carry(slot, i, carry));
           }

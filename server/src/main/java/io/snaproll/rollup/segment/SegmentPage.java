@@ -177,20 +177,20 @@ public final class SegmentPage {
     int toRow = countRowsBefore(slotMask, SLOT_COUNT - Integer.numberOfLeadingZeros(slots));
     int firstWord = fromRow * width / totalsPerWord;
     int wordCount = Math.ceilDiv(toRow * width, totalsPerWord) - firstWord;
-    rowWords = LongArrays.ensureCapacity(rowWords, wordCount, 0);
+    rowWords = LongArrays.ensureCapacity(rowWords, wordCount * totalsPerWord, 0);
     file.copyWords((location >>> 1) + (long) firstWord * Long.BYTES, rowWords, wordCount);
-    for (int remaining = slots; remaining != 0; remaining &= remaining - 1) {
-      int slot = Integer.numberOfTrailingZeros(remaining);
-      int row = countRowsBefore(slotMask, slot);
-      for (int i = 0, index = row * width - firstWord * totalsPerWord; i < width; i++, index++) {
-        long previous = row == 0 ? 0 : getCopiedTotal(index - width, wide);
-        target.addValue(slot, i, getCopiedTotal(index, wide) - previous);
-      }
+    if (!wide) {
+      widenTotals(rowWords, wordCount);
     }
+    target.addRunningTotals(slotMask, slots, rowWords, -firstWord * totalsPerWord);
   }
 
-  private long getCopiedTotal(int index, boolean wide) {
-    return wide ? rowWords[index] : (int) (rowWords[index >> 1] >>> (index * Integer.SIZE));
+  private static void widenTotals(long[] words, int wordCount) {
+    for (int i = wordCount - 1; i >= 0; i--) {
+      long word = words[i];
+      words[2 * i] = (int) word;
+      words[2 * i + 1] = word >> Integer.SIZE;
+    }
   }
 
   private long sumSlots(long location, int slotMask, int selectedSlots, int accumulatorIndex) {
