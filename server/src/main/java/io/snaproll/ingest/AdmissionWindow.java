@@ -14,6 +14,10 @@ final class AdmissionWindow {
 
   private static final long REPLICA_WINDOW_MILLIS = 250;
   private static final long WAITING_WINDOW_MILLIS = 500;
+
+  /** Half of the time for which a read waits for its snapshot. */
+  private static final long MAX_ACKNOWLEDGED_AGE_MILLIS = 450;
+
   private static final long UPDATE_INTERVAL_MILLIS = 500;
   private static final long MIN_FLOOR_ROW_COUNT = 1_000;
   private static final long MAX_FLOOR_ROW_COUNT = 50_000;
@@ -36,6 +40,7 @@ final class AdmissionWindow {
 
   private long floorUpdateMillis;
   private long rowsPerSecond;
+  private long acknowledgementDelayMillis;
   private long sampleMillis;
   private long sampleVisibleRowCount = Long.MAX_VALUE;
 
@@ -51,6 +56,10 @@ final class AdmissionWindow {
   long computeFreeRowCount(long nowMillis, long committedRowCount, Lag lag) {
     updateRate(nowMillis, committedRowCount - lag.rowCount());
     updateFloor(nowMillis, lag.ageMillis());
+    acknowledgementDelayMillis =
+        lag.rowCount() - lag.largestFileRowCount() > 2 * MAX_FLOOR_ROW_COUNT
+            ? Math.clamp(lag.ageMillis() - MAX_ACKNOWLEDGED_AGE_MILLIS, 0, WINDOW_MILLIS)
+            : 0;
     if (lag.ageMillis() > MAX_AGE_MILLIS) {
       return -1;
     }
@@ -58,6 +67,19 @@ final class AdmissionWindow {
         + Math.min(
             computeRowCount(WINDOW_MILLIS) - lag.rowCount(),
             computeRowCount(REPLICA_WINDOW_MILLIS) - lag.replicaRowCount());
+  }
+
+  /**
+   * Returns how long a writer should wait for the acknowledgement of a new commit. During a burst
+   * the commit is behind a queue, and a read of it that began at once would time out.
+   */
+  long getAcknowledgementDelayMillis() {
+    return acknowledgementDelayMillis;
+  }
+
+  /** Returns how many rows may be on their way to the log, if they need more than the usual groups. */
+  long getMaxCommittingRowCount() {
+    return computeRowCount(WAITING_WINDOW_MILLIS);
   }
 
   /** Returns the most rows to combine into one file, which counts as one large request. */

@@ -35,7 +35,8 @@ public final class IngestService {
   private static final long SLOW_GROUP_MILLIS = 10;
   private static final long LINGER_MILLIS = 5;
   private static final long MAX_LINGER_ROW_COUNT = 2_000;
-  private static final int MAX_IN_FLIGHT_GROUP_COUNT = 8;
+  private static final int MIN_IN_FLIGHT_GROUP_LIMIT = 8;
+  private static final int MAX_IN_FLIGHT_GROUP_LIMIT = 32;
   private static final long MAX_GROUP_ROW_COUNT = 20_000;
   private static final long MAX_GROUP_BYTES = 16 << 20;
   private static final long REQUEST_OVERHEAD_BYTES = 4 << 10;
@@ -211,11 +212,13 @@ public final class IngestService {
   }
 
   private boolean canStartGroup() {
-    if (waitingGroups.isEmpty() || inFlightGroups.size() >= MAX_IN_FLIGHT_GROUP_COUNT) {
-      return false;
-    }
     if (waitingGroups.size() > 1) {
-      return true;
+      // With a fixed limit, the store's latency would bound the throughput.
+      long limit = lag.getWindow().getMaxCommittingRowCount() / MAX_GROUP_ROW_COUNT;
+      return inFlightGroups.size() < Math.clamp(limit, MIN_IN_FLIGHT_GROUP_LIMIT, MAX_IN_FLIGHT_GROUP_LIMIT);
+    }
+    if (waitingGroups.isEmpty() || inFlightGroups.size() >= MIN_IN_FLIGHT_GROUP_LIMIT) {
+      return false;
     }
     if (inFlightGroups.isEmpty()) {
       return !shouldLinger(waitingGroups.getFirst());
@@ -260,12 +263,17 @@ public final class IngestService {
     startTrigger.fire();
   }
 
-  private static void answerCommitted(IngestRequest request, long snapshotId) {
+  /** A source with cursors is not delayed, because it sends more only after an acknowledgement. */
+  private void answerCommitted(IngestRequest request, long snapshotId) {
+    long delayMillis = lag.getWindow().getAcknowledgementDelayMillis();
     if (snapshotId == Outcome.EventsCommitted.KEY_CONFLICT) {
       fail(
           request,
           ErrorCode.UNPROCESSABLE,
           "Idempotency-Key '" + request.idempotencyKey() + "' was used with a different body");
+    } else if (delayMillis > 0 && request.cursorUpdates().isEmpty()) {
+      CompletableFuture<Long> result = request.result();
+      environment.schedule(delayMillis, executor, () -> result.complete(snapshotId));
     } else {
       request.result().complete(snapshotId);
     }

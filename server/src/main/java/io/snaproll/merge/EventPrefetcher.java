@@ -30,6 +30,9 @@ final class EventPrefetcher {
   private static final int BATCHES_PER_BUFFER = 3;
   private static final long ESTIMATED_KEY_BYTES = 64;
 
+  /** A large heap reads further ahead: this is about a second of a million events a second. */
+  private static final long MAX_BUFFERED_BYTES = 256 << 20;
+
   /** The rows of a merge are in memory as events and as overlay entries. */
   private static final int MERGED_ROW_COPY_COUNT = 2;
 
@@ -38,6 +41,7 @@ final class EventPrefetcher {
   private final BufferLimits limits;
   private final MemoryAccount.Reservation largeBatchReservation;
   private final long targetBatchBytes;
+  private final long maxBufferedBytes;
   private final Map<Long, SnapshotEvents> buffered = new HashMap<>();
   private EventReader packReader;
   private long nextTakeSnapshotId;
@@ -56,6 +60,7 @@ final class EventPrefetcher {
     largeBatchReservation =
         cluster.memory().openReservation(MemoryPool.WRITES, EventPrefetcher.class);
     targetBatchBytes = limits.prefetchBytes() / BATCHES_PER_BUFFER;
+    maxBufferedBytes = Math.clamp(limits.maxOverlappedBytes() - limits.prefetchBytes(), limits.prefetchBytes(), MAX_BUFFERED_BYTES);
     packReader = createReader();
     nextTakeSnapshotId = firstSnapshotId;
     nextReadSnapshotId = firstSnapshotId;
@@ -135,7 +140,7 @@ final class EventPrefetcher {
   private boolean canAdmit(long sizeBytes) {
     return mergingBytes <= limits.maxOverlappedBytes()
         && (nextReadSnapshotId == nextTakeSnapshotId
-            || (bufferedBytes < limits.prefetchBytes()
+            || (bufferedBytes < maxBufferedBytes
                 && sizeBytes <= limits.maxOverlappedBytes()));
   }
 

@@ -37,6 +37,7 @@ record MergeContext(
     LongAdder staleEventCount,
     FailureLog failureLog) {
   private static final int IO_THREAD_COUNT = 16;
+  private static final int READ_THREAD_COUNT = 48;
   private static final int COMPACTION_THREAD_COUNT = 2;
   private static final int DOWNLOAD_THREAD_COUNT = 8;
   private static final int CHECKPOINT_THREAD_COUNT = 2;
@@ -46,7 +47,7 @@ record MergeContext(
     static Workers create(
         BiFunction<String, Integer, Executor> executorFactory, String name, int processorCount) {
       return new Workers(
-          executorFactory.apply(name + "-read", IO_THREAD_COUNT),
+          executorFactory.apply(name + "-read", READ_THREAD_COUNT),
           executorFactory.apply(name, Math.min(processorCount, IO_THREAD_COUNT)));
     }
   }

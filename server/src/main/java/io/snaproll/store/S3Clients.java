@@ -96,9 +96,10 @@ final class S3Clients {
         .overrideConfiguration(
             configuration -> {
               configuration.retryStrategy(createRetryStrategy());
-              // Direct requests would skip the delay, and they start only after a reported success.
-              configuration.addExecutionInterceptor(
-                  delay == null ? new SuccessInterceptor() : new DelayInterceptor(delay));
+              configuration.addExecutionInterceptor(new SuccessInterceptor());
+              if (delay != null) {
+                configuration.addExecutionInterceptor(new DelayInterceptor(delay));
+              }
             });
   }
 

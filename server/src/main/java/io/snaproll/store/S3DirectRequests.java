@@ -64,9 +64,12 @@ final class S3DirectRequests {
   }
 
   private final IdentityProvider<? extends AwsCredentialsIdentity> credentialsProvider;
+  private final @Nullable Runnable delay;
   private volatile @Nullable Endpoint endpoint;
 
-  S3DirectRequests(IdentityProvider<? extends AwsCredentialsIdentity> credentialsProvider) {
+  /** {@code delay} is as in {@link S3Clients#createClient}. */
+  S3DirectRequests(IdentityProvider<? extends AwsCredentialsIdentity> credentialsProvider, @Nullable Runnable delay) {
+    this.delay = delay;
     this.credentialsProvider = credentialsProvider;
   }
 
@@ -180,9 +183,12 @@ final class S3DirectRequests {
             HttpExecuteRequest.builder().request(request).contentStreamProvider(body).build());
   }
 
-  private static Response sendRequest(ExecutableHttpRequest request, LongConsumer onResponse)
+  private Response sendRequest(ExecutableHttpRequest request, LongConsumer onResponse)
       throws IOException {
     HttpExecuteResponse response = request.call();
+    if (delay != null) {
+      delay.run();
+    }
     SdkHttpResponse headers = response.httpResponse();
     try (InputStream body = response.responseBody().orElse(null)) {
       onResponse.accept(Long.parseLong(headers.firstMatchingHeader("Content-Length").orElse("0")));

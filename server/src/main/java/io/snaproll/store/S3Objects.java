@@ -27,11 +27,11 @@ final class S3Objects {
   private final S3Bucket bucket;
   private final S3DirectRequests directRequests;
 
-  S3Objects(S3Bucket bucket) {
+  S3Objects(S3Bucket bucket, @Nullable Runnable delay) {
     this.bucket = bucket;
     directRequests =
         new S3DirectRequests(
-            bucket.traffic().getClient().serviceClientConfiguration().credentialsProvider());
+            bucket.traffic().getClient().serviceClientConfiguration().credentialsProvider(), delay);
   }
 
   /** Returns null if {@code key} does not exist. */

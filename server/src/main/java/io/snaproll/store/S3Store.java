@@ -35,9 +35,13 @@ final class S3Store implements ObjectStore {
   private final S3Markers markers;
 
   S3Store(S3Bucket bucket) {
+    this(bucket, null);
+  }
+
+  private S3Store(S3Bucket bucket, @Nullable Runnable delay) {
     this.bucket = bucket;
     transfers = new S3Transfers(bucket);
-    objects = new S3Objects(bucket);
+    objects = new S3Objects(bucket, delay);
     markers = new S3Markers(bucket, objects, ObjectStore.super::findLastMarker);
   }
 
@@ -47,7 +51,7 @@ final class S3Store implements ObjectStore {
     S3Traffic traffic =
         new S3Traffic(
             S3Clients.createClient(delay), Suppliers.memoize(() -> S3Clients.createClient(delay)));
-    return new S3Store(new S3Bucket(traffic, location));
+    return new S3Store(new S3Bucket(traffic, location), delay);
   }
 
   @Override

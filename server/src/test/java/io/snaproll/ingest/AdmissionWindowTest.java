@@ -34,6 +34,7 @@ class AdmissionWindowTest {
     long measuredRowCount = 0;
     double visibleMillis = 0;
     double maxAgeMillis = 0;
+    double maxReadWaitMillis = 0;
     for (long nowMillis = 0; nowMillis < DURATION_MILLIS; nowMillis += TICK_MILLIS) {
       while (!invisible.isEmpty() && invisible.getFirst().visibleMillis() <= nowMillis) {
         invisible.remove();
@@ -51,12 +52,16 @@ class AdmissionWindowTest {
       if (nowMillis >= settlingMillis) {
         measuredRowCount += rowCount;
         maxAgeMillis = Math.max(maxAgeMillis, visibleMillis - nowMillis);
+        maxReadWaitMillis = Math.max(maxReadWaitMillis, visibleMillis - nowMillis - window.getAcknowledgementDelayMillis());
       }
     }
 
     assertThat(measuredRowCount * 1_000 / (DURATION_MILLIS - settlingMillis))
         .isGreaterThan(rowsPerSecond * 8 / 10);
     assertThat(maxAgeMillis).isLessThan(rowsPerSecond < 100_000 ? 4_000 : 2_000);
+    if (rowsPerSecond > 100_000) {
+      assertThat(maxReadWaitMillis).isLessThan(700);
+    }
   }
 
   @Test
