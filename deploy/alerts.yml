@@ -94,7 +94,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: Packing or cleanup keeps failing, so the lake grows. The leader's log names the job.
+          summary: Packing or cleanup keeps failing, so the lake grows. The failing node's log names the job.
       - alert: SnaprollManyStaleEvents
         # Each of up to two replicas counts a stale event.
         expr: |
