@@ -77,7 +77,9 @@ final class AdmissionWindow {
     return acknowledgementDelayMillis;
   }
 
-  /** Returns how many rows may be on their way to the log, if they need more than the usual groups. */
+  /**
+   * Returns how many rows may be on their way to the log, if they need more than the usual groups.
+   */
   long getMaxCommittingRowCount() {
     return computeRowCount(WAITING_WINDOW_MILLIS);
   }

@@ -215,7 +215,8 @@ public final class IngestService {
     if (waitingGroups.size() > 1) {
       // With a fixed limit, the store's latency would bound the throughput.
       long limit = lag.getWindow().getMaxCommittingRowCount() / MAX_GROUP_ROW_COUNT;
-      return inFlightGroups.size() < Math.clamp(limit, MIN_IN_FLIGHT_GROUP_LIMIT, MAX_IN_FLIGHT_GROUP_LIMIT);
+      return inFlightGroups.size()
+          < Math.clamp(limit, MIN_IN_FLIGHT_GROUP_LIMIT, MAX_IN_FLIGHT_GROUP_LIMIT);
     }
     if (waitingGroups.isEmpty() || inFlightGroups.size() >= MIN_IN_FLIGHT_GROUP_LIMIT) {
       return false;

@@ -60,7 +60,11 @@ final class EventPrefetcher {
     largeBatchReservation =
         cluster.memory().openReservation(MemoryPool.WRITES, EventPrefetcher.class);
     targetBatchBytes = limits.prefetchBytes() / BATCHES_PER_BUFFER;
-    maxBufferedBytes = Math.clamp(limits.maxOverlappedBytes() - limits.prefetchBytes(), limits.prefetchBytes(), MAX_BUFFERED_BYTES);
+    maxBufferedBytes =
+        Math.clamp(
+            limits.maxOverlappedBytes() - limits.prefetchBytes(),
+            limits.prefetchBytes(),
+            MAX_BUFFERED_BYTES);
     packReader = createReader();
     nextTakeSnapshotId = firstSnapshotId;
     nextReadSnapshotId = firstSnapshotId;
@@ -140,8 +144,7 @@ final class EventPrefetcher {
   private boolean canAdmit(long sizeBytes) {
     return mergingBytes <= limits.maxOverlappedBytes()
         && (nextReadSnapshotId == nextTakeSnapshotId
-            || (bufferedBytes < maxBufferedBytes
-                && sizeBytes <= limits.maxOverlappedBytes()));
+            || (bufferedBytes < maxBufferedBytes && sizeBytes <= limits.maxOverlappedBytes()));
   }
 
   /** While the merge holds more than its own share, the node admits fewer new events. */

@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.store.ObjectStore.PartSource;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ public final class BoundStore implements ObjectStore {
   public static final String PREFIX = "processes/";
 
   private static final long RENEWAL_INTERVAL_MILLIS = 1_000;
+
+  /** Less than the time by which a write outlasts a check. */
+  private static final long WRITE_CHECK_DELAY_NANOS = 2_000_000;
 
   /** A backup program fails on an object that it listed and cannot read, so deletions are rare. */
   static final int RENEWALS_PER_DELETION = 30;
@@ -59,6 +64,7 @@ public final class BoundStore implements ObjectStore {
   private volatile boolean conditionalWritesInDoubt;
   private Set<String> keysAtLastCleanup = Set.of();
   private long renewalCount;
+  private @Nullable CompletableFuture<Boolean> pendingCheck;
 
   /**
    * Binds to the present target of {@code store} without writing to it. The object {@code
@@ -120,7 +126,7 @@ public final class BoundStore implements ObjectStore {
         () -> {
           // Hedged attempts run concurrently, and only the check that started last covers them all.
           synchronized (lastCheck) {
-            lastCheck.set(startCheck());
+            lastCheck.set(startWriteCheck());
           }
         });
     awaitCheck(Objects.requireNonNull(lastCheck.get()));
@@ -270,6 +276,29 @@ public final class BoundStore implements ObjectStore {
 
   private void checkIdentity() throws IOException {
     awaitCheck(startCheck());
+  }
+
+  /**
+   * The files of a commit are routed at almost the same time, and share a check that starts later.
+   */
+  private CompletableFuture<Boolean> startWriteCheck() {
+    if (latency == Latency.LOW || ThreadPriority.isBackgroundThread()) {
+      return startCheck();
+    }
+    synchronized (this) {
+      if (pendingCheck == null) {
+        pendingCheck = RequestThreads.startRequest(this::runPendingCheck);
+      }
+      return pendingCheck;
+    }
+  }
+
+  private boolean runPendingCheck() throws IOException {
+    LockSupport.parkNanos(WRITE_CHECK_DELAY_NANOS);
+    synchronized (this) {
+      pendingCheck = null;
+    }
+    return RequestThreads.awaitResult(startCheck());
   }
 
   private CompletableFuture<Boolean> startCheck() {

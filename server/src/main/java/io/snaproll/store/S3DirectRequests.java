@@ -68,7 +68,9 @@ final class S3DirectRequests {
   private volatile @Nullable Endpoint endpoint;
 
   /** {@code delay} is as in {@link S3Clients#createClient}. */
-  S3DirectRequests(IdentityProvider<? extends AwsCredentialsIdentity> credentialsProvider, @Nullable Runnable delay) {
+  S3DirectRequests(
+      IdentityProvider<? extends AwsCredentialsIdentity> credentialsProvider,
+      @Nullable Runnable delay) {
     this.delay = delay;
     this.credentialsProvider = credentialsProvider;
   }

@@ -52,7 +52,10 @@ class AdmissionWindowTest {
       if (nowMillis >= settlingMillis) {
         measuredRowCount += rowCount;
         maxAgeMillis = Math.max(maxAgeMillis, visibleMillis - nowMillis);
-        maxReadWaitMillis = Math.max(maxReadWaitMillis, visibleMillis - nowMillis - window.getAcknowledgementDelayMillis());
+        maxReadWaitMillis =
+            Math.max(
+                maxReadWaitMillis,
+                visibleMillis - nowMillis - window.getAcknowledgementDelayMillis());
       }
     }
 
