@@ -17,7 +17,7 @@ import java.util.function.BiFunction;
  *
  * @param coordinator the single thread that owns all control state; it re-evaluates that state
  *     after each task, and blocks only on the local index, in a small step of the live pipeline
- * @param lazyWorkers for replicas whose lookups wait for the lake
+ * @param lazyMergeExecutor for replicas whose lookups wait for the lake
  * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
@@ -25,7 +25,7 @@ record MergeContext(
     Executor coordinator,
     Workers liveWorkers,
     Workers replayWorkers,
-    Workers lazyWorkers,
+    Executor lazyMergeExecutor,
     Executor flushExecutor,
     Executor compactionExecutor,
     Executor largeCompactionExecutor,
@@ -55,19 +55,13 @@ record MergeContext(
   static MergeContext create(
       Cluster cluster, Executor coordinator, long checkpointIntervalMillis, long maxBucketBytes) {
     Environment environment = cluster.environment();
-    Workers replayWorkers =
-        Workers.create(
-            environment::createBackgroundExecutor, "merge-replay", environment.processorCount());
-    Workers liveWorkers =
-        Workers.create(environment::createExecutor, "merge-live", environment.processorCount());
     return new MergeContext(
         cluster,
         coordinator,
-        liveWorkers,
-        replayWorkers,
-        new Workers(
-            replayWorkers.readExecutor(),
-            environment.createBackgroundExecutor("merge-lazy", IO_THREAD_COUNT)),
+        Workers.create(environment::createExecutor, "merge-live", environment.processorCount()),
+        Workers.create(
+            environment::createBackgroundExecutor, "merge-replay", environment.processorCount()),
+        environment.createExecutor("merge-lazy", IO_THREAD_COUNT),
         environment.createBackgroundExecutor("merge-flush", IO_THREAD_COUNT),
         environment.createBackgroundExecutor("index-compaction", COMPACTION_THREAD_COUNT),
         environment.createBackgroundExecutor("index-large-compaction", 1),

@@ -100,18 +100,17 @@ final class MergePipeline {
       return;
     }
     MergeContext.Workers workers =
-        isLazy()
-            ? context.lazyWorkers()
-            : live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
+        live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
+    Executor mergeExecutor = isLazy() ? context.lazyMergeExecutor() : workers.mergeExecutor();
     if (runningTaskCount == 0 && !mustWaitForFlush()) {
       if (hasUnfinishedMerge()) {
-        startTasks(MAX_TASK_COUNT, List.of(), workers.mergeExecutor());
+        startTasks(MAX_TASK_COUNT, List.of(), mergeExecutor);
       } else {
         skipMergedSnapshots();
         prefetcher.startReads(workers.readExecutor());
         List<SnapshotEvents> snapshots = prefetcher.take();
         if (!snapshots.isEmpty()) {
-          startMerge(snapshots, workers.mergeExecutor());
+          startMerge(snapshots, mergeExecutor);
         }
       }
     }
