@@ -19,6 +19,7 @@ final class AdmissionWindow {
   private static final long MAX_ACKNOWLEDGED_AGE_MILLIS = 450;
 
   private static final long UPDATE_INTERVAL_MILLIS = 500;
+  private static final long RATE_DECAY_MILLIS = 10_000;
   private static final long MIN_FLOOR_ROW_COUNT = 1_000;
   private static final long MAX_FLOOR_ROW_COUNT = 50_000;
 
@@ -54,7 +55,7 @@ final class AdmissionWindow {
    * overload, so the largest file does not count, and a quarter as many rows may queue behind it.
    */
   long computeFreeRowCount(long nowMillis, long committedRowCount, Lag lag) {
-    updateRate(nowMillis, committedRowCount - lag.rowCount());
+    updateRate(nowMillis, committedRowCount - lag.rowCount(), lag.ageMillis());
     updateFloor(nowMillis, lag.ageMillis());
     acknowledgementDelayMillis =
         lag.rowCount() - lag.largestFileRowCount() > 2 * MAX_FLOOR_ROW_COUNT
@@ -98,11 +99,18 @@ final class AdmissionWindow {
     return Math.max(floorRowCount, rowsPerSecond * windowMillis / 1_000);
   }
 
-  /** A sample lasts until some rows have become visible, which happens a whole commit at a time. */
-  private void updateRate(long nowMillis, long visibleRowCount) {
+  /**
+   * A sample lasts until some rows have become visible, which happens a whole commit at a time. On
+   * a slow store a sample has one or two commits, and holding ingest after a low one would lower
+   * the next ones too. So the rate falls gradually while events become visible in time.
+   */
+  private void updateRate(long nowMillis, long visibleRowCount, long ageMillis) {
     long elapsedMillis = nowMillis - sampleMillis;
     if (elapsedMillis >= UPDATE_INTERVAL_MILLIS && visibleRowCount != sampleVisibleRowCount) {
-      rowsPerSecond = Math.max(0, visibleRowCount - sampleVisibleRowCount) * 1_000 / elapsedMillis;
+      long sampleRate =
+          Math.max(0, visibleRowCount - sampleVisibleRowCount) * 1_000 / elapsedMillis;
+      long decayedRate = rowsPerSecond * (RATE_DECAY_MILLIS - elapsedMillis) / RATE_DECAY_MILLIS;
+      rowsPerSecond = ageMillis < WINDOW_MILLIS ? Math.max(sampleRate, decayedRate) : sampleRate;
       sampleMillis = nowMillis;
       sampleVisibleRowCount = visibleRowCount;
     }

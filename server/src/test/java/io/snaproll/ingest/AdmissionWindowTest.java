@@ -77,6 +77,20 @@ class AdmissionWindowTest {
   }
 
   @Test
+  void oneLowSampleShrinksTheWindowOnlyIfEventsAreLate() {
+    for (long ageMillis : new long[] {600, 1_200}) {
+      AdmissionWindow window = new AdmissionWindow(0);
+      window.computeFreeRowCount(1_000, 0, Lag.NONE);
+      window.computeFreeRowCount(2_000, 1_000_000, Lag.NONE);
+
+      long freeRowCount =
+          window.computeFreeRowCount(2_500, 1_700_000, new Lag(600_000, 0, 0, ageMillis));
+
+      assertThat(freeRowCount > 0).isEqualTo(ageMillis < 1_000);
+    }
+  }
+
+  @Test
   void replicaMayTrailAnotherByAQuarterOfTheWindow() {
     AdmissionWindow window = new AdmissionWindow(0);
     window.computeFreeRowCount(1_000, 0, Lag.NONE);
