@@ -45,7 +45,7 @@ public final class EventLoopQuota {
     usedNanosByOwner.addTo(ownerHash, durationNanos);
   }
 
-  /** Runs {@code action} in a later round. A connection has at most one deferred action. */
+  /** Runs {@code action} in a later round. A connection or stream defers one at a time. */
   public void deferTask(int ownerHash, Runnable action) {
     long nowMillis = monotonicMillis.getAsLong();
     backlogsByOwner

@@ -71,6 +71,9 @@ abstract class Exchange {
   /** Called once, after the exchange has ended; tells the client that the response is truncated. */
   abstract void handleAbort();
 
+  /** Throws a refusal if the request may not wait in a queue, for lack of memory. */
+  void reserveRequestMemory() {}
+
   final State getState() {
     return state;
   }
@@ -131,8 +134,13 @@ abstract class Exchange {
           case Accepted accepted ->
               RequestOwners.computeHash(accepted.caller(), resources.getOwnerConnectionId());
         };
+    boolean runsNow = mayRunNow && connection.eventLoop.quota().hasQuota(ownerHash);
+    // Only a query's handler can be cancelled if the reservation fails afterwards.
+    if (!runsNow || (admission instanceof Accepted && !ApiRouter.isQuery(head))) {
+      reserveRequestMemory();
+    }
     state = State.ANSWERING;
-    if (mayRunNow && connection.eventLoop.quota().hasQuota(ownerHash)) {
+    if (runsNow) {
       answerRequest(ownerHash, dispatchNanos);
     } else {
       connection.eventLoop.quota().deferTask(ownerHash, () -> answerDeferredRequest(ownerHash));

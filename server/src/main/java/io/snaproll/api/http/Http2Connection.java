@@ -166,7 +166,10 @@ final class Http2Connection extends HttpConnection {
         readFrame();
       } catch (Http2Exception.StreamException e) {
         Http2Stream stream = streamsById.get(e.streamId());
-        if (stream != null) {
+        if (headerBlockBytes > 0) {
+          // Without this block, the HPACK table would differ from the client's.
+          closeWithError(e.error(), String.valueOf(e.getMessage()));
+        } else if (stream != null) {
           stream.resetStream(e.error());
         }
       } catch (Http2Exception e) {

@@ -28,6 +28,7 @@ final class Http2Stream extends Exchange {
   private int windowBytes;
   private long requestLength = UNKNOWN_LENGTH;
   private boolean isRequestComplete;
+  private boolean hasReservation;
   private @Nullable ByteBuf unsentData;
 
   Http2Stream(
@@ -50,18 +51,16 @@ final class Http2Stream extends Exchange {
       if (isRequestComplete) {
         completeRequest();
       }
+      if (getState() != State.ENDED) {
+        reserveRequestMemory();
+      }
     } catch (RequestException e) {
-      sendRefusal(e);
+      if (getState() == State.SENDING) {
+        abortExchange();
+      } else {
+        sendRefusal(e);
+      }
     }
-    if (getState() == State.ENDED || tryReserveOverhead(estimateRequestBytes())) {
-      return;
-    }
-    if (getState() == State.RECEIVING
-        || (getState() == State.ANSWERING && ApiRouter.isQuery(head))) {
-      sendRefusal(
-          new RequestException(ErrorCode.OVERLOADED, "the caller has too many open requests"));
-    }
-    abortExchange();
   }
 
   void receiveData(ByteBuf data, boolean endsStream) {
@@ -104,6 +103,14 @@ final class Http2Stream extends Exchange {
     endExchange();
     releaseUnsentData();
     connection.removeStream(id);
+  }
+
+  @Override
+  void reserveRequestMemory() {
+    if (!hasReservation && !tryReserveOverhead(estimateRequestBytes())) {
+      throw new RequestException(ErrorCode.OVERLOADED, "the caller has too many open requests");
+    }
+    hasReservation = true;
   }
 
   @Override
