@@ -11,6 +11,8 @@ import java.util.concurrent.Executor;
 
 /** One node's view of the cluster: everything that the roles need to reach the log and peers. */
 public final class Cluster {
+  private static final int MAX_REFRESHING_READER_COUNT = 4;
+
   private final Environment environment;
   private final MemoryAccount memory;
   private final SameStoreTransport transport;
@@ -128,6 +130,17 @@ public final class Cluster {
 
   public boolean isLeader() {
     return self.equals(state().getLeader());
+  }
+
+  /**
+   * Draws whether this node runs a periodic read of the store that it could do without. However
+   * many readers there are, together they cost the store what a few nodes do.
+   */
+  public boolean drawOptionalRefresh() {
+    long readerCount = state().getMembership().members().stream().filter(Member::isReader).count();
+    return !self.isReader()
+        || readerCount <= MAX_REFRESHING_READER_COUNT
+        || Math.floorMod(environment.nextRandomLong(), readerCount) < MAX_REFRESHING_READER_COUNT;
   }
 
   public boolean isDrained() {

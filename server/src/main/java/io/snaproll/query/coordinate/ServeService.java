@@ -87,7 +87,7 @@ public final class ServeService {
     replicator.start();
     scanCache.start();
     checkpointer.start(checkpointIntervalMillis);
-    prefetcher.start(cluster.environment(), checkpointIntervalMillis);
+    prefetcher.start(cluster.environment(), checkpointIntervalMillis, cluster::drawOptionalRefresh);
   }
 
   /**

@@ -68,6 +68,10 @@ public final class Checkpointer {
     }
     remainingCheckCount = CHECKS_PER_INTERVAL;
     visitedRowCount = rowCount;
+    if (!cluster.drawOptionalRefresh()
+        && replicator.getServed().shardIds().stream().noneMatch(this::isWriter)) {
+      return;
+    }
     try {
       checkpoints.listAllShards();
       ServedShards served = replicator.getServed();

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import java.util.function.BooleanSupplier;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.segment.Segment;
@@ -46,11 +47,12 @@ public final class SegmentPrefetcher {
     this.archivedShards = archivedShards;
   }
 
-  public void start(Environment environment, long intervalMillis) {
+  /** {@code isRefreshDue} decides in each interval whether to fetch the newest checkpoints. */
+  public void start(Environment environment, long intervalMillis, BooleanSupplier isRefreshDue) {
     Executor executor = environment.createBackgroundExecutor("segment-prefetch", 1);
     environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::fetchBases);
     environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::measureDisk);
-    environment.repeat(intervalMillis, executor, () -> updateFiles(intervalMillis));
+    environment.repeat(intervalMillis, executor, () -> updateFiles(intervalMillis, isRefreshDue));
   }
 
   private void measureDisk() {
@@ -78,7 +80,7 @@ public final class SegmentPrefetcher {
     }
   }
 
-  private void updateFiles(long idleMillis) {
+  private void updateFiles(long idleMillis, BooleanSupplier isRefreshDue) {
     ServedShards served = replicator.getServed();
     if (served.snapshotId() < 0) {
       return;
@@ -92,6 +94,9 @@ public final class SegmentPrefetcher {
       segments.deleteIdleFiles(Math.max(idleMillis, MIN_IDLE_MILLIS));
       if (diskReserve.getMissingBytes() > 0) {
         System.gc(); // A deleted file keeps its space until the collector unmaps it.
+      }
+      if (!fetchedChains.isEmpty() && !isRefreshDue.getAsBoolean()) {
+        return;
       }
       checkpoints.listAllShards();
       for (Shard shard : served.listShards()) {
