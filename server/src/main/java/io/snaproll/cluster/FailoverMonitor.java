@@ -56,6 +56,7 @@ final class FailoverMonitor {
   private final Sequencer sequencer;
   private final Proposer proposer;
   private final Peers peers;
+  private final Reachability reachability;
 
   /** Kept across terms, or a leadership that keeps moving would never remove a failed member. */
   private final Map<Member, Integer> unreachableTickCounts = new HashMap<>();
@@ -76,6 +77,7 @@ final class FailoverMonitor {
     this.sequencer = sequencer;
     this.proposer = proposer;
     this.peers = peers;
+    reachability = peers.getReachability();
   }
 
   void start(Environment environment, Executor logExecutor) {
@@ -95,9 +97,9 @@ final class FailoverMonitor {
 
   private boolean isBetterLeader(Member candidate) {
     return getPenalty(candidate) == getPenalty(self)
-        ? bridgeTickCount >= BRIDGE_TICKS && peers.isBetterConnected(candidate)
+        ? bridgeTickCount >= BRIDGE_TICKS && reachability.isBetterConnected(candidate)
         : getPenalty(candidate) < getPenalty(self)
-            && (peers.isAsWellConnected(candidate) || isDrained(self));
+            && (reachability.isAsWellConnected(candidate) || isDrained(self));
   }
 
   private void tick() {
@@ -127,7 +129,7 @@ final class FailoverMonitor {
     unreachableTickCounts
         .keySet()
         .removeIf(member -> isReachable(member) || !members.contains(member));
-    bridgeTickCount = members.stream().anyMatch(peers::isBridged) ? bridgeTickCount + 1 : 0;
+    bridgeTickCount = members.stream().anyMatch(reachability::isBridged) ? bridgeTickCount + 1 : 0;
     if (!members.equals(knownMembers)) {
       knownMembers.forEach(member -> removalTickCountsByNodeId.put(member.nodeId(), tickCount));
       members.forEach(member -> removalTickCountsByNodeId.remove(member.nodeId()));
@@ -137,7 +139,7 @@ final class FailoverMonitor {
   }
 
   private boolean isReachable(Member member) {
-    return peers.isLive(member) || peers.isBridged(member);
+    return peers.isLive(member) || reachability.isBridged(member);
   }
 
   private boolean shouldClaimLeadership(@Nullable Member leader) {
@@ -157,7 +159,7 @@ final class FailoverMonitor {
     }
     List<Member> voters = peers.listCoreMembers();
     long voteCount =
-        voters.stream().filter(member -> peers.reportsFailedLeader(member, leader)).count();
+        voters.stream().filter(member -> member.equals(self) || reachability.reportsFailedLeader(member, leader)).count();
     return (voters.contains(self) && 2 * voteCount > voters.size())
         || follower.getLogIdleMillis() >= MINORITY_CLAIM_IDLE_MILLIS;
   }

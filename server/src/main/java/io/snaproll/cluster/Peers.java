@@ -1,5 +1,6 @@
 package io.snaproll.cluster;
 
+import io.snaproll.cluster.Reachability.Connectivity;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -87,15 +88,6 @@ public final class Peers {
     }
   }
 
-  /**
-   * What the sender of a heartbeat can reach, by incarnation.
-   *
-   * @param failedLeader the leader, if the sender finds that it cannot lead
-   * @param unreachable the members of the core with which the sender has no contact
-   * @param bridged those of the recipient's unreachable members that are live for the sender
-   */
-  record Connectivity(@Nullable Long failedLeader, List<Long> unreachable, List<Long> bridged) {}
-
   record Heartbeat(
       Report report,
       long sendMillis,
@@ -119,6 +111,7 @@ public final class Peers {
   private final ProgressReports reports = new ProgressReports();
   private final RelayLinks relayLinks;
   private final UpstreamSelector upstreamSelector;
+  private final Reachability reachability;
   private volatile Topology topology;
   private FeedState feedState = FeedState.DISCONNECTED;
   private long tickCount;
@@ -140,6 +133,7 @@ public final class Peers {
     this.relayLinks = relayLinks;
     this.self = self;
     topology = new Topology(self, follower.getState().getMembership(), null);
+    reachability = new Reachability(self, this::getTopology, this::findConnectivity);
     upstreamSelector = new UpstreamSelector(this::getFeedState, this::resolveProcess);
     executor = environment.createExecutor("heartbeat", 1);
     broadcastTrigger = new Trigger(executor, () -> broadcast(true));
@@ -196,7 +190,7 @@ public final class Peers {
 
   /** Returns whether a heartbeat has recently made the round trip to {@code member}. */
   public boolean hasContact(Member member) {
-    return isSelf(member) || findLiveHeartbeat(member.incarnation()) != null;
+    return isSelf(member) || findConnectivity(member.incarnation()) != null;
   }
 
   /** Like {@link #hasContact}, with a shorter timeout, for decisions that are cheap to reverse. */
@@ -276,70 +270,17 @@ public final class Peers {
         : heartbeat.feedState();
   }
 
-  /** Returns whether {@code member} is live and finds that {@code leader} cannot lead. */
-  boolean reportsFailedLeader(Member member, Member leader) {
-    return isSelf(member)
-        ? !canLead(leader)
-        : hasReported(member, links -> Objects.equals(links.failedLeader(), leader.incarnation()));
+  Reachability getReachability() {
+    return reachability;
   }
 
-  /** Returns whether {@code member} of the core has contact with a peer, but not with this node. */
-  boolean isBridged(Member member) {
-    return getTopology().isCore(member)
-        && !hasContact(member)
-        && listMembers().stream()
-            .anyMatch(
-                bridge ->
-                    hasReported(bridge, links -> links.bridged().contains(member.incarnation())));
-  }
-
-  /** Returns whether {@code member} reaches every member that this node does. */
-  boolean isAsWellConnected(Member member) {
-    return hasReported(member, links -> listUnreachable().containsAll(links.unreachable()));
-  }
-
-  boolean isBetterConnected(Member member) {
-    return isAsWellConnected(member) && hasReported(member, links -> !links.bridged().isEmpty());
-  }
-
-  /** Returns another live member that has not lost the leader. */
-  @Nullable Member findRelayToLeader() {
-    return Stream.concat(listCoreMembers().stream(), listMembers().stream())
-        .filter(member -> hasReported(member, links -> links.failedLeader() == null))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private boolean hasReported(Member member, Predicate<Connectivity> condition) {
-    Heartbeat heartbeat = findLiveHeartbeat(member.incarnation());
-    return heartbeat != null && condition.test(heartbeat.connectivity());
-  }
-
-  private List<Member> listMembers() {
-    return follower.getState().getMembership().members();
-  }
-
-  private List<Long> listUnreachable() {
-    return listCoreMembers().stream()
-        .filter(member -> !hasContact(member))
-        .map(Member::incarnation)
-        .toList();
-  }
-
-  private List<Long> listBridged(@Nullable Peer recipient) {
-    return recipient == null
-        ? List.of()
-        : recipient.heartbeat().connectivity().unreachable().stream()
-            .filter(incarnation -> findLiveHeartbeat(incarnation) != null)
-            .toList();
+  private @Nullable Connectivity findConnectivity(long incarnation) {
+    Heartbeat heartbeat = findHeartbeat(incarnation, LIVENESS_TIMEOUT_MILLIS);
+    return heartbeat == null ? null : heartbeat.connectivity();
   }
 
   private boolean isSelf(Member member) {
     return member.incarnation() == self.incarnation();
-  }
-
-  private @Nullable Heartbeat findLiveHeartbeat(long incarnation) {
-    return findHeartbeat(incarnation, LIVENESS_TIMEOUT_MILLIS);
   }
 
   private @Nullable Heartbeat findHeartbeat(long incarnation, long timeoutMillis) {
@@ -456,7 +397,7 @@ public final class Peers {
     long sendMillis = environment.monotonicMillis();
     List<Received> unforwarded = isAnnouncement ? List.of() : reports.takeUnforwarded();
     List<Member> subscribers = relayLinks.listSubscribers();
-    List<Long> unreachable = listUnreachable();
+    List<Long> unreachable = reachability.listUnreachable();
     Long failedLeader = leader == null || canLead(leader) ? null : leader.incarnation();
     boolean isUrgent = isAnnouncement || !Objects.equals(failedLeader, announcedFailedLeader);
     announcedFailedLeader = failedLeader;
@@ -474,6 +415,7 @@ public final class Peers {
                     .map(Received::report)
                     .toList()
                 : List.of();
+        List<Long> bridged = peer == null ? List.of() : reachability.listBridged(peer.heartbeat().connectivity());
         transport.send(
             recipient,
             new Heartbeat(
@@ -483,7 +425,7 @@ public final class Peers {
                 echoedMillis,
                 entry.getValue(),
                 feedState,
-                new Connectivity(failedLeader, unreachable, listBridged(peer)),
+                new Connectivity(failedLeader, unreachable, bridged),
                 forwardedReports));
       }
     }

@@ -114,7 +114,7 @@ public final class Proposer {
     if (leader != null) {
       Propose request = new Propose(pending.proposal(), follower.getState().getLatest().id());
       transport.send(leader, request);
-      Member relay = peers.hasContact(leader) ? null : peers.findRelayToLeader();
+      Member relay = peers.hasContact(leader) ? null : peers.getReachability().findRelayToLeader();
       if (relay != null) {
         transport.send(relay, new RelayProposal(leader, request));
       }

@@ -70,6 +70,10 @@ final class Topology {
     return core;
   }
 
+  List<Member> listMembers() {
+    return membership.members();
+  }
+
   List<Member> listMesh() {
     return mesh;
   }

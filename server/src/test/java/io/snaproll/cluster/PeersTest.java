@@ -57,7 +57,7 @@ class PeersTest {
                 ECHOED_MILLIS,
                 RelayLinks.Interest.NONE,
                 UpstreamSelector.FeedState.HEALTHY,
-                new Peers.Connectivity(null, List.of(), List.of()),
+                new Reachability.Connectivity(null, List.of(), List.of()),
                 List.of()));
   }
 
