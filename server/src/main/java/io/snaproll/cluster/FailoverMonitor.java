@@ -159,7 +159,10 @@ final class FailoverMonitor {
     }
     List<Member> voters = peers.listCoreMembers();
     long voteCount =
-        voters.stream().filter(member -> member.equals(self) || reachability.reportsFailedLeader(member, leader)).count();
+        voters.stream()
+            .filter(
+                member -> member.equals(self) || reachability.reportsFailedLeader(member, leader))
+            .count();
     return (voters.contains(self) && 2 * voteCount > voters.size())
         || follower.getLogIdleMillis() >= MINORITY_CLAIM_IDLE_MILLIS;
   }

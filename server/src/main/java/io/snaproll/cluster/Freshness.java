@@ -4,8 +4,9 @@ import java.util.Arrays;
 
 /**
  * Observations of the form "at this monotonic time, the lake had no snapshot after N". Each comes
- * from this node's own store operation or the {@link LogEndRelay}, so neither a delayed message nor a skewed clock can make an
- * answer look fresher than it is. One thread records; any thread reads without a lock.
+ * from this node's own store operation or the {@link LogEndRelay}, so neither a delayed message nor
+ * a skewed clock can make an answer look fresher than it is. One thread records; any thread reads
+ * without a lock.
  */
 final class Freshness {
   static final long NEVER = Long.MIN_VALUE / 2;

@@ -72,7 +72,8 @@ public final class NodeHealth {
   /** Returns what this node offers to readers. The heartbeat executor calls it once in a tick. */
   FeedState assessFeedState() {
     boolean missesCoreMember =
-        links.isFedByCore() && peers.listCoreMembers().stream().anyMatch(peers.getReachability()::isBridged);
+        links.isFedByCore()
+            && peers.listCoreMembers().stream().anyMatch(peers.getReachability()::isBridged);
     bridgeTickCount = missesCoreMember ? bridgeTickCount + 1 : 0;
     if (isPartitioned()) {
       return FeedState.DISCONNECTED;

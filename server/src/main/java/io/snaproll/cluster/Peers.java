@@ -1,11 +1,11 @@
 package io.snaproll.cluster;
 
-import io.snaproll.cluster.Reachability.Connectivity;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.snaproll.cluster.ProgressReports.Received;
 import io.snaproll.cluster.ProgressReports.Report;
+import io.snaproll.cluster.Reachability.Connectivity;
 import io.snaproll.cluster.RelayLinks.Interest;
 import io.snaproll.cluster.UpstreamSelector.FeedState;
 import io.snaproll.lake.LakeState;
@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -415,7 +414,8 @@ public final class Peers {
                     .map(Received::report)
                     .toList()
                 : List.of();
-        List<Long> bridged = peer == null ? List.of() : reachability.listBridged(peer.heartbeat().connectivity());
+        List<Long> bridged =
+            peer == null ? List.of() : reachability.listBridged(peer.heartbeat().connectivity());
         transport.send(
             recipient,
             new Heartbeat(

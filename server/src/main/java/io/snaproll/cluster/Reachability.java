@@ -27,8 +27,13 @@ final class Reachability {
   private final Supplier<Topology> topology;
   private final LongFunction<@Nullable Connectivity> connectivityByIncarnation;
 
-  /** {@code connectivityByIncarnation} returns null for a process with which there is no contact. */
-  Reachability(Member self, Supplier<Topology> topology, LongFunction<@Nullable Connectivity> connectivityByIncarnation) {
+  /**
+   * {@code connectivityByIncarnation} returns null for a process with which there is no contact.
+   */
+  Reachability(
+      Member self,
+      Supplier<Topology> topology,
+      LongFunction<@Nullable Connectivity> connectivityByIncarnation) {
     this.self = self;
     this.topology = topology;
     this.connectivityByIncarnation = connectivityByIncarnation;
@@ -61,7 +66,10 @@ final class Reachability {
   }
 
   List<Long> listUnreachable() {
-    return topology.get().listCore().stream().filter(this::isUnreachable).map(Member::incarnation).toList();
+    return topology.get().listCore().stream()
+        .filter(this::isUnreachable)
+        .map(Member::incarnation)
+        .toList();
   }
 
   /** Returns those of a peer's unreachable members with which this node has contact. */

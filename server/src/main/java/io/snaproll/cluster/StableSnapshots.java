@@ -35,12 +35,14 @@ public final class StableSnapshots {
   }
 
   public void recordPublication(long snapshotId, long commitTimeMillis) {
+    if (!hasManyServers()) {
+      newestFirst = new Publication[0];
+      return;
+    }
     Publication[] previous = newestFirst;
     boolean continues = previous.length > 0 && previous[0].snapshotId() == snapshotId - 1;
     int retainedCount =
-        continues && snapshotId > 0 && hasManyServers()
-            ? Math.min(previous.length, MAX_PUBLICATION_COUNT - 1)
-            : 0;
+        continues && snapshotId > 0 ? Math.min(previous.length, MAX_PUBLICATION_COUNT - 1) : 0;
     Publication[] updated = new Publication[retainedCount + 1];
     updated[0] = new Publication(snapshotId, commitTimeMillis, monotonicClock.getAsLong());
     System.arraycopy(previous, 0, updated, 1, retainedCount);
@@ -49,7 +51,7 @@ public final class StableSnapshots {
 
   /**
    * Returns the stable snapshot, or {@code minSnapshotId} if that is later, or null if this node
-   * has not published {@code minSnapshotId}.
+   * has not published {@code minSnapshotId} or the cluster is small.
    */
   public @Nullable Publication findStable(long minSnapshotId) {
     Publication[] publications = newestFirst;

@@ -1,6 +1,5 @@
 package io.snaproll.rollup.replica;
 
-import java.util.function.BooleanSupplier;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.segment.Segment;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
