@@ -23,7 +23,8 @@ import java.util.concurrent.Executor;
 /**
  * Rewrites the oldest unpacked snapshots into a pack. Their files are fetched in parallel and stay
  * compressed until one thread decodes and appends them in order, so packing takes about one core
- * and a few times the pack's size in memory.
+ * and a few times the pack's size in memory. It waits for the end of a short burst, whose merge
+ * needs the link and the processors.
  */
 final class Packer implements Job {
   private static final double TARGET_ROW_COUNT = 1_000_000;
@@ -34,12 +35,20 @@ final class Packer implements Job {
   /** A backlog is packed in steps of this multiple of the targets, plus one snapshot. */
   private static final double MAX_FULLNESS = 2;
 
+  /** About what one thread can pack. Beyond it a backlog forms anyway. */
+  private static final long BURST_ROWS_PER_SECOND = 400_000;
+
+  /** A burst postpones packing by at most this fraction of the maximum age. */
+  private static final double MAX_POSTPONED_FRACTION = 0.2;
+
   private final Cluster cluster;
   private final Executor executor;
   private final StorePool readPool;
   private final double minFullness;
   private final long maxAgeMillis;
   private long previousLatestId;
+  private long previousRowCount;
+  private long previousRunMillis;
   private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
 
   /**
@@ -64,7 +73,9 @@ final class Packer implements Job {
     // The newest snapshots stay unpacked: merge is reading them, and small files are cheaper.
     List<Snapshot> snapshots = selectSnapshots(cluster.state(), previousLatestId);
     previousLatestId = cluster.state().getLatest().id();
-    if (snapshots.isEmpty()) {
+    boolean isBurst = measureRowsPerSecond() > BURST_ROWS_PER_SECOND;
+    if (snapshots.isEmpty()
+        || (isBurst && getAgeMillis(snapshots.getLast()) < maxAgeMillis * MAX_POSTPONED_FRACTION)) {
       return Job.done();
     }
     Map<CommittedFile, SmallFiles.FetchedFile> fetchedFiles = new ConcurrentHashMap<>();
@@ -74,6 +85,17 @@ final class Packer implements Job {
             file -> fetchedFiles.put(file, SmallFiles.fetch(cluster.lake(), file)))
         .thenComposeAsync(_ -> writePack(snapshots, fetchedFiles), executor)
         .whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
+  }
+
+  /** Returns the rate of commits since the previous call. */
+  private long measureRowsPerSecond() {
+    long rowCount = cluster.state().getLatest().totalRowCount();
+    long nowMillis = cluster.environment().monotonicMillis();
+    long rowsPerSecond =
+        (rowCount - previousRowCount) * 1_000 / Math.max(1, nowMillis - previousRunMillis);
+    previousRowCount = rowCount;
+    previousRunMillis = nowMillis;
+    return rowsPerSecond;
   }
 
   private List<Snapshot> selectSnapshots(LakeState state, long lastId) {
@@ -104,10 +126,12 @@ final class Packer implements Job {
   }
 
   private boolean hasOldEvents(Snapshot snapshot) {
-    return !snapshot.files().isEmpty()
-        && cluster.log().toLogTimeMillis(cluster.environment().monotonicMillis())
-                - snapshot.logTimeMillis()
-            >= maxAgeMillis;
+    return !snapshot.files().isEmpty() && getAgeMillis(snapshot) >= maxAgeMillis;
+  }
+
+  private long getAgeMillis(Snapshot snapshot) {
+    return cluster.log().toLogTimeMillis(cluster.environment().monotonicMillis())
+        - snapshot.logTimeMillis();
   }
 
   private CompletableFuture<Outcome> writePack(

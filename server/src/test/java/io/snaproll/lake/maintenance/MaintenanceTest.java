@@ -5,6 +5,7 @@ import static io.snaproll.cluster.LocalCluster.commit;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static io.snaproll.lake.datafile.EventFixtures.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
@@ -248,6 +249,22 @@ class MaintenanceTest {
     long stopSnapshotId = node.state().getLatest().id();
     commitUntil(() -> node.state().getPackedSnapshotId() > stopSnapshotId);
     assertEventsAreIntact(node.state());
+  }
+
+  @Test
+  void burstPostponesPackingUntilItEndsOrItsEventsAreOld() throws Exception {
+    Packer packer = new Packer(node, Runnable::run, 1, 3_600_000);
+    Packer packerWithoutDelay = new Packer(node, Runnable::run, 1, 0);
+    EventFile missing = new EventFile(0, "data/samples/small/missing", 1_000_000_000, 1, 0, 1);
+    commit(node, new Command.CommitEvents(List.of(missing), 1, List.of()));
+    packer.run().join();
+    packerWithoutDelay.run().join();
+    commit(node, new Command.CommitEvents(List.of(missing), 1, List.of()));
+
+    assertThat(packer.run()).isCompleted();
+    assertThatThrownBy(packerWithoutDelay.run()::join)
+        .hasMessageContaining("missing does not exist");
+    assertThatThrownBy(packer.run()::join).hasMessageContaining("missing does not exist");
   }
 
   @Test
