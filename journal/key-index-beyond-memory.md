@@ -90,3 +90,5 @@ events/s, but send to visible was 717 ms at p99 in its one run of 20 s. A node o
 - Buckets cannot be split, and one damaged block replaces a whole bucket.
 - A bucket has no new checkpoint while it uploads a large run.
 - A node needs all of a bucket before it can use it; see [cold keys](cold-keys.md).
+
+[Splits](bucket-splits.md) and [lazy restore](lazy-restore.md) came later.
