@@ -38,9 +38,9 @@ final class QueryText {
     switch (filter) {
       case null -> {}
       case DimensionFilter.ValueList(DimensionValue[] values) -> {
-        for (DimensionValue value : values) {
-          appendCondition(dimension, FilterOperator.EQUAL, value);
-        }
+        for (int i = 0; i < values.length; i++) {
+if (i > 0 && !values[i].isNull() && FilterBuilder.splitsAtCommas(dimension.type())) { text.append(',').append(ValueText.format(dimension.type(), values[i].number())); }
+else { appendCondition(dimension, FilterOperator.EQUAL, values[i]); } }
         if (values.length == 0) {
           appendName(dimension, FilterOperator.IS_NULL).append(true);
           appendName(dimension, FilterOperator.IS_NULL).append(false);
