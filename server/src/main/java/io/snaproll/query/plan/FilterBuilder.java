@@ -98,9 +98,11 @@ final class FilterBuilder {
         count == values.length ? values : Arrays.copyOf(values, count));
   }
 
-  static boolean splitsAtCommas(ColumnType type) { return type.isInteger() || type.kind() == ColumnType.Kind.DATE; }
+  static boolean splitsAtCommas(ColumnType type) {
+    return type.isInteger() || type.kind() == ColumnType.Kind.DATE;
+  }
 
-private void addValues(char[] text, int start, int end) {
+  private void addValues(char[] text, int start, int end) {
     boolean splits = splitsAtCommas(type);
     int valueStart = start;
     for (int index = start; splits && index < end; index++) {

@@ -39,8 +39,12 @@ final class QueryText {
       case null -> {}
       case DimensionFilter.ValueList(DimensionValue[] values) -> {
         for (int i = 0; i < values.length; i++) {
-if (i > 0 && !values[i].isNull() && FilterBuilder.splitsAtCommas(dimension.type())) { text.append(',').append(ValueText.format(dimension.type(), values[i].number())); }
-else { appendCondition(dimension, FilterOperator.EQUAL, values[i]); } }
+          if (i > 0 && !values[i].isNull() && FilterBuilder.splitsAtCommas(dimension.type())) {
+            text.append(',').append(ValueText.format(dimension.type(), values[i].number()));
+          } else {
+            appendCondition(dimension, FilterOperator.EQUAL, values[i]);
+          }
+        }
         if (values.length == 0) {
           appendName(dimension, FilterOperator.IS_NULL).append(true);
           appendName(dimension, FilterOperator.IS_NULL).append(false);

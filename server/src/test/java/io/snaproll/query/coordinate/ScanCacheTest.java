@@ -60,12 +60,16 @@ class ScanCacheTest {
   }
 
   @Test
-  void keepsNoAnswerBeyondItsByteLimit() { cache = new ScanCache(cluster, 100); var _ = read("v"); completeRead(0, 2);
+  void keepsNoAnswerBeyondItsByteLimit() {
+    cache = new ScanCache(cluster, 100);
+    var _ = read("v");
+    completeRead(0, 2);
 
-assertThat(read("v")).isNotDone(); }
+    assertThat(read("v")).isNotDone();
+  }
 
-@Test
-void neverSharesAnAnswerBelowMinSnapshot() {
+  @Test
+  void neverSharesAnAnswerBelowMinSnapshot() {
     var _ = read("v");
     CompletableFuture<Answer> session = read("v?min_snapshot=3");
     completeRead(0, 2);
