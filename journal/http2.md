@@ -50,7 +50,7 @@ side on an otherwise idle guest. The parts are from a profile of the event loops
 | **Whole node** | 50.2 | 25.4 |
 
 HTTP/1.1 did not yet bypass the pipeline with TLS, and batched in half of the intervals. A second run of HTTP/2 took 29.7 µs while the host
-withheld CPU time, and a third did not finish for that reason. Outside the kernel, the cipher and the query, no method has over 0.3 µs.
+withheld CPU time, and a third timed out in such a period. Outside the kernel, the cipher and the query, no method has over 0.3 µs.
 
 curl, nghttp (with a window of 1 KiB), h2load, Chromium and HAProxy (`proto h2` and `alpn h2`) were run against two nodes. An export
 of 200,000 rows had the same bytes through curl, nghttp and HAProxy as over HTTP/1.1.

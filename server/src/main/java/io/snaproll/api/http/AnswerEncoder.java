@@ -86,7 +86,7 @@ final class AnswerEncoder {
   static ApiResponse encodeSingle(Answer answer, ByteBufAllocator allocator) {
     Envelope envelope = getEnvelope(answer);
     ByteBuf body =
-        ResponseSender.allocateBody(allocator, (int) estimateBodyBytes(answer))
+        ResponseBuffers.allocateBody(allocator, (int) estimateBodyBytes(answer))
             .writeBytes(envelope.jsonPrefix());
     answer.results().getFirst().writeJson(body);
     return new ApiResponse(
@@ -94,7 +94,7 @@ final class AnswerEncoder {
   }
 
   static ApiResponse encodePage(Answer answer, ByteBufAllocator allocator) {
-    ByteBuf body = ResponseSender.allocateBody(allocator, (int) estimateBodyBytes(answer));
+    ByteBuf body = ResponseBuffers.allocateBody(allocator, (int) estimateBodyBytes(answer));
     createPageStream(answer).writeUntil(body, Integer.MAX_VALUE);
     return new ApiResponse(HttpResponseStatus.OK, getEnvelope(answer).headerLines(), body, null);
   }

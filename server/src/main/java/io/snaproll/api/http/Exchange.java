@@ -169,7 +169,7 @@ abstract class Exchange {
       return;
     }
     recordProgress();
-    ByteBuf chunk = ResponseSender.allocateChunk();
+    ByteBuf chunk = ResponseBuffers.allocateChunk();
     var _ =
         connection
             .services

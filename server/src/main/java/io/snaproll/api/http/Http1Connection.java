@@ -270,7 +270,8 @@ final class Http1Connection extends HttpConnection
     ApiResponse response = ApiResponse.ofRefusal(refusal).withHeader("connection", "close");
     var _ =
         context.writeAndFlush(
-            ResponseSender.frameResponse(eventLoop.heads(), response, response.getContentLength()));
+            ResponseBuffers.frameResponse(
+                eventLoop.heads(), response, response.getContentLength()));
     var _ =
         context.executor().schedule(this::closeChannel, DISCARD_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
@@ -295,7 +296,7 @@ final class Http1Connection extends HttpConnection
 
     @Override
     void writeContinue() {
-      var _ = context.writeAndFlush(ResponseSender.frameContinue());
+      var _ = context.writeAndFlush(ResponseBuffers.frameContinue());
     }
 
     @Override
@@ -309,7 +310,7 @@ final class Http1Connection extends HttpConnection
       if (isStreamed && supportsChunks()) {
         framed = framed.withHeader("transfer-encoding", "chunked");
       }
-      ByteBuf bytes = ResponseSender.frameResponse(eventLoop.heads(), framed, contentLength);
+      ByteBuf bytes = ResponseBuffers.frameResponse(eventLoop.heads(), framed, contentLength);
       if (batchedRequest == null
           || !keepsAlive
           || isStreamed
@@ -324,7 +325,7 @@ final class Http1Connection extends HttpConnection
     @Override
     boolean writeChunk(ByteBuf chunk) {
       return writeBytes(
-          supportsChunks() ? ResponseSender.frameChunk(chunk, hasMoreChunks()) : chunk);
+          supportsChunks() ? ResponseBuffers.frameChunk(chunk, hasMoreChunks()) : chunk);
     }
 
     @Override

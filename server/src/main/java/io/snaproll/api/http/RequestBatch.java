@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Runs the requests of one poll in stages: all reads, then all answers, then all writes. The
- * kernel's TCP code and the query code otherwise evict each other from the processor's instruction
- * caches at every request. It never waits for more requests. Owned by one event loop.
+ * Runs the requests of one poll in stages: all reads, then all answers, then all writes. That takes
+ * less processor time than alternating between the kernel and a query (journal/http1-cost.md). It
+ * never waits for more requests. Owned by one event loop.
  */
 final class RequestBatch {
   private static final int MAX_REQUEST_COUNT = 32;

@@ -127,7 +127,7 @@ final class SqlEndpoint {
       ApiRequest request, RequestContext context, List<ResultColumn> columns, Result result) {
 
     JsonRows rows = new JsonRows(columns, result);
-    ByteBuf body = ResponseSender.allocateBody(request.allocator());
+    ByteBuf body = ResponseBuffers.allocateBody(request.allocator());
     boolean hasMore;
     try {
       hasMore = rows.writeChunk(body);

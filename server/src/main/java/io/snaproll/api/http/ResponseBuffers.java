@@ -7,16 +7,16 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 
 /**
- * Frames HTTP/1.1 responses. It replaces Netty's encoder so that a tile, head and body, is one
- * buffer and one {@code send}.
+ * Allocates response bodies, and frames them for HTTP/1.1. It replaces Netty's encoder so that a
+ * tile, head and body, is one buffer and one {@code send}.
  */
-final class ResponseSender {
+final class ResponseBuffers {
   private static final int PREFIX_BYTES = 192;
   private static final int INITIAL_BUFFER_BYTES = 8 * 1024;
   private static final byte[] LINE_END = encodeText("\r\n");
   private static final byte[] LAST_CHUNK = encodeText("0\r\n\r\n");
 
-  private ResponseSender() {}
+  private ResponseBuffers() {}
 
   static ByteBuf allocateBody(ByteBufAllocator allocator) {
     return allocateBody(allocator, INITIAL_BUFFER_BYTES - PREFIX_BYTES);
