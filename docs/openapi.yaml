@@ -626,7 +626,7 @@ components:
             required: [status]
             properties:
               status: { type: string }
-              restoring: { type: boolean, description: "Only from /health/live, while the node lacks its shards." }
+              phase: { type: string, enum: [restoring, warming_up], description: "Only from /health/live, on a node that is starting." }
     Problem:
       description: An RFC 9457 problem. After a 5xx, the outcome of a write is unknown.
       headers:

@@ -49,7 +49,7 @@ class LoadBalancerTest {
           Duration.ofMinutes(1), "the checks fail", () -> failedCheckCount.get() >= 20);
       assertOnlyReadsAreRepeated(client, "unready");
 
-      livenessBody = "{\"status\":\"live\",\"restoring\":true}";
+      livenessBody = "{\"status\":\"live\",\"phase\":\"restoring\"}";
       monitor.requireWithin(
           Duration.ofMinutes(1),
           "restoring nodes get no requests",
@@ -121,6 +121,7 @@ class LoadBalancerTest {
       processes.monitor.requireWithin(
           Duration.ofMinutes(1), "the servers are ready", directClient::areAllNodesReady);
     }
+    processes.addEnvironment(Map.of("SNAPROLL_PROTOCOL", "h1"));
     var options = new BenchCluster.Options();
     options.firstPort = ReferenceServerTest.findFreePort();
     var cluster = new BenchCluster(endpoints, null, List.of(), secrets, null);

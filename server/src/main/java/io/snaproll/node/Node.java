@@ -133,6 +133,10 @@ public final class Node {
         && serve.isCaughtUp();
   }
 
+  public boolean isWarmingUp() {
+    return warmingUp;
+  }
+
   public void setWarmingUp(boolean warmingUp) {
     this.warmingUp = warmingUp;
   }

@@ -54,7 +54,7 @@ class RestartTest {
           "the node has warmed up and copied its shards",
           () -> {
             commitAndCheckOrder(node);
-            return countLogLines(node, "FINISH_COPY") == 4 && countLogLines(node, "Warmed up") > 0;
+            return countLogLines(node, "FINISH_COPY") == 2 && countLogLines(node, "Warmed up") > 0;
           });
       assertThat(node.readLog()).containsPattern("\"answered_count\":\\d+,\"refused_count\":0");
 

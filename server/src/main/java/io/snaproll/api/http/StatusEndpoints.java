@@ -9,6 +9,7 @@ import io.snaproll.lake.Verification;
 import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.ServeService;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -104,11 +105,13 @@ final class StatusEndpoints {
   }
 
   ApiResponse getLiveness() {
-    return ApiResponse.ofJson(
-        HttpResponseStatus.OK,
-        node.findServe().filter(ServeService::isRestoring).isPresent()
-            ? Map.of("status", "live", "restoring", true)
-            : Map.of("status", "live"));
+    Map<String, String> body = new LinkedHashMap<>(Map.of("status", "live"));
+    if (node.findServe().filter(ServeService::isRestoring).isPresent()) {
+      body.put("phase", "restoring");
+    } else if (node.isWarmingUp()) {
+      body.put("phase", node.isServing() ? "warming_up" : "restoring");
+    }
+    return ApiResponse.ofJson(HttpResponseStatus.OK, body);
   }
 
   private NodeStatus describe(Member member) {

@@ -40,7 +40,7 @@ final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration RESTORE_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration GROWTH_POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration MAX_READINESS_DELAY = Duration.ofSeconds(3);
+  private static final Duration MAX_READINESS_DELAY = Duration.ofSeconds(7);
   private static final Duration MAX_BACKGROUND_DURATION = Duration.ofSeconds(20);
   private static final int MAX_REQUEST_COUNT = 100_000;
 
@@ -115,7 +115,11 @@ final class WarmUp {
     if (queries.isEmpty()) {
       return;
     }
-    connections.forEach(connection -> sendNextQuery(connection, queries));
+    // A cold ranking takes as long as hundreds of other tiles, so only one connection sends them.
+    for (int index = 0; index < connections.size(); index++) {
+      boolean hasRankings = index == 0;
+      sendNextQuery(connections.get(index), () -> queries.drawRequest(hasRankings));
+    }
     lastResponse.get();
     node.setWarmingUp(false);
     LOG.atInfo()
@@ -125,13 +129,14 @@ final class WarmUp {
         .log("Warmed up");
   }
 
-  private void sendNextQuery(WarmUpConnection connection, WarmUpQueries queries) {
+  private void sendNextQuery(
+      WarmUpConnection connection, Supplier<WarmUpConnection.Request> queries) {
     if (lastResponse.isDone() || answeredCount.get() + refusedCount.get() >= MAX_REQUEST_COUNT) {
       lastResponse.complete(null);
       return;
     }
     connection.sendRequest(
-        queries.drawRequest(),
+        queries.get(),
         body -> {
           (body == null ? refusedCount : answeredCount).incrementAndGet();
           sendNextQuery(connection, queries);

@@ -43,7 +43,7 @@ abstract class WarmUpConnection extends ByteToMessageDecoder {
                 .build()
             : null;
     List<WarmUpConnection> connections =
-        List.of(new WarmUpHttp1(), new WarmUpHttp1(), new WarmUpHttp1(), new WarmUpHttp2());
+        List.of(new WarmUpHttp1(), new WarmUpHttp1(), new WarmUpHttp2(), new WarmUpHttp2());
     for (WarmUpConnection connection : connections) {
       Sockets.connect(
               eventLoop,

@@ -80,7 +80,7 @@ final class WarmUpQueries {
     return sources.isEmpty();
   }
 
-  synchronized Request drawRequest() {
+  synchronized Request drawRequest(boolean hasRankings) {
     Source source = random.nextInt(8) > 0 ? sources.getFirst() : drawElement(sources);
     String key = random.nextInt(4) == 0 ? source.keys.getFirst() : drawElement(source.keys);
     if (random.nextInt(REQUESTS_PER_PAGE) == 0) {
@@ -89,10 +89,12 @@ final class WarmUpQueries {
         body.add(drawSingleKeyTile(source, key));
       }
       return new Request(
-          "/v1/queries", findToken(null), body.add(drawAnalystTile(source)).toString());
+          "/v1/queries",
+          findToken(null),
+          body.add(drawAnalystTile(source, hasRankings)).toString());
     }
     boolean isSeller = random.nextInt(5) > 0;
-    String tile = isSeller ? drawSingleKeyTile(source, key) : drawAnalystTile(source);
+    String tile = isSeller ? drawSingleKeyTile(source, key) : drawAnalystTile(source, hasRankings);
     RowFilter filter =
         isSeller && schema.isGrantedToSellers(source.view) ? new RowFilter(source.key, key) : null;
     return new Request(
@@ -107,9 +109,9 @@ final class WarmUpQueries {
     return tile + "&" + source.key + "=" + escapeValue(key);
   }
 
-  private String drawAnalystTile(Source source) {
+  private String drawAnalystTile(Source source, boolean hasRankings) {
     int percentile = random.nextInt(100);
-    if (percentile < 2) {
+    if (hasRankings && percentile >= 80) {
       return formatGrouping(source.view, source.key, "")
           + drawRange(source, 1 + random.nextInt(SERIES_LENGTH))
           + source.ranking

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardReplicator implements ShardReplay.Listener {
   private static final long RECONCILE_INTERVAL_MILLIS = 100;
-  private static final int SHARDS_PER_COPY = 16;
+  private static final int SHARDS_PER_COPY = 32;
   private static final long CAUGHT_UP_STALENESS_MILLIS = 1_000;
   private static final long MIN_ANNOUNCE_INTERVAL_MILLIS = 10;
 
@@ -189,7 +189,8 @@ public final class ShardReplicator implements ShardReplay.Listener {
         .forEach(shardIds::set);
     if (!shardIds.isEmpty()) {
       restoring = true;
-      backgroundRestorer.restore(
+      // At a low priority, the slower reads of mapped tables would starve the copy that ends them.
+      foregroundRestorer.restore(
           shardIds,
           ShardRestorer.Mode.FINISH_COPY,
           restored -> executor.execute(() -> adopt(restored)));
