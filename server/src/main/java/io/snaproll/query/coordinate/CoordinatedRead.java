@@ -38,6 +38,7 @@ final class CoordinatedRead {
   private static final long EXPORT_TIMEOUT_MILLIS = 120_000;
   private static final long POINT_HEDGE_DELAY_MILLIS = 20;
   private static final long SCAN_HEDGE_DELAY_MILLIS = 80;
+  private static final long MAX_HEDGE_DELAY_MILLIS = REFUSAL_TIMEOUT_MILLIS / 2;
 
   /** A hedge would move the most popular reads of this node to a few owners. */
   private static final long SLICE_HEDGE_DELAY_MILLIS = 200;
@@ -175,9 +176,13 @@ final class CoordinatedRead {
             executor.execute(this::step);
           }
         };
-    context
-        .hedgeTimer()
-        .schedule(isScanning ? SCAN_HEDGE_DELAY_MILLIS : POINT_HEDGE_DELAY_MILLIS, hedge);
+    long delayMillis =
+        Math.clamp(
+            context.remoteReads().getPeerLoad().getMinHedgeDelayMillis(startMillis + elapsedMillis),
+            isScanning ? SCAN_HEDGE_DELAY_MILLIS : POINT_HEDGE_DELAY_MILLIS,
+            MAX_HEDGE_DELAY_MILLIS);
+    long remainingMillis = Math.max(REFUSAL_TIMEOUT_MILLIS - elapsedMillis, SCAN_HEDGE_DELAY_MILLIS);
+    context.hedgeTimer().schedule(Math.min(delayMillis, remainingMillis), hedge);
   }
 
   private void avoidSlowMembers(Attempt attempt, long elapsedMillis) {
@@ -259,7 +264,7 @@ final class CoordinatedRead {
 
   private void startAttempt(ShardRouter router, Selection selection, List<QueryPart> sources) {
     Map<Member, BitSet> route =
-        router.route(QueryPart.collectShardIds(sources), selection.snapshotId(), avoidedMembers);
+        router.route(QueryPart.collectShardIds(sources), selection.snapshotId(), avoidedMembers, context.remoteReads().getPeerLoad());
     if (route == null) {
       lastRefusal = RequestException.unavailable("a shard that the query needs has no replica");
       return;

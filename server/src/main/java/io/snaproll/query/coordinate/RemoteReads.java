@@ -101,15 +101,17 @@ final class RemoteReads {
 
   private record ReadId(long senderIncarnation, long requestId) {}
 
+  private record PendingRead(Member member, long startMillis, CompletableFuture<List<EncodedResult>> results) {}
+
   private record Batch(long startMillis, List<Request> requests) {}
 
   private final Cluster cluster;
   private final ReadableViews views;
   private final LocalReader localReader;
   private final Executor executor;
-  private final LongAdder requestCount = new LongAdder();
+  private final PeerLoad peerLoad = new PeerLoad();
   private final Map<ReadId, RequestContext> contextsById = new ConcurrentHashMap<>();
-  private final Map<Long, CompletableFuture<List<EncodedResult>>> pendingById =
+  private final Map<Long, PendingRead> pendingById =
       new ConcurrentHashMap<>();
 
   /** The requests that are not sent yet. It is its own lock. */
@@ -146,7 +148,8 @@ final class RemoteReads {
       RequestContext context) {
     long requestId = nextRequestId.incrementAndGet();
     CompletableFuture<List<EncodedResult>> reply = new CompletableFuture<>();
-    pendingById.put(requestId, reply);
+    peerLoad.recordStart(member);
+    pendingById.put(requestId, new PendingRead(member, cluster.environment().monotonicMillis(), reply));
     List<EncodedPart> encodedParts = new ArrayList<>(parts.size());
     for (QueryPart part : parts) {
       Query query = part.query();
@@ -167,6 +170,7 @@ final class RemoteReads {
     context.addCancelListener(
         cause -> {
           if (pendingById.remove(requestId) != null) {
+            peerLoad.recordEnd(member);
             reply.completeExceptionally(cause);
             sendBatch(member);
             cluster.transport().send(member, new CancelRead(requestId));
@@ -175,8 +179,8 @@ final class RemoteReads {
     return reply;
   }
 
-  long getRequestCount() {
-    return requestCount.sum();
+  PeerLoad getPeerLoad() {
+    return peerLoad;
   }
 
   static long countBytes(List<EncodedResult> results) {
@@ -192,7 +196,6 @@ final class RemoteReads {
   }
 
   private void enqueueRequest(Member member, Request request, Executor callerExecutor) {
-    requestCount.increment();
     long nowMillis = cluster.environment().monotonicMillis();
     Batch batch;
     int size;
@@ -307,14 +310,16 @@ final class RemoteReads {
   }
 
   private void completeRead(Reply reply) {
-    CompletableFuture<List<EncodedResult>> pending = pendingById.remove(reply.requestId());
+    PendingRead pending = pendingById.remove(reply.requestId());
     if (pending == null) {
       return;
     }
+    peerLoad.recordEnd(pending.member());
     if (reply.errorCode() == null) {
-      pending.complete(reply.results());
+      peerLoad.recordReply(pending.startMillis(), cluster.environment().monotonicMillis());
+      pending.results().complete(reply.results());
     } else {
-      pending.completeExceptionally(new RequestException(reply.errorCode(), reply.detail()));
+      pending.results().completeExceptionally(new RequestException(reply.errorCode(), reply.detail()));
     }
   }
 }

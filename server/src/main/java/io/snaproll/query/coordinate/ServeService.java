@@ -244,7 +244,7 @@ public final class ServeService {
   }
 
   public long getRemoteReadCount() {
-    return readContext.remoteReads().getRequestCount();
+    return readContext.remoteReads().getPeerLoad().getRequestCount();
   }
 
   public DiskReserve getDiskReserve() {

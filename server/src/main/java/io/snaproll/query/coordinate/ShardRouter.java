@@ -1,5 +1,6 @@
 package io.snaproll.query.coordinate;
 
+import java.util.Arrays;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
@@ -23,6 +24,9 @@ final class ShardRouter {
   private static final long MAX_PREFERRED_STALENESS_MILLIS = 5_000;
 
   private record Replica(Member member, ServeProgress progress, boolean preferred) {}
+
+  /** The lowest {@code rank}, in lexicographic order, is the best. */
+  private record Candidate(Member member, BitSet shardIds, long[] rank) {}
 
   private final Membership membership;
   private final Peers peers;
@@ -116,23 +120,32 @@ final class ShardRouter {
    * Assigns each shard to a node, using few nodes and those in {@code avoided} only where no other
    * serves the shard. Returns null if a shard is not served.
    */
-  @Nullable Map<Member, BitSet> route(BitSet shardIds, long snapshotId, Set<Member> avoided) {
-    List<Replica> ranked = new ArrayList<>(replicas);
-    ranked.removeIf(replica -> !BitSet.valueOf(replica.progress().shardIds()).intersects(shardIds));
-    ranked.sort(
-        Comparator.comparing((Replica replica) -> avoided.contains(replica.member()))
-            .thenComparing(replica -> !replica.preferred())
-            .thenComparing(replica -> membership.isDrained(replica.member()))
-            .thenComparing(replica -> !peers.hasContact(replica.member()))
-            .thenComparing(replica -> !replica.member().region().equals(region))
-            .thenComparingLong(replica -> -Math.min(snapshotId, replica.progress().snapshotId())));
+  @Nullable Map<Member, BitSet> route(BitSet shardIds, long snapshotId, Set<Member> avoided, PeerLoad peerLoad) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (Replica replica : replicas) {
+      BitSet ids = BitSet.valueOf(replica.progress().shardIds());
+      if (ids.intersects(shardIds)) {
+        Member member = replica.member();
+        long[] rank = {
+          avoided.contains(member) ? 1 : 0,
+          replica.preferred() ? 0 : 1,
+          membership.isDrained(member) ? 1 : 0,
+          peers.hasContact(member) ? 0 : 1,
+          member.region().equals(region) ? 0 : 1,
+          Math.max(0, snapshotId - replica.progress().snapshotId()),
+          peerLoad.countPendingReads(member)
+        };
+        candidates.add(new Candidate(member, ids, rank));
+      }
+    }
+    candidates.sort(Comparator.comparing(Candidate::rank, Arrays::compare));
     Map<Member, BitSet> shardIdsByMember = new LinkedHashMap<>();
     BitSet remainingIds = (BitSet) shardIds.clone();
-    for (Replica replica : ranked) {
-      BitSet ids = BitSet.valueOf(replica.progress().shardIds());
+    for (Candidate candidate : candidates) {
+      BitSet ids = candidate.shardIds();
       ids.and(remainingIds);
       if (!ids.isEmpty()) {
-        shardIdsByMember.put(replica.member(), ids);
+        shardIdsByMember.put(candidate.member(), ids);
         remainingIds.andNot(ids);
       }
     }
