@@ -20,7 +20,7 @@ final class CoarseTimer {
 
   CoarseTimer(Environment environment) {
     this.environment = environment;
-    executor = environment.createExecutor("hedge-timer", 1);
+    executor = environment.createExecutor("read-timer", 1);
   }
 
   synchronized void schedule(long delayMillis, Runnable task) {

@@ -12,6 +12,9 @@ import java.util.concurrent.atomic.LongAdder;
  */
 final class PeerLoad {
   private static final double HEDGE_LATENCY_FACTOR = 5;
+  private static final double BATCH_LATENCY_SHARE = 1.0 / 3;
+  private static final long MIN_BATCH_DELAY_MILLIS = 3;
+  private static final long MAX_BATCH_DELAY_MILLIS = 20;
   private static final double SAMPLE_WEIGHT = 1.0 / 64;
 
   /** A sample counts as at most this multiple of the mean, so that a few long scans hardly do. */
@@ -53,6 +56,12 @@ final class PeerLoad {
 
   long getMinHedgeDelayMillis(long nowMillis) {
     return (long) (HEDGE_LATENCY_FACTOR * getMeanLatencyMillis(nowMillis));
+  }
+
+  /** Returns how long a request may wait for others to share its message: 0 unless replies queue. */
+  long getBatchDelayMillis(long nowMillis) {
+    long delayMillis = (long) (BATCH_LATENCY_SHARE * getMeanLatencyMillis(nowMillis));
+    return delayMillis < MIN_BATCH_DELAY_MILLIS ? 0 : Math.min(delayMillis, MAX_BATCH_DELAY_MILLIS);
   }
 
   private double getMeanLatencyMillis(long nowMillis) {

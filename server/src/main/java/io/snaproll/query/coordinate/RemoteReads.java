@@ -33,14 +33,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Both ends of a read of another node's shards: one request and one reply, or a cancellation. A
- * message costs more than a tile, so the requests of one event-loop iteration share one, and so do
+ * message costs more than a tile, so the requests of one event-loop iteration share one, or under load those of some milliseconds, and so do
  * their replies. A cheap read runs in the thread that receives it, and a scan in its owner's share
  * of that node. Thread-safe.
  */
 final class RemoteReads {
   private static final int BULK_REPLY_BYTES = 64 * 1024;
   private static final int MAX_BATCH_SIZE = 32;
-  private static final long MAX_BATCH_DELAY_MILLIS = 4;
+
+  /** A batch waits this long at most for an event-loop iteration to end, if more requests come. */
+  private static final long MAX_ITERATION_WAIT_MILLIS = 4;
 
   /** The view id tells a view from an earlier or later one of the same name. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -108,6 +110,7 @@ final class RemoteReads {
   private final Cluster cluster;
   private final ReadableViews views;
   private final LocalReader localReader;
+  private final CoarseTimer timer;
   private final Executor executor;
   private final PeerLoad peerLoad = new PeerLoad();
   private final Map<ReadId, RequestContext> contextsById = new ConcurrentHashMap<>();
@@ -120,7 +123,8 @@ final class RemoteReads {
   /** Starts at a random value, so that a reply to an earlier process matches no request. */
   private final AtomicLong nextRequestId;
 
-  RemoteReads(Cluster cluster, ReadableViews views, LocalReader localReader) {
+  RemoteReads(Cluster cluster, ReadableViews views, LocalReader localReader, CoarseTimer timer) {
+    this.timer = timer;
     this.cluster = cluster;
     this.views = views;
     this.localReader = localReader;
@@ -204,8 +208,11 @@ final class RemoteReads {
       batch.requests().add(request);
       size = batch.requests().size();
     }
-    if (size >= MAX_BATCH_SIZE || nowMillis - batch.startMillis() >= MAX_BATCH_DELAY_MILLIS) {
+    long delayMillis = peerLoad.getBatchDelayMillis(nowMillis);
+    if (size >= MAX_BATCH_SIZE || nowMillis - batch.startMillis() >= delayMillis + MAX_ITERATION_WAIT_MILLIS) {
       sendBatch(member);
+    } else if (size == 1 && delayMillis > 0) {
+      timer.schedule(delayMillis, () -> sendBatch(member));
     } else if (size == 1) {
       callerExecutor.execute(() -> sendBatch(member));
     }

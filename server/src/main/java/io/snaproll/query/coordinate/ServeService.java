@@ -74,13 +74,14 @@ public final class ServeService {
         new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
     prefetcher = new SegmentPrefetcher(catalog, replicator, archivedShards, diskReserve);
     LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool);
+    CoarseTimer timer = new CoarseTimer(cluster.environment());
     readContext =
         new CoordinatedRead.Context(
             cluster,
             localReader,
-            new RemoteReads(cluster, views, localReader),
+            new RemoteReads(cluster, views, localReader, timer),
             scanPool,
-            new CoarseTimer(cluster.environment()));
+            timer);
   }
 
   public void start() {

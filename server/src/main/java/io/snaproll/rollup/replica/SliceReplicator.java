@@ -23,7 +23,7 @@ import java.util.concurrent.Executor;
 
 /**
  * Chooses this node's {@link Slice}s, and loads their bases from the owners. It keeps the most
- * frequently read ones that fit its share of the heap, by counts that halve every 10 s. Each node
+ * frequently read ones that fit its share of the heap, by counts that halve every minute. Each node
  * decides alone, since a slice changes no answer. State belongs to the apply executor.
  */
 final class SliceReplicator {
@@ -32,11 +32,12 @@ final class SliceReplicator {
   private static final int MAX_BASE_PART_BYTES = 16 << 20;
   private static final int MIN_READ_COUNT = 4;
 
-  /** The rest of the heap share is for the growth of the slices between two selections. */
-  private static final int TARGET_SIZE_PERCENT = 70;
+  // Of the heap share. The sizes fluctuate with the undo logs, which must not cause loads.
+  private static final int TARGET_SIZE_PERCENT = 80;
+  private static final int EVICTION_SIZE_PERCENT = 92;
 
   private static final long SELECTION_INTERVAL_MILLIS = 300;
-  private static final long DECAY_INTERVAL_MILLIS = 10_000;
+  private static final long DECAY_INTERVAL_MILLIS = 60_000;
   private static final long FETCH_TIMEOUT_MILLIS = 3 * SliceServer.MAX_WAIT_MILLIS;
   private static final long FAILURE_BACKOFF_MILLIS = 1_000;
   private static final long OVERSIZE_BACKOFF_MILLIS = 20_000;
@@ -51,6 +52,7 @@ final class SliceReplicator {
   private final SliceDemand demand = new SliceDemand();
   private final SliceSet slices;
   private final long targetBytes;
+  private final long evictionBytes;
   private final MemoryAccount.Reservation reservation;
   private final Map<Long, Fetch> fetchesById = new LinkedHashMap<>();
   private final Map<Slice.Key, Long> retryMillisByKey = new HashMap<>();
@@ -63,6 +65,7 @@ final class SliceReplicator {
     long maxBytes = memory.getCombinedTotalsBytes();
     slices = new SliceSet(maxBytes, key -> delayRetry(key, OVERSIZE_BACKOFF_MILLIS));
     targetBytes = maxBytes / 100 * TARGET_SIZE_PERCENT;
+    evictionBytes = maxBytes / 100 * EVICTION_SIZE_PERCENT;
     reservation = memory.openReservation();
     cluster.transport().register(SliceFetched.class, executor, (_, reply) -> addBasePart(reply));
   }
@@ -121,7 +124,7 @@ final class SliceReplicator {
     for (Slice slice : slices.listSlices()) {
       residents.add(new Resident(slice, slice.getReadCount().get()));
     }
-    while (slices.getSizeBytes() > targetBytes) {
+    while (slices.getSizeBytes() > evictionBytes) {
       slices.removeSlice(residents.remove().slice());
     }
     long freeCount = MAX_SLICE_COUNT - (long) residents.size();
