@@ -181,7 +181,8 @@ final class CoordinatedRead {
             context.remoteReads().getPeerLoad().getMinHedgeDelayMillis(startMillis + elapsedMillis),
             isScanning ? SCAN_HEDGE_DELAY_MILLIS : POINT_HEDGE_DELAY_MILLIS,
             MAX_HEDGE_DELAY_MILLIS);
-    long remainingMillis = Math.max(REFUSAL_TIMEOUT_MILLIS - elapsedMillis, SCAN_HEDGE_DELAY_MILLIS);
+    long remainingMillis =
+        Math.max(REFUSAL_TIMEOUT_MILLIS - elapsedMillis, SCAN_HEDGE_DELAY_MILLIS);
     context.hedgeTimer().schedule(Math.min(delayMillis, remainingMillis), hedge);
   }
 
@@ -264,7 +265,11 @@ final class CoordinatedRead {
 
   private void startAttempt(ShardRouter router, Selection selection, List<QueryPart> sources) {
     Map<Member, BitSet> route =
-        router.route(QueryPart.collectShardIds(sources), selection.snapshotId(), avoidedMembers, context.remoteReads().getPeerLoad());
+        router.route(
+            QueryPart.collectShardIds(sources),
+            selection.snapshotId(),
+            avoidedMembers,
+            context.remoteReads().getPeerLoad());
     if (route == null) {
       lastRefusal = RequestException.unavailable("a shard that the query needs has no replica");
       return;
@@ -325,7 +330,7 @@ final class CoordinatedRead {
       part =
           context
               .remoteReads()
-              .read(member, queryParts, snapshotId, executor, attempt.context())
+              .read(member, queryParts, snapshotId, !mayRunLong(), executor, attempt.context())
               .thenApply(encoded -> NodeResults.ofRemote(queryParts, encoded, attempt.context()));
     }
     var _ =

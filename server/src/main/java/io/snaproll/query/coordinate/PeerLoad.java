@@ -17,7 +17,7 @@ final class PeerLoad {
   private static final long MAX_BATCH_DELAY_MILLIS = 20;
   private static final double SAMPLE_WEIGHT = 1.0 / 64;
 
-  /** A sample counts as at most this multiple of the mean, so that a few long scans hardly do. */
+  /** A sample counts as at most this multiple of the mean, so that outliers hardly move it. */
   private static final double MAX_SAMPLE_FACTOR = 4;
 
   /** After this time without a reply, the mean describes a load that has passed. */
@@ -58,7 +58,9 @@ final class PeerLoad {
     return (long) (HEDGE_LATENCY_FACTOR * getMeanLatencyMillis(nowMillis));
   }
 
-  /** Returns how long a request may wait for others to share its message: 0 unless replies queue. */
+  /**
+   * Returns how long a request may wait for others to share its message: 0 unless replies queue.
+   */
   long getBatchDelayMillis(long nowMillis) {
     long delayMillis = (long) (BATCH_LATENCY_SHARE * getMeanLatencyMillis(nowMillis));
     return delayMillis < MIN_BATCH_DELAY_MILLIS ? 0 : Math.min(delayMillis, MAX_BATCH_DELAY_MILLIS);

@@ -28,14 +28,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Both ends of a read of another node's shards: one request and one reply, or a cancellation. A
- * message costs more than a tile, so the requests of one event-loop iteration share one, or under load those of some milliseconds, and so do
- * their replies. A cheap read runs in the thread that receives it, and a scan in its owner's share
- * of that node. Thread-safe.
+ * message costs more than a tile, so the requests of one event-loop iteration share one, or under
+ * load those of some milliseconds, and so do their replies. A cheap read runs in the thread that
+ * receives it, and a scan in its owner's share of that node. Thread-safe.
  */
 final class RemoteReads {
   private static final int BULK_REPLY_BYTES = 64 * 1024;
@@ -103,7 +102,11 @@ final class RemoteReads {
 
   private record ReadId(long senderIncarnation, long requestId) {}
 
-  private record PendingRead(Member member, long startMillis, CompletableFuture<List<EncodedResult>> results) {}
+  private record PendingRead(
+      Member member,
+      boolean isTile,
+      long startMillis,
+      CompletableFuture<List<EncodedResult>> results) {}
 
   private record Batch(long startMillis, List<Request> requests) {}
 
@@ -114,8 +117,7 @@ final class RemoteReads {
   private final Executor executor;
   private final PeerLoad peerLoad = new PeerLoad();
   private final Map<ReadId, RequestContext> contextsById = new ConcurrentHashMap<>();
-  private final Map<Long, PendingRead> pendingById =
-      new ConcurrentHashMap<>();
+  private final Map<Long, PendingRead> pendingById = new ConcurrentHashMap<>();
 
   /** The requests that are not sent yet. It is its own lock. */
   private final Map<Member, Batch> batchesByMember = new HashMap<>();
@@ -148,12 +150,14 @@ final class RemoteReads {
       Member member,
       List<QueryPart> parts,
       long snapshotId,
+      boolean isTile,
       Executor callerExecutor,
       RequestContext context) {
     long requestId = nextRequestId.incrementAndGet();
     CompletableFuture<List<EncodedResult>> reply = new CompletableFuture<>();
     peerLoad.recordStart(member);
-    pendingById.put(requestId, new PendingRead(member, cluster.environment().monotonicMillis(), reply));
+    pendingById.put(
+        requestId, new PendingRead(member, isTile, cluster.environment().monotonicMillis(), reply));
     List<EncodedPart> encodedParts = new ArrayList<>(parts.size());
     for (QueryPart part : parts) {
       Query query = part.query();
@@ -209,7 +213,8 @@ final class RemoteReads {
       size = batch.requests().size();
     }
     long delayMillis = peerLoad.getBatchDelayMillis(nowMillis);
-    if (size >= MAX_BATCH_SIZE || nowMillis - batch.startMillis() >= delayMillis + MAX_ITERATION_WAIT_MILLIS) {
+    if (size >= MAX_BATCH_SIZE
+        || nowMillis - batch.startMillis() >= delayMillis + MAX_ITERATION_WAIT_MILLIS) {
       sendBatch(member);
     } else if (size == 1 && delayMillis > 0) {
       timer.schedule(delayMillis, () -> sendBatch(member));
@@ -323,10 +328,15 @@ final class RemoteReads {
     }
     peerLoad.recordEnd(pending.member());
     if (reply.errorCode() == null) {
-      peerLoad.recordReply(pending.startMillis(), cluster.environment().monotonicMillis());
+      // One caller's scans must not delay the batches and hedges of others' tiles.
+      if (pending.isTile()) {
+        peerLoad.recordReply(pending.startMillis(), cluster.environment().monotonicMillis());
+      }
       pending.results().complete(reply.results());
     } else {
-      pending.results().completeExceptionally(new RequestException(reply.errorCode(), reply.detail()));
+      pending
+          .results()
+          .completeExceptionally(new RequestException(reply.errorCode(), reply.detail()));
     }
   }
 }

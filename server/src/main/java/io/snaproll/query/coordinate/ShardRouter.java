@@ -1,12 +1,12 @@
 package io.snaproll.query.coordinate;
 
-import java.util.Arrays;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -120,7 +120,8 @@ final class ShardRouter {
    * Assigns each shard to a node, using few nodes and those in {@code avoided} only where no other
    * serves the shard. Returns null if a shard is not served.
    */
-  @Nullable Map<Member, BitSet> route(BitSet shardIds, long snapshotId, Set<Member> avoided, PeerLoad peerLoad) {
+  @Nullable Map<Member, BitSet> route(
+      BitSet shardIds, long snapshotId, Set<Member> avoided, PeerLoad peerLoad) {
     List<Candidate> candidates = new ArrayList<>();
     for (Replica replica : replicas) {
       BitSet ids = BitSet.valueOf(replica.progress().shardIds());
