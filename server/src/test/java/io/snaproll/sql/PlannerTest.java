@@ -33,7 +33,7 @@ class PlannerTest {
       textBlock =
           """
           seller, SUM(cents) c FROM v WHERE unit = 'a&b' GROUP BY 1 ORDER BY c DESC LIMIT 10 => group_by=seller&order_by=-cents&unit=a%26b&limit=10
-          * FROM v WHERE seller = 1 OR 2 = seller LIMIT 10 => group_by=seller,day,unit&seller=1&seller=2&limit=10
+          * FROM v WHERE seller = 1 OR 2 = seller LIMIT 10 => group_by=seller,day,unit&seller=1,2&limit=10
           * FROM v WHERE seller = 1 AND seller = 2 LIMIT 10 => group_by=seller,day,unit&seller=1
           * FROM v WHERE seller >= 1.5 AND day > CURRENT_DATE - 1 => group_by=seller,day,unit&seller.gt=1&day.gt=1969-12-31
           * FROM v ORDER BY tip DESC LIMIT 10 => group_by=seller,day,unit
