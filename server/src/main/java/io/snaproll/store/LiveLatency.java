@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.function.LongSupplier;
 
 /**
- * The latency of a process's small live reads: their median on an idle link, and the fraction of
- * recent ones that took much longer. Thread-safe.
+ * The latency of a process's small live requests of one kind: their median on an idle link, and the
+ * fraction of recent ones that took much longer. Thread-safe.
  */
 final class LiveLatency {
   private static final double MEDIAN_STEP_FACTOR = 1.02;

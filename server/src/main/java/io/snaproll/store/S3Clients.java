@@ -76,6 +76,15 @@ final class S3Clients {
     return client;
   }
 
+  /** Returns a client with its own connections. It repeats no lookup, which could fail. */
+  static S3Client copyClient(S3Client client, @Nullable Runnable delay) {
+    var configuration = client.serviceClientConfiguration();
+    return createBuilder(delay)
+        .region(configuration.region())
+        .credentialsProvider(configuration.credentialsProvider())
+        .build();
+  }
+
   /**
    * The pool has no limit of its own: each request blocks a thread, so threads bound the
    * connections, and no request queues for one.

@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpResponse;
+import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /**
@@ -48,9 +49,9 @@ final class S3Store implements ObjectStore {
   /** Sends no request to S3. {@code delay} runs in each later one. */
   static S3Store open(String uri, @Nullable Runnable delay) {
     S3Location location = S3Location.parse(uri);
+    S3Client client = S3Clients.createClient(delay);
     S3Traffic traffic =
-        new S3Traffic(
-            S3Clients.createClient(delay), Suppliers.memoize(() -> S3Clients.createClient(delay)));
+        new S3Traffic(client, Suppliers.memoize(() -> S3Clients.copyClient(client, delay)));
     return new S3Store(new S3Bucket(traffic, location), delay);
   }
 
