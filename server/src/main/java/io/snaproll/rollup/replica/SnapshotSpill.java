@@ -2,6 +2,7 @@ package io.snaproll.rollup.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardLoader;
@@ -127,11 +128,11 @@ final class SnapshotSpill {
     while (runs.size() > 1) {
       mergeLastRuns(previous.shardId(), runs);
     }
+    Retention retention = context.cluster().state().getRetention();
     Checkpoint checkpoint =
-        catalog
-            .getWriter()
-            .writeSuccessor(
-                previous, snapshotId, listSegments(runs), context.cluster().state().getRetention());
+        catalog.getWriter().writeSuccessor(previous, snapshotId, listSegments(runs), retention);
+    // The previous shard may have been replayed for a held snapshot that the lake has lost.
+    var _ = catalog.getWriter().coverHolds(previous, retention);
     List<Segment> segments = catalog.getSegments().openShared(checkpoint);
     for (Segment segment : segments) {
       segment.loadAll();
