@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ public final class Shard {
   private volatile Schema schema;
 
   private volatile State state;
+
+  /** Unless null, it holds the newest snapshot, in place of {@link #state}. */
+  private volatile @Nullable AtomicLong sharedSnapshotId;
 
   /**
    * For each view id, its groups and then its totals; null if it is dropped. A reader takes them
@@ -137,7 +141,7 @@ public final class Shard {
   public void updateSchema(Schema latest) {
     if (latest.version() > schema.version()) {
       int firstNewViewId = schema.nextViewId();
-      State current = state;
+      State current = getState();
       schema = latest;
       tables =
           loadTables(
@@ -166,11 +170,11 @@ public final class Shard {
 
   /** Returns the newest snapshot. */
   public long snapshotId() {
-    return state.snapshotId;
+    return getState().snapshotId;
   }
 
   public boolean canRead(long snapshotId) {
-    return state.canRead(snapshotId);
+    return getState().canRead(snapshotId);
   }
 
   /**
@@ -178,7 +182,7 @@ public final class Shard {
    * newest. A snapshot that is not readable stays so.
    */
   public void release(long oldestRetainedSnapshotId, long[] heldSnapshotIds) {
-    State current = state;
+    State current = getState();
     long oldestId =
         Math.clamp(oldestRetainedSnapshotId, current.oldestSnapshotId, current.snapshotId);
     LongStream stillRetainedIds =
@@ -281,7 +285,7 @@ public final class Shard {
   /** Publishes the next snapshot. */
   void finishApply() {
     applying = false;
-    State current = state;
+    State current = getState();
     state = new State(current.snapshotId + 1, current.oldestSnapshotId, current.heldSnapshotIds);
   }
 
@@ -295,7 +299,7 @@ public final class Shard {
    */
   void replaceTable(TableLayout layout, @Nullable Table replacement) {
     if (replacement != null) {
-      State current = state;
+      State current = getState();
       long[] heldIds =
           Arrays.stream(current.heldSnapshotIds)
               .filter(replacement.cells().undoLog()::canUndoTo)
@@ -336,8 +340,33 @@ public final class Shard {
     return shard != null && shard.snapshotId() < snapshotId ? shard : null;
   }
 
-  private State getReadableState(long snapshotId) {
+  /** Lets one write to {@code newestId} publish a snapshot in thousands of unchanged slices. */
+  void shareSnapshotId(AtomicLong newestId) {
+    sharedSnapshotId = newestId;
+  }
+
+  /** Keeps the current snapshot as the newest, however the shared id advances from now on. */
+  void unshareSnapshotId() {
+    state = getState();
+    sharedSnapshotId = null;
+  }
+
+  private State getState() {
+    AtomicLong shared = sharedSnapshotId;
+    if (shared == null) {
+      return state;
+    }
+    long newestId = shared.get();
+    // An id counts only if it was still shared after it had been read.
+    boolean isShared = sharedSnapshotId != null;
     State current = state;
+    return isShared
+        ? new State(newestId, current.oldestSnapshotId, current.heldSnapshotIds)
+        : current;
+  }
+
+  private State getReadableState(long snapshotId) {
+    State current = getState();
     if (!current.canRead(snapshotId)) {
       throw new SnapshotUnavailableException(shardId, snapshotId, current.snapshotId);
     }

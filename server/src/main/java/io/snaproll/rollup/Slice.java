@@ -29,6 +29,7 @@ public final class Slice {
   private static final int SHARD_ID = -1;
   private static final int OBJECT_BYTES = 4_000;
   private static final int PAGE_BYTES_PER_ACCUMULATOR = 400;
+  private static final int MIN_RELEASED_BYTES = 8_000;
   private static final int MIN_ENCODED_SERIES_BYTES = 64;
 
   /** {@code shardValue} is null for the totals. */
@@ -46,8 +47,8 @@ public final class Slice {
 
   private enum State {
     LOADING,
-    LOADED,
-    READABLE
+    READABLE,
+    REMOVED
   }
 
   private final Key key;
@@ -59,10 +60,13 @@ public final class Slice {
   private @Nullable Shard shard;
   private boolean hasChanges;
 
-  /** The last measurement of the cells, plus a high estimate of each apply since. */
-  private long cellBytes;
-
+  // The size is a measurement at the last release, plus high estimates of what has followed.
+  private long releaseSnapshotId;
+  private long measuredBytes;
+  private long appliedBytes;
   private long collectedBytes;
+  private int measuredSeriesCount;
+  private long dictionaryBytes;
   private long sizeBytes = OBJECT_BYTES;
 
   Slice(Schema schema, View view, Key key, long baseSnapshotId) {
@@ -149,7 +153,7 @@ public final class Slice {
   }
 
   /** Adds a result of {@link #encodeBase}. The parts must cover each shard of the key once. */
-  void addBasePart(byte[] encoded, boolean isLast) {
+  void addBasePart(byte[] encoded) {
     ByteReader reader = new ByteReader(encoded);
     long[] addends = new long[layout.accumulatorCount()];
     while (reader.hasRemaining()) {
@@ -166,7 +170,6 @@ public final class Slice {
       }
     }
     hasChanges = true;
-    state = isLast ? State.LOADED : state;
   }
 
   void addChange(byte[] bytes, int keyOffset, int keyLength, long time, long[] addends, int sign) {
@@ -174,6 +177,10 @@ public final class Slice {
     int seriesIndex = writer.table().dictionary().intern(bytes, keyOffset, keyLength, hash);
     writer.addDelta(seriesIndex, time, addends, 0, sign);
     hasChanges = true;
+  }
+
+  boolean hasChanges() {
+    return hasChanges;
   }
 
   /** Makes the size include what an apply of the collected changes would add. */
@@ -195,11 +202,9 @@ public final class Slice {
     }
   }
 
-  /** Makes a loaded slice readable at the last collected snapshot; returns whether it did. */
-  boolean tryActivate(long snapshotId) {
-    if (state != State.LOADED) {
-      return false;
-    }
+  /** Makes a slice whose base is complete readable, from the current {@code newestId} on. */
+  void activate(AtomicLong newestId) {
+    long snapshotId = newestId.get();
     writer.applyChanges(snapshotId);
     Table table = writer.table();
     shard =
@@ -209,38 +214,59 @@ public final class Slice {
             snapshotId,
             snapshotId,
             other -> other.tableId() == layout.tableId() ? table : null);
+    shard.shareSnapshotId(newestId);
     // The old writer's arrays have the size of the base.
     writer = new TableWriter(table);
     hasChanges = false;
     collectedBytes = 0;
     state = State.READABLE;
     releaseSnapshots(snapshotId);
-    return true;
   }
 
-  /** Applies the collected changes of a readable slice. */
+  /** Applies the collected changes of a readable slice, before the snapshot is published. */
   void applySnapshot(long snapshotId) {
-    getShard().startApply();
-    if (hasChanges) {
-      writer.applyChanges(snapshotId);
-      hasChanges = false;
-      cellBytes += collectedBytes;
-      collectedBytes = 0;
-    }
-    getShard().finishApply();
+    writer.applyChanges(snapshotId);
+    hasChanges = false;
+    appliedBytes += collectedBytes;
+    collectedBytes = 0;
   }
 
-  /** Called between snapshots, because it renumbers the series. */
-  void releaseSnapshots(long oldestSnapshotId) {
-    getShard().release(oldestSnapshotId, new long[0]);
+  /** Called once the applied {@code snapshotId} is published. */
+  void releaseIfDue(long snapshotId) {
+    if (appliedBytes >= MIN_RELEASED_BYTES
+        && snapshotId - releaseSnapshotId >= RETAINED_SNAPSHOT_COUNT) {
+      releaseSnapshots(snapshotId);
+    }
+  }
+
+  boolean isRemoved() {
+    return state == State.REMOVED;
+  }
+
+  void markRemoved() {
+    if (isReadable()) {
+      getShard().unshareSnapshotId();
+    }
+    state = State.REMOVED;
+  }
+
+  /** It may renumber the series, so no change may be collected. */
+  private void releaseSnapshots(long snapshotId) {
+    getShard().release(snapshotId - RETAINED_SNAPSHOT_COUNT, new long[0]);
     Table table = getShard().getTable(layout.view(), layout.totals());
     writer.setTable(table);
-    cellBytes = table.estimateSizeBytes() - table.dictionary().estimateSizeBytes();
+    releaseSnapshotId = snapshotId;
+    measuredBytes = table.estimateSizeBytes() - table.dictionary().estimateSizeBytes();
+    appliedBytes = 0;
     updateSize();
   }
 
   private void updateSize() {
-    sizeBytes =
-        OBJECT_BYTES + cellBytes + collectedBytes + writer.table().dictionary().estimateSizeBytes();
+    SeriesDictionary dictionary = writer.table().dictionary();
+    if (dictionary.catalog().seriesCount() != measuredSeriesCount) {
+      measuredSeriesCount = dictionary.catalog().seriesCount();
+      dictionaryBytes = dictionary.estimateSizeBytes();
+    }
+    sizeBytes = OBJECT_BYTES + measuredBytes + appliedBytes + collectedBytes + dictionaryBytes;
   }
 }

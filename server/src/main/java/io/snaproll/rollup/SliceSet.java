@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,10 +40,18 @@ public final class SliceSet {
   private final Int2ObjectMap<RecordLayout> layoutsByViewId = new Int2ObjectOpenHashMap<>();
   private final ByteWriter totalsSeriesKey = new ByteWriter();
 
+  /** The last complete snapshot, which is the newest one of every readable slice. */
+  private final AtomicLong newestId = new AtomicLong(-1);
+
+  /** The slices with collected changes; the others cost a snapshot nothing. */
+  private final List<Slice> changedSlices = new ArrayList<>();
+
+  /** The slices whose base is complete, and which are not readable yet. */
+  private final List<Slice> loadedSlices = new ArrayList<>();
+
   /** Null while it is out of date. */
   private @Nullable SliceIndex index = SliceIndex.EMPTY;
 
-  private long snapshotId = -1;
   private int schemaVersion;
   private boolean hasPartialSnapshot;
   private long sizeBytes;
@@ -54,7 +63,7 @@ public final class SliceSet {
 
   /** Returns the last snapshot whose changes are complete. */
   public long getSnapshotId() {
-    return snapshotId;
+    return newestId.get();
   }
 
   public long getSizeBytes() {
@@ -95,7 +104,7 @@ public final class SliceSet {
             Arrays.binarySearch(dimensions, view.shardDimensionIndex()),
             new long[view.accumulatorCount()],
             new Slice.Key(view.id(), null)));
-    Slice slice = new Slice(schema, view, key, snapshotId);
+    Slice slice = new Slice(schema, view, key, getSnapshotId());
     slicesByKey.put(key, slice);
     sizeBytes += slice.getSizeBytes();
     return slice;
@@ -106,6 +115,7 @@ public final class SliceSet {
     if (slicesByKey.remove(slice.getKey(), slice)) {
       sizeBytes -= slice.getSizeBytes();
       index = slice.isReadable() ? null : index;
+      slice.markRemoved();
     }
   }
 
@@ -121,59 +131,84 @@ public final class SliceSet {
 
   /** Runs {@link Slice#addBasePart}, unless {@code slice} has been removed. */
   public void addBasePart(Slice slice, byte[] encoded, boolean isLast) {
-    if (slice.equals(slicesByKey.get(slice.getKey()))) {
-      slice.addBasePart(encoded, isLast);
-      var _ = admitChanges(slice);
+    if (!slice.isRemoved()) {
+      markChanged(slice);
+      slice.addBasePart(encoded);
+      if (admitChanges(slice) && isLast) {
+        loadedSlices.add(slice);
+      }
     }
   }
 
   /** Makes the loaded slices readable, unless a snapshot is incomplete. */
   public void activateSlices() {
-    if (!hasPartialSnapshot) {
-      for (Slice slice : slicesByKey.values()) {
+    if (hasPartialSnapshot) {
+      return;
+    }
+    loadedSlices.removeIf(Slice::isRemoved);
+    for (Slice slice : loadedSlices) {
+      sizeBytes -= slice.getSizeBytes();
+      slice.activate(newestId);
+      sizeBytes += slice.getSizeBytes();
+      index = null;
+    }
+    loadedSlices.clear();
+    pruneChangedSlices();
+  }
+
+  /** Prepares for a new feed, which starts with the first chunk after {@code appliedId}. */
+  public void restartFeed(long appliedId) {
+    if (hasPartialSnapshot || appliedId > getSnapshotId()) {
+      listSlices().forEach(this::removeSlice);
+      hasPartialSnapshot = false;
+      newestId.set(appliedId);
+    }
+  }
+
+  /** Adds the feed's next chunks, which are of {@code snapshotId}, unless that is applied. */
+  public void addChunks(long snapshotId, List<byte[]> chunks, boolean endsSnapshot) {
+    if (snapshotId <= getSnapshotId()) {
+      return;
+    }
+    checkState(
+        snapshotId == getSnapshotId() + 1,
+        "cannot apply snapshot=%s to slices at snapshot=%s",
+        snapshotId,
+        getSnapshotId());
+    if (!slicesByKey.isEmpty()) {
+      chunks.forEach(this::addChanges);
+    }
+    for (Slice slice : changedSlices) {
+      if (!slice.isRemoved() && admitChanges(slice) && endsSnapshot && slice.isReadable()) {
+        slice.applySnapshot(snapshotId);
+      }
+    }
+    hasPartialSnapshot = !endsSnapshot;
+    if (endsSnapshot) {
+      publishSnapshot(snapshotId);
+    }
+    pruneChangedSlices();
+  }
+
+  private void publishSnapshot(long snapshotId) {
+    newestId.set(snapshotId);
+    for (Slice slice : changedSlices) {
+      if (slice.isReadable()) {
         sizeBytes -= slice.getSizeBytes();
-        index = slice.tryActivate(snapshotId) ? null : index;
+        slice.releaseIfDue(snapshotId);
         sizeBytes += slice.getSizeBytes();
       }
     }
   }
 
-  /** Prepares for a new feed, which starts with the first chunk after {@code appliedId}. */
-  public void restartFeed(long appliedId) {
-    if (hasPartialSnapshot || appliedId > snapshotId) {
-      listSlices().forEach(this::removeSlice);
-      hasPartialSnapshot = false;
-      snapshotId = appliedId;
+  private void markChanged(Slice slice) {
+    if (!slice.hasChanges()) {
+      changedSlices.add(slice);
     }
   }
 
-  /** Adds the feed's next chunks, which are of {@code chunkSnapshotId}, unless that is applied. */
-  public void addChunks(long chunkSnapshotId, List<byte[]> chunks, boolean endsSnapshot) {
-    if (chunkSnapshotId <= snapshotId) {
-      return;
-    }
-    checkState(
-        chunkSnapshotId == snapshotId + 1,
-        "cannot apply snapshot=%s to slices at snapshot=%s",
-        chunkSnapshotId,
-        snapshotId);
-    hasPartialSnapshot = !endsSnapshot;
-    snapshotId += endsSnapshot ? 1 : 0;
-    if (slicesByKey.isEmpty()) {
-      return;
-    }
-    chunks.forEach(this::addChanges);
-    long turn = snapshotId;
-    for (Slice slice : listSlices()) {
-      if (admitChanges(slice) && endsSnapshot && slice.isReadable()) {
-        slice.applySnapshot(snapshotId);
-        if (turn++ % Slice.RETAINED_SNAPSHOT_COUNT == 0) {
-          sizeBytes -= slice.getSizeBytes();
-          slice.releaseSnapshots(snapshotId - Slice.RETAINED_SNAPSHOT_COUNT);
-          sizeBytes += slice.getSizeBytes();
-        }
-      }
-    }
+  private void pruneChangedSlices() {
+    changedSlices.removeIf(slice -> slice.isRemoved() || !slice.hasChanges());
   }
 
   /** Removes {@code slice}, and returns false, if its collected changes do not fit the heap. */
@@ -213,10 +248,12 @@ public final class SliceSet {
     int valueStart = keyReader.position();
     Slice groups = slicesByKey.get(new Slice.Key(change.viewId(), DimensionValue.read(keyReader)));
     if (groups != null) {
+      markChanged(groups);
       groups.addChange(change.array(), keyStart, keyLength, time, layout.addends(), sign);
     }
     Slice totals = slicesByKey.get(layout.totalsKey());
     if (totals != null) {
+      markChanged(totals);
       int valueEnd = keyReader.position();
       totalsSeriesKey.clear();
       totalsSeriesKey.writeRaw(change.array(), keyStart, valueStart - keyStart);
