@@ -34,7 +34,7 @@ class RestartTest {
     try (Cluster cluster =
         Cluster.builder("restart")
             .enableFrequentMaintenance()
-            .addJavaOptions(List.of("-Dsnaproll.warm-up.min-rows=" + SELLER_COUNT))
+            .addJavaOptions(List.of("-Xmx1100m", "-Dsnaproll.warm-up.min-rows=" + SELLER_COUNT))
             .addNodes(1)
             .startCluster()) {
       Node node = cluster.getNode(0);
