@@ -73,6 +73,29 @@ final class SplitIndexTest {
     }
   }
 
+  /** A bucket that was never split filters no keys, so this takes a second split of bucket 0. */
+  @Test
+  void compactionKeepsExactlyTheKeysOfItsLastSnapshot() throws IOException {
+    int secondChildId = 2 * NEW_BUCKET_ID;
+    for (int bucketId = NEW_BUCKET_ID + 1; bucketId <= secondChildId; bucketId++) {
+      fixture.propose(new Command.StartSplit(bucketId));
+      fixture.propose(new Command.FinishSplit(bucketId));
+    }
+    long secondSplitId = fixture.lake.getBucketLayout().getSplitSnapshotId(secondChildId);
+    assertThat(rows.keySet()).anyMatch(key -> isOwner(secondChildId, secondSplitId + 1, key));
+
+    KeyIndex index = factory.open(0);
+    for (long snapshotId : List.of(secondSplitId, secondSplitId + 1)) {
+      index.write(snapshotId, createOverlay(Map.of()));
+      index.compact(KeyIndex.Tier.SMALL);
+      assertThat(MoreFiles.listFiles(directory.resolve("index/0"))).hasSize(1);
+      assertValues(
+          index,
+          List.copyOf(rows.keySet()),
+          Maps.filterKeys(rows, key -> key.startsWith("\0") || isOwner(0, snapshotId, key)));
+    }
+  }
+
   @Test
   void checkpointOfTheNewBucketOutlivesThoseOfItsParent() throws IOException {
     KeyIndex index = factory.open(NEW_BUCKET_ID);
