@@ -101,13 +101,15 @@ final class CheckpointWriter {
             .reduce(retention.oldestSnapshotId(), Math::min);
     long firstId = Math.clamp(firstRetainedId, parentId, snapshotId);
     Draft draft = new Draft(shard.shardId(), snapshotId, parent.segments());
-    // The changes are read first, so that a long merge cannot outlast their retention.
-    if (draft.appendSegment(
-        writer -> ShardEncoder.writeChanges(shard, parentId, firstId, writer))) {
-      draft.compactInherited(parentId);
+    try (var _ = segments.retainFiles()) {
+      // The changes are read first, so that a long merge cannot outlast their retention.
+      if (draft.appendSegment(
+          writer -> ShardEncoder.writeChanges(shard, parentId, firstId, writer))) {
+        draft.compactInherited(parentId);
+      }
+      draft.removeDroppedViews(parentId);
+      return draft.publish(firstId);
     }
-    draft.removeDroppedViews(parentId);
-    return draft.publish(firstId);
   }
 
   /**

@@ -1,10 +1,13 @@
 package io.snaproll.rollup.replica;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.rollup.segment.SegmentWriter;
 import io.snaproll.store.ObjectStore;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.DirectoryStream;
@@ -35,6 +38,7 @@ final class SegmentCache {
   private final Map<Path, Segment> sharedSegments = new ConcurrentHashMap<>();
   private final Map<Path, Long> lastUseMillis = new ConcurrentHashMap<>();
   private final Set<Path> unfinishedFiles = ConcurrentHashMap.newKeySet();
+  private final Multiset<Long> retentionStartMillis = ConcurrentHashMultiset.create();
 
   SegmentCache(
       Path directory, ObjectStore store, ShardCheckpoints checkpoints, LongSupplier clockMillis) {
@@ -106,14 +110,28 @@ final class SegmentCache {
     lastUseMillis.put(getPath(reference.key()), clockMillis.getAsLong());
   }
 
+  /**
+   * No file becomes idle until the result is closed. A merge or a transfer can outlast any idle
+   * time, and its retry would lose the same files again.
+   */
+  Closeable retainFiles() {
+    long startMillis = clockMillis.getAsLong();
+    retentionStartMillis.add(startMillis);
+    return () -> retentionStartMillis.remove(startMillis);
+  }
+
   /** Deletes the files that have had no use for {@code idleMillis} since they were first seen. */
   void deleteIdleFiles(long idleMillis) throws IOException {
     long nowMillis = clockMillis.getAsLong();
+    long idleEndMillis = nowMillis;
+    for (long startMillis : retentionStartMillis.elementSet()) {
+      idleEndMillis = Math.min(idleEndMillis, startMillis);
+    }
     try (DirectoryStream<Path> paths =
         Files.newDirectoryStream(Files.createDirectories(directory))) {
       for (Path path : paths) {
         if (!unfinishedFiles.contains(path)
-            && nowMillis - lastUseMillis.computeIfAbsent(path, _ -> nowMillis) > idleMillis) {
+            && idleEndMillis - lastUseMillis.computeIfAbsent(path, _ -> nowMillis) > idleMillis) {
           Files.deleteIfExists(path);
           sharedSegments.remove(path);
           lastUseMillis.remove(path);

@@ -194,7 +194,7 @@ final class ShardEvictor {
   /** Runs on the eviction executor. */
   private void prepareEviction(int index) {
     Shard shard = shards.get(index);
-    try {
+    try (var _ = catalog.getSegments().retainFiles()) {
       catalog.getCheckpoints().listShard(shard.shardId());
       Retention retention = retentions.get();
       Checkpoint checkpoint = findOrWriteCheckpoint(shard, retention);

@@ -73,7 +73,7 @@ final class SnapshotSpill {
     if (failure != null) {
       return;
     }
-    try {
+    try (var _ = catalog.getSegments().retainFiles()) {
       for (byte[] changes : chunks.changes()) {
         Shard.stage(scratchShards, SCRATCH_SNAPSHOT_ID, staged, List.of(changes));
         if (staged.estimateAppliedBytes() > maxAppliedBytes) {
@@ -86,6 +86,9 @@ final class SnapshotSpill {
           newShards.add(createShard(entry.getKey(), entry.getValue()));
         }
       }
+      runsByShard
+          .values()
+          .forEach(pending -> listSegments(pending).forEach(catalog.getSegments()::recordUse));
     } catch (IOException | MissingExtentException | SnapshotUnavailableException e) {
       failure = e;
     }
@@ -107,7 +110,6 @@ final class SnapshotSpill {
           && runs.get(runs.size() - FAN_IN).level() == runs.getLast().level()) {
         mergeLastRuns(shardId, runs);
       }
-      runs.forEach(run -> catalog.getSegments().recordUse(run.segment()));
     }
   }
 
@@ -122,9 +124,6 @@ final class SnapshotSpill {
 
   private Shard createShard(Shard previous, List<Run> runs) throws IOException {
     Interrupts.checkNotInterrupted();
-    runsByShard
-        .values()
-        .forEach(pending -> listSegments(pending).forEach(catalog.getSegments()::recordUse));
     while (runs.size() > 1) {
       mergeLastRuns(previous.shardId(), runs);
     }

@@ -14,6 +14,7 @@ import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.store.InterceptedStore;
 import io.snaproll.tool.verify.LakeBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -196,6 +197,33 @@ class ShardCheckpointsTest {
       }
     }
     assertThat(detectedCount).isGreaterThan(intact.length / 3);
+  }
+
+  @Test
+  void keepsLocalSegmentsUntilASlowCheckpointIsWritten() throws IOException {
+    long idleMillis = 30_000;
+    AtomicLong clockMillis = new AtomicLong();
+    InterceptedStore slowStore =
+        new InterceptedStore(
+            fixture.lake.store(),
+            (_, _) -> {
+              fixture.segments.deleteIdleFiles(idleMillis);
+              clockMillis.addAndGet(idleMillis + 1);
+              fixture.segments.deleteIdleFiles(idleMillis);
+            });
+    fixture.segments =
+        new SegmentCache(fixture.localDirectory, slowStore, fixture.checkpoints, clockMillis::get);
+    fixture.writer =
+        new CheckpointWriter(
+            fixture.lake, fixture.checkpoints, fixture.segments, () -> 0, random::nextLong);
+
+    writeEveryTenthCheckpoint(30);
+
+    clockMillis.addAndGet(idleMillis + 1);
+    fixture.segments.deleteIdleFiles(idleMillis);
+    assertThat(fixture.localDirectory).isEmptyDirectory();
+    fixture.replaceDisk();
+    assertArchivedTotal(30);
   }
 
   @Test
