@@ -30,6 +30,7 @@ Each was applied alone to the production code. Every scenario failed under all f
 | `restartedClusterTakesEventsOnlyOnceEveryNodeHasItsShards` | No `StartupGate` |
 | `slowApplyOfFewRowsHoldsIngest` | The age of invisible events is 0 |
 | `laggingNodeFindsAnAddedView`, `laggingNodeFindsAReplacedView` | `SchemaRetry` does not retry a parse; a read |
+| `repairOfATagSurvivesALaterSnapshotThatExceedsTheHeap` (1176) | `SnapshotSpill` does not call `coverHolds` |
 
 Past defects that already had a scripted unit test were put back too, and each test failed: a shared 503 (`ScanCacheTest`), a sync on a hung store
 (`LogFollowerTest`), a stalled replica that holds ingest (`IngestServiceTest`), packs that a pin keeps (`LakeStateTest`), a returning node's buckets

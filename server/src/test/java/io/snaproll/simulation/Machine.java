@@ -41,6 +41,7 @@ final class Machine {
   private final String region;
   private final List<Disk> disks = new ArrayList<>();
   private Disk disk;
+  private long rollupHeapBytes = 1L << 30;
   private KeyIndexFactory indexFactory;
   private WriteStall writeStall;
   private int port;
@@ -203,6 +204,11 @@ final class Machine {
     writeStall = new WriteStall(keyPrefix, durationMicros);
   }
 
+  /** Applies from the next process on. */
+  void setRollupHeapBytes(long rollupHeapBytes) {
+    this.rollupHeapBytes = rollupHeapBytes;
+  }
+
   Disk getDisk() {
     return disk;
   }
@@ -274,7 +280,7 @@ final class Machine {
     long shardHeapBytes = (40_000L + Math.floorMod(self.incarnation(), 200_000)) / 3;
     return new RollupStorage(
         disk.getDirectory().resolve("rollups"),
-        evicts ? shardHeapBytes * simulation.scenario.config().shardCount() : 1L << 30,
+        evicts ? shardHeapBytes * simulation.scenario.config().shardCount() : rollupHeapBytes,
         disk::getFreeBytes);
   }
 

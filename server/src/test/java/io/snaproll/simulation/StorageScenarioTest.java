@@ -6,9 +6,11 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Command;
+import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.simulation.EventModel.ViewModel;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The limits and the recovery of the rollups' storage. */
@@ -49,6 +51,38 @@ class StorageScenarioTest {
       node.getDisk().setFreeBytes(Long.MAX_VALUE);
       cluster.scheduler.runFor(2 * SECOND);
       assertThat(cluster.commitRequest(node)).isGreaterThan(snapshotId);
+    }
+  }
+
+  @ScriptedTest
+  void repairOfATagSurvivesALaterSnapshotThatExceedsTheHeap(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.commitCommand(node, new Command.CreateTag("lost", 1L));
+      cluster.commitCommand(node, new Command.CreateTag("kept", 2L));
+      cluster.scheduler.runFor(35 * SECOND);
+      for (int i = 0; i < 100; i++) {
+        cluster.simulation.writes.sendRequestTo(node, _ -> {});
+      }
+      cluster.scheduler.runFor(65 * SECOND);
+      node.crash();
+      Storage storage = cluster.simulation.storage;
+      List<String> lostKeys =
+          storage.list("checkpoints/").stream()
+              .filter(key -> SnapshotKeys.parse(key) == 1)
+              .toList();
+      assertThat(lostKeys).isNotEmpty();
+      cluster.simulation.derivedData.recordDamage();
+      lostKeys.forEach(storage::delete);
+      // The empty shards fit, so no eviction writes the tag's checkpoints first.
+      node.setRollupHeapBytes(40_000);
+      node.start();
+      cluster.waitUntilReady();
+
+      cluster.awaitResult(cluster.sendRead(node, createRequest(VIEW_NAME, 0, 1L)));
+      cluster.waitUntil(
+          "the tag has its checkpoints", () -> storage.list("checkpoints/").containsAll(lostKeys));
+      cluster.readAnswer(node, createRequest(VIEW_NAME, 0, 1L));
     }
   }
 
