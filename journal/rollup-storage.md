@@ -1,0 +1,72 @@
+# Rollups in immutable segments
+
+## Problem
+
+Release 1 stored a shard as one compressed array, rewritten every 30 s and for each pin, and loaded it whole. Two failures were reproduced with its binary:
+
+- A view by `seller_id, order_id` over 2.9M orders exhausted a heap of 1 GiB, and again at the restart.
+- At 24M groups, 150 idle psycopg connections grew `checkpoints/` from 285 MB to 3,144 MB in 125 s.
+
+A third, running out of memory while reading a tag, did not occur with 468 MB of rollups in 1,060 MiB; it had been seen with 790 MB in 1,800 MiB.
+
+All local timings below are from a busy machine. Counts are exact.
+
+## Options for the lake
+
+At 24M groups and 87,000 events/s, of which 4% amend any of 400 days:
+
+| design | bytes in 30 s | store requests in 30 s | a tag | 150 pins within seconds |
+| --- | --- | --- | --- | --- |
+| Whole shards (release 1) | About 95 MB, from the size of three copies | 64 | The same again | 2.9 GB and growing after 125 s |
+| Rewriting changed pages (arithmetic) | All 458 MB: 105,000 amendments hit each of 832 pages | Over 832 | Up to 458 MB | One copy for each pin |
+| **Segments of summed changes, with history** | 37 to 60 MB, merges included | 500 to 670 | 4.2 MB | No growth: 1,009 MB before, 921 MB after |
+
+Page rewrites were not built, because the arithmetic rules them out. Segments hold signed sums rather than images, so an apply never reads a file, and any node's chain
+adds up to the same shard. History in the newest segment lets a checkpoint be at the newest snapshot and still serve every retained one.
+
+The costs: segments are not compressed, so one copy takes nearly five times the lake bytes. The standard history (2.4M groups) has 67 MB of segments and writes 15 to
+29 MB for each 1,000,000 events, which is more than its whole compressed shards were. There are about nine times the requests.
+
+## Options for serving
+
+Both are built, and a table uses the first that fits. Two runs of `bin/bench-rollup production`:
+
+| | copied to the heap | mapped base and overlay |
+| --- | --- | --- |
+| Heap | 446 MB | 16 KB, and 56 MB after 1,000,000 events |
+| CPU to open, warm JVM | 1.8 to 2.2 s | 12 to 14 ms |
+| Seller series; seller total | 6.7 to 7.4 us; 3.0 to 3.1 us | 19 to 38 us; 27 to 33 us |
+
+Mapping alone would have raised a tile's CPU by half or more, so the heap engine stays, with its read path unchanged but for type checks. A starting node maps first and copies later.
+
+One node with 24M groups was killed after 83, 93 and 103 s of 87,000 events/s. Both builds ran at once on six shared cores:
+
+| | current answer after | CPU until then |
+| --- | --- | --- |
+| Release 1 | 9.6, 12.7, 20.5 s | 23, 36, 27 s |
+| Segments, copied before serving (one run) | 20.8 s | 40 s |
+| Segments, mapped first, with other changes to the start-up | 5.2, 5.6, 8.9 s | 15, 16, 17 s |
+
+The poisoned lake opened with 1 GiB, finished its backfill with 304 MB of rollups and no failed tile, and `verify` was clean. Scans of that whole view passed
+their 10 s limit in that run, at a load average above 250; they were not repeated on a quiet machine.
+
+## Wrong guesses
+
+- **Copying to the heap takes 2 s, so a restart can wait for it.** In a cold JVM on eight threads it took 25 s of CPU, 70% of it in one loop with two calls for each value, probably in contended
+  profile counters. The loops were flattened, but mapping first arrived in the same build, so their gain alone is not measured.
+- **A checksum for each 64 KiB, checked once, is enough.** A mapped page can change afterwards, which the simulation does on purpose. Each cache line now has its own
+  checksum and every read checks it, for an eighth of the space. Reads therefore never fetch: they fail, and a loader repeats them.
+- **Summing two running totals of each block ranks fast enough.** It took 10 ms at a tag and 24 ms within a history. Cached coarse columns give 1.8 and 3.0 ms, and took `equal` at a
+  pin from 14 to 30 ms to 2.8 ms. Built at the first request they gained nothing, because rarely read pages filled the cache; they are built at the eighth.
+- **Replicas can each write a checkpoint to evict.** During a bulk load the lake held about four times the live segments. Replicas now evict to a listed checkpoint, and merges are staggered
+  by shard. The gain was not measured.
+- The simulation found that cleanup trusted a checkpoint that was not yet durable, and that a repair lost its snapshot again at a later spill.
+
+## 456M groups
+
+[The figures](../docs/scale.md#dense-history) meet the goals for memory and ingest, and miss that for tiles by far. Rankings took 59% of the samples of a serving node's main threads at
+about 3,000 queries/s for the node, 77% of that in summing blocks, and no columns were built. An eightfold cache changed nothing. The cause is the limit of 65,536 series for a table's columns: a shard's first
+segment had 37,323 series, and the indexes of its later ones count again, for over 100,000. Raising the limit would need about 460 MB for each page of 32 days.
+
+The next step is to store each page's largest series by currency in the segment, as the heap's pages do, and to number columns by currency. More machines were not added: each downloads
+9.6 GB, and one took 7.5 GB in 150 s. Release 1 was not run at this size, and neither was the heap copy, which does not fit.
