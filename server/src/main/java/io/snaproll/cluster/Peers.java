@@ -229,6 +229,15 @@ public final class Peers {
     return report != null && report.canLead() && isLive(member);
   }
 
+  public boolean isRelay(Member member) {
+    return getTopology().isRelay(member);
+  }
+
+  /** Like the method of the membership, but in constant time. */
+  public boolean hasPartitionedShards() {
+    return getTopology().hasPartitionedShards();
+  }
+
   boolean isStopping() {
     return stopping;
   }

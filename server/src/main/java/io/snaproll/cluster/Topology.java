@@ -4,11 +4,13 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ final class Topology {
   private final List<Member> core;
   private final List<Member> mesh;
   private final List<Member> relayCandidates;
+  private final Set<Long> relayIncarnations = new HashSet<>();
   private final boolean hasPartitionedShards;
 
   Topology(Member self, Membership membership, @Nullable Member leader) {
@@ -46,11 +49,29 @@ final class Topology {
     core = members.stream().filter(this::isCore).toList();
     mesh = members.stream().filter(this::isInMesh).toList();
     relayCandidates = isCore(self) ? List.of() : findRelayCandidates();
+    Map<String, List<Member>> readersByRegion =
+        membership.members().stream()
+            .filter(member -> !isCore(member))
+            .collect(Collectors.groupingBy(Member::region));
+    for (List<Member> readers : readersByRegion.values()) {
+      readers
+          .subList(0, Math.ceilDiv(readers.size() - 1, FAN_OUT))
+          .forEach(relay -> relayIncarnations.add(relay.incarnation()));
+    }
+  }
+
+  /** Returns whether {@code member} is a reader that feeds others while nothing fails. */
+  boolean isRelay(Member member) {
+    return relayIncarnations.contains(member.incarnation());
   }
 
   @SuppressWarnings("ReferenceEquality")
   boolean isCurrent(Membership currentMembership, @Nullable Member currentLeader) {
     return membership == currentMembership && Objects.equals(leader, currentLeader);
+  }
+
+  boolean hasPartitionedShards() {
+    return hasPartitionedShards;
   }
 
   boolean isCore(Member member) {

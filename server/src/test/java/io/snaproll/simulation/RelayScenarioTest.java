@@ -119,6 +119,23 @@ class RelayScenarioTest {
   }
 
   @Test
+  void laggingReaderForwardsReadsLateAndNotToRelays() {
+    startRegion();
+    Machine leaf = readers.getLast();
+    leaf.slowDownExecutor("apply", 5 * SECOND);
+    cluster.scheduler.runFor(200 * MILLISECOND);
+    long snapshotId = cluster.commitRequest(cluster.getNode(0));
+    cluster.scheduler.runFor(100 * MILLISECOND);
+
+    var reply = cluster.sendRead(leaf, createRequest(VIEW_NAME, snapshotId, null));
+    cluster.scheduler.runFor(150 * MILLISECOND);
+    assertThat(cluster.simulation.network.getShardReadCount()).isZero();
+    assertThat(cluster.awaitResult(reply).refusal()).isNull();
+    assertThat(readers.subList(0, 2))
+        .allMatch(relay -> cluster.simulation.network.getShardReadCount(relay.getNodeId()) == 0);
+  }
+
+  @Test
   void sessionDoesNotWaitOnANodeThatIsSlightlyBehind() {
     Machine fast = cluster.getNode(0);
     Machine slow = cluster.addNode(Role.SERVE);

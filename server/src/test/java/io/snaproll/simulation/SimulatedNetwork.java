@@ -31,7 +31,7 @@ final class SimulatedNetwork {
   private final Map<Integer, Endpoint> endpointsByPort = new HashMap<>();
   private final Map<Link, Long> cutEndMicrosByLink = new HashMap<>();
   private final Multiset<String> messageCountsByNodeId = HashMultiset.create();
-  private long shardReadCount;
+  private final Multiset<String> shardReadCountsByRecipientId = HashMultiset.create();
 
   SimulatedNetwork(Scheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -50,7 +50,11 @@ final class SimulatedNetwork {
 
   /** Returns how many requests for remote shards were sent. */
   long getShardReadCount() {
-    return shardReadCount;
+    return shardReadCountsByRecipientId.size();
+  }
+
+  int getShardReadCount(String recipientId) {
+    return shardReadCountsByRecipientId.count(recipientId);
   }
 
   /** Returns how many messages {@code nodeId} has sent, or been sent, over the network. */
@@ -91,7 +95,7 @@ final class SimulatedNetwork {
     public void send(Member recipient, Message message) {
       String type = message.getClass().getSimpleName();
       if (type.equals("ReadShards")) {
-        shardReadCount++;
+        shardReadCountsByRecipientId.add(recipient.nodeId());
       } else if (type.equals("RegenerateChunks")) {
         scheduler.count(Coverage.REGENERATION);
         scheduler.trace("%s sends %s to %s", self.nodeId(), message, recipient.nodeId());

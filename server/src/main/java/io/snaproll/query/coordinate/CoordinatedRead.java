@@ -40,8 +40,11 @@ final class CoordinatedRead {
   private static final long SCAN_HEDGE_DELAY_MILLIS = 80;
   private static final long MAX_HEDGE_DELAY_MILLIS = REFUSAL_TIMEOUT_MILLIS / 2;
 
-  /** A hedge would move the most popular reads of this node to a few owners. */
-  private static final long SLICE_HEDGE_DELAY_MILLIS = 200;
+  /**
+   * With slices, a hedge would move the most popular reads of this node to a few owners. Behind a
+   * relay, many readers are late together, and their hedges would overload the others.
+   */
+  private static final long LATE_HEDGE_DELAY_MILLIS = 200;
 
   private static final long MAX_INLINE_MERGE_ROW_COUNT = 2_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 50;
@@ -198,7 +201,9 @@ final class CoordinatedRead {
   private boolean shouldHedgeLocalPart(Attempt attempt, long elapsedMillis) {
     BitSet shardIds = requireNonNull(attempt.route().get(cluster.self()));
     return !context.localReader().hasInMemory(shardIds, attempt.selection().snapshotId())
-        && (elapsedMillis >= SLICE_HEDGE_DELAY_MILLIS || !QueryPart.hasSlices(attempt.sources()));
+        && (elapsedMillis >= LATE_HEDGE_DELAY_MILLIS
+            || (!QueryPart.hasSlices(attempt.sources())
+                && cluster.relayLinks().findRelay() == null));
   }
 
   /** Returns whether waiting for min_snapshot would only delay the retry on another node. */

@@ -122,6 +122,7 @@ final class ShardRouter {
    */
   @Nullable Map<Member, BitSet> route(
       BitSet shardIds, long snapshotId, Set<Member> avoided, PeerLoad peerLoad) {
+    boolean avoidsRelays = replicas.size() > 1 && !peers.hasPartitionedShards();
     List<Candidate> candidates = new ArrayList<>();
     for (Replica replica : replicas) {
       BitSet ids = BitSet.valueOf(replica.progress().shardIds());
@@ -131,8 +132,9 @@ final class ShardRouter {
           avoided.contains(member) ? 1 : 0,
           replica.preferred() ? 0 : 1,
           membership.isDrained(member) ? 1 : 0,
-          peers.hasContact(member) ? 0 : 1,
           member.region().equals(region) ? 0 : 1,
+          // Reads would delay a relay's feed, which makes its readers forward even more of them.
+          avoidsRelays && peers.isRelay(member) ? 1 : 0,
           Math.max(0, snapshotId - replica.progress().snapshotId()),
           peerLoad.countPendingReads(member)
         };
