@@ -1,6 +1,6 @@
 # Scale on real machines
 
-[docs/scale.md](../docs/scale.md) has the set-up and the ranges. The series from 4 to 64 nodes ran the build of "Give filters more of the memory,
+These are the runs of release 1, whose `docs/scale.md` has their set-up; [relays.md](relays.md) has the later ones. The series from 4 to 64 nodes ran the build of "Give filters more of the memory,
 and make those of large runs more selective", and the large data set that of "Record the costs of large clusters and the elasticity runs". Only the
 second has "Send fewer heartbeats between serving followers".
 
