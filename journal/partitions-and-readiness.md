@@ -33,6 +33,9 @@ simulation found nodes that became ready again while seconds stale, because thei
 Staleness alone also missed a cut-off node that keeps up through the lake, too slowly for sessions. It is now not ready once it has
 found three entries that nobody pushed.
 
+For a while all nodes stayed ready in an outage of the whole lake. That reversed a documented 503, and the load balancer's fallback
+keeps dashboards working without it, so it was removed.
+
 Refusing every read that has waited 40 ms for its `min_snapshot` would also bound the wait, but turns a busy moment into errors for
 clients without a second node. So only a node that knows that it is cut off or behind refuses early. Reads in the first 0.35 s of a
 partition still wait until then. A cut-off leader that reaches the lake is ready until it is replaced, because nobody else commits.

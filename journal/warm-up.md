@@ -1,5 +1,7 @@
 # Warm-up before readiness
 
+[Queries generated from the schema](restart.md#warm-up) have since replaced the sample.
+
 At 150,000 queries/s on three nodes of 4 cores, a restarted node got 50,000 queries/s as soon as it was ready. It ran them
 interpreted, the backlog took the processors from the compiler, and tiles timed out.
 
