@@ -35,6 +35,8 @@ A snapshot does not delete the rows that it lacks, because a filtered one looks 
 | Differential, first PostgreSQL run | A replay's last change is at the last position, so it was applied again. As a delete of a moving row, it stopped its partition. |
 | Random replays and compactions | After a dropped delete and a gap, the tombstone of a later delete of that key was ignored. The first 5,000 seeds passed. |
 | The same | With GTIDs, a replay from another server was compared by file position, both with a compacted range and within a transaction. |
+| Two cases in one partition | One gap, or one tombstone without its delete, made every earlier change unproven, so a replay took an unrelated row from 333 to 300. The cursor now keeps the change before the first gap, and the tombstones' keys. A first version gave up at a gap after the tombstone, which a real broker's compaction produced at once. Stopping instead would halt compacted topics at ordinary restarts, and a skip could only apply the same replay. |
+| Reading | A snapshot from an earlier position, with neither a run id nor a `first` marker, silently reset the order. It now stops the partition. |
 
 After the fixes, 60,000 seeds of each of three kinds of source pass (`DebeziumPartitionTest`, `-Ddebezium.seeds`). Long differential runs, with
 Debezium 3.7.1, Kafka 4.4, PostgreSQL 18 and MySQL 9.6, were equal after every fault:

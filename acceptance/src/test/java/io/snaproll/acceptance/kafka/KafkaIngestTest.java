@@ -62,15 +62,15 @@ class KafkaIngestTest {
       broker.createTopic(topic, 2, Map.of());
       builder.addNodeArguments("--kafka-json", topic + "=orders");
     }
-    broker.createTopic(
-        "changes",
-        1,
-        Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
-    builder.addNodeArguments(
-        "--kafka-debezium",
-        "changes=orders",
-        "--kafka-config",
-        broker.writeClientConfig(SHORT_SESSION));
+    for (String topic : List.of("changes", "replayed")) {
+      broker.createTopic(
+          topic,
+          1,
+          Map.of(
+              "cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+      builder.addNodeArguments("--kafka-debezium", topic + "=orders");
+    }
+    builder.addNodeArguments("--kafka-config", broker.writeClientConfig(SHORT_SESSION));
     cluster = builder.startCluster();
     client = cluster.getClient(0);
   }
@@ -235,6 +235,35 @@ class KafkaIngestTest {
   }
 
   @Test
+  void appliesTheTombstoneAfterAnotherKeysDeleteAndIgnoresAReplayAfterASnapshotRead() {
+    produceChange("replayed", "1", "c", 100, 10);
+    produceChange("replayed", "2", "c", 200, 20);
+    produceChange("replayed", "3", "c", 300, 300);
+    produceChange("replayed", "1", "d", 400, 0);
+    waitForTotal(client, 2, 320);
+
+    assertThat(cluster.getNode(0).terminateProcess()).isZero();
+    produceKeyed("replayed", formatKey("1"), null);
+    produceChange("replayed", "2", "d", 500, 0);
+    produceKeyed("replayed", formatKey("2"), null);
+    waitUntil(
+        "compaction removes the tombstone of key 1 and the delete of key 2",
+        () -> {
+          produceChange("replayed", "1", "c", 600, 1000);
+          return readRecords("replayed").stream()
+              .noneMatch(record -> record.offset() == 4 || record.offset() == 5);
+        });
+    cluster.startAllNodes();
+    waitForTotal(client, 2, 1300);
+
+    produceChange("replayed", "3", "u", 700, 333);
+    produceChange("replayed", "4", "r", 800, 10_000);
+    produceChange("replayed", "3", "c", 300, 300);
+    produceChange("replayed", "5", "c", 900, 100_000);
+    waitForTotal(client, 4, 111_333);
+  }
+
+  @Test
   void copiesInvalidRecordsToTheDeadLetterTopicAndReportsAMissingTopic() throws IOException {
     broker.createTopic("mixed", 1, Map.of());
     broker.createTopic("rejected", 1, Map.of());
@@ -348,9 +377,14 @@ class KafkaIngestTest {
   }
 
   private void produceChange(String orderId, String operation, long lsn, long amountCents) {
+    produceChange("changes", orderId, operation, lsn, amountCents);
+  }
+
+  private void produceChange(
+      String topic, String orderId, String operation, long lsn, long amountCents) {
     String row = createOrder(orderId, amountCents).replace("\"version\":1,", "");
     produceKeyed(
-        "changes",
+        topic,
         formatKey(orderId),
         formatJson(
             "{'%s':%s,'source':{'lsn':%d},'op':'%s'}",

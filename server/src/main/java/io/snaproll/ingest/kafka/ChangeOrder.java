@@ -4,6 +4,9 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class ChangeOrder {
   private static final int MAX_GTID_ORIGIN_COUNT = 8;
+  private static final int MAX_UNRESOLVED_KEY_COUNT = 16;
 
   enum Relation {
     NEW,
@@ -42,6 +46,21 @@ final class ChangeOrder {
   /** Compaction may have removed changes up to here, which then appear only in a replay. */
   private @Nullable SourcePosition incompleteUntil;
 
+  /** The key hash of the change at {@link #incompleteUntil}, unless that may have been undone. */
+  private @Nullable Long incompleteUntilKeyHash;
+
+  /** The last change before the first gap, if no change up to it can be missing or undone. */
+  private @Nullable SourcePosition completeUntil;
+
+  private long completeUntilKeyHash;
+  private long lastKeyHash;
+
+  /** The key hash of a tombstone after {@link #last}, which may be part of a replay. */
+  private @Nullable Long undoneKeyHash;
+
+  /** Those of tombstones before a gap, which may hide the rest of their replay. */
+  private SortedSet<Long> unresolvedKeyHashes = new TreeSet<>();
+
   private boolean gapAfterLast;
 
   ChangeOrder copy() {
@@ -52,6 +71,12 @@ final class ChangeOrder {
     copy.gtidNumbers = new LinkedHashMap<>(gtidNumbers);
     copy.previousRelation = previousRelation;
     copy.incompleteUntil = incompleteUntil;
+    copy.incompleteUntilKeyHash = incompleteUntilKeyHash;
+    copy.completeUntil = completeUntil;
+    copy.completeUntilKeyHash = completeUntilKeyHash;
+    copy.lastKeyHash = lastKeyHash;
+    copy.undoneKeyHash = undoneKeyHash;
+    copy.unresolvedKeyHashes = new TreeSet<>(unresolvedKeyHashes);
     copy.gapAfterLast = gapAfterLast;
     return copy;
   }
@@ -70,22 +95,48 @@ final class ChangeOrder {
         && change.transaction().equals(last.transaction());
   }
 
-  Relation classifyChange(SourcePosition change) {
+  Relation classifyChange(SourcePosition change, long keyHash) {
     if (last == null) {
       return Relation.NEW;
     }
     if (change.database() != last.database()) {
       return Relation.DIVERGED;
     }
-    if (change.database() == SourcePosition.Database.POSTGRESQL
-        ? followsInWal(change, last)
-        : followsInBinlog(change, last)) {
+    if (followsInLog(change, last)) {
       return Relation.NEW;
     }
     if (change.timeMicros() > latestTimeMicros) {
       return Relation.DIVERGED;
     }
-    return mayBeUnread(change) ? Relation.NEW : Relation.REPEATED;
+    return mayBeUndone(change, keyHash) || (mayBeUnread(change) && !isOutsideGaps(change, keyHash))
+        ? Relation.NEW
+        : Relation.REPEATED;
+  }
+
+  private boolean mayBeUndone(SourcePosition change, long keyHash) {
+    return Objects.equals(undoneKeyHash, keyHash)
+        || (unresolvedKeyHashes.contains(keyHash) && (gapAfterLast || mayBeUnread(change)));
+  }
+
+  /** Several changes can share a position, so at either bound the key must match too. */
+  private boolean isOutsideGaps(SourcePosition change, long keyHash) {
+    return precedesFirstGap(change)
+        || (change.equals(completeUntil) && keyHash == completeUntilKeyHash)
+        || (change.equals(incompleteUntil) && Objects.equals(incompleteUntilKeyHash, keyHash));
+  }
+
+  private boolean precedesFirstGap(SourcePosition change) {
+    SourcePosition bound = completeUntil;
+    if (bound == null || !change.isBefore(bound) || change.timeMicros() > bound.timeMicros()) {
+      return false;
+    }
+    if (change.database() == SourcePosition.Database.POSTGRESQL) {
+      return !followsInWal(change, bound);
+    }
+    return change.hasGtid()
+        ? change.parseGtidOrigin().equals(bound.parseGtidOrigin())
+            && change.parseGtidNumber() < bound.parseGtidNumber()
+        : change.segment() != bound.segment() || change.offset() != bound.offset();
   }
 
   /** A replay by GTID may come from another server's files. */
@@ -102,6 +153,12 @@ final class ChangeOrder {
     return snapshot.timeMicros() == 0 || snapshot.timeMicros() > latestTimeMicros
         ? Relation.DIVERGED
         : Relation.REPEATED;
+  }
+
+  private boolean followsInLog(SourcePosition change, SourcePosition last) {
+    return change.database() == SourcePosition.Database.POSTGRESQL
+        ? followsInWal(change, last)
+        : followsInBinlog(change, last);
   }
 
   /** After a restart, the first transaction's previous commit may be unknown or out of date. */
@@ -139,7 +196,14 @@ final class ChangeOrder {
         || (!replaying && last.isBefore(change) && change.segment() <= last.segment() + 1);
   }
 
-  void recordApplied(SourcePosition change) {
+  void recordApplied(SourcePosition change, long keyHash) {
+    if (gapAfterLast && incompleteUntil == null) {
+      completeUntil = last;
+      completeUntilKeyHash = lastKeyHash;
+    }
+    if (last != null && (!followsInLog(change, last) || precedesFirstGap(change))) {
+      clearGapBounds();
+    }
     if (last == null
         || transactionStart == null
         || change.segment() != last.segment()
@@ -155,9 +219,12 @@ final class ChangeOrder {
     }
     if (gapAfterLast) {
       incompleteUntil = change;
+      incompleteUntilKeyHash = keyHash;
       gapAfterLast = false;
     }
     last = change;
+    lastKeyHash = keyHash;
+    undoneKeyHash = null;
     latestTimeMicros = Math.max(latestTimeMicros, change.timeMicros());
     previousRelation = Relation.NEW;
   }
@@ -172,10 +239,31 @@ final class ChangeOrder {
   /** Records that the partition lacks some offsets before the next record. */
   void recordGap() {
     gapAfterLast = true;
+    if (undoneKeyHash != null) {
+      unresolvedKeyHashes.add(undoneKeyHash);
+    }
+    if (unresolvedKeyHashes.size() > MAX_UNRESOLVED_KEY_COUNT) {
+      unresolvedKeyHashes.clear();
+      expectReplay();
+    }
+  }
+
+  /** Makes a replay apply from its first change of the key that a tombstone has just deleted. */
+  void expectReplayOfKey(long keyHash) {
+    if (undoneKeyHash != null && undoneKeyHash != keyHash) {
+      recordGap();
+    }
+    undoneKeyHash = keyHash;
   }
 
   /** Makes a replay of the changes so far apply again, since a later record may have undone one. */
   void expectReplay() {
     incompleteUntil = last;
+    clearGapBounds();
+  }
+
+  private void clearGapBounds() {
+    completeUntil = null;
+    incompleteUntilKeyHash = null;
   }
 }

@@ -93,8 +93,8 @@ final class DebeziumDecoder {
         if (state.order.classifySnapshot(position) == Relation.DIVERGED) {
           state.order = new ChangeOrder();
         }
-      } else if (state.order.classifyChange(position) == Relation.NEW) {
-        state.order.recordApplied(position);
+      } else if (state.order.classifyChange(position, hashKey(record.key())) == Relation.NEW) {
+        state.order.recordApplied(position, hashKey(record.key()));
         return position;
       }
     } catch (JacksonException | IllegalArgumentException | ArithmeticException _) {
@@ -117,7 +117,11 @@ final class DebeziumDecoder {
     Message message = keyReader.readMessage(key);
     ObjectNode row = DebeziumRows.convertKey(table, message.payload(), message);
     state.deletedKeyHash = null;
-    state.order.expectReplay();
+    if (hasOnlyKeyColumns(table, message)) {
+      state.order.expectReplayOfKey(hashKey(key));
+    } else {
+      state.order.expectReplay();
+    }
     return List.of(encodeRow(table, row, state.assignVersion(0, true)));
   }
 
@@ -162,9 +166,14 @@ final class DebeziumDecoder {
       Table table, ConsumerRecord<byte[], byte[]> record, JsonNode source, DebeziumState state) {
     String marker = source.path("snapshot").stringValue("");
     String runId = readHeader(record, RUN_ID_HEADER);
+    SourcePosition position = SourcePosition.find(source, false);
+    boolean diverged =
+        position != null && state.order.classifySnapshot(position) == Relation.DIVERGED;
     if (state.runId != null
         && !marker.equals("incremental")
-        && (runId.isEmpty() ? marker.startsWith("first") : !runId.equals(state.runId))) {
+        && (runId.isEmpty()
+            ? marker.startsWith("first") || diverged
+            : !runId.equals(state.runId))) {
       throw new PartitionStoppedException(
           ("a new snapshot begins, and table %s may have rows that the source deleted while the"
                   + " connector was not streaming. A skip applies the snapshot; delete such rows"
@@ -204,7 +213,8 @@ final class DebeziumDecoder {
           "source has neither PostgreSQL's lsn nor MySQL's file and pos: "
               + ValueText.quote(envelope.path("source").toString()));
     }
-    Relation relation = state.order.classifyChange(position);
+    long keyHash = hashKey(key);
+    Relation relation = state.order.classifyChange(position, keyHash);
     if (relation == Relation.REPEATED) {
       state.order.recordRepeated(position);
       // A corrected dead letter wins over earlier changes only.
@@ -225,7 +235,7 @@ final class DebeziumDecoder {
         deleted
             && Objects.equals(state.appliedDeleteKeyHash, state.deletedKeyHash)
             && state.order.isAtLastPosition(position);
-    state.order.recordApplied(position);
+    state.order.recordApplied(position, keyHash);
     state.appliedDeleteKeyHash = state.deletedKeyHash;
     if (repeatsLastDelete) {
       return List.of();
@@ -285,12 +295,15 @@ final class DebeziumDecoder {
       return false;
     }
     try {
-      return key == null
-          || !keyReader.readMessage(key).payload().propertyNames().stream()
-              .allMatch(name -> DebeziumRows.isKeyColumn(table, name));
+      return key == null || !hasOnlyKeyColumns(table, keyReader.readMessage(key));
     } catch (JacksonException _) {
       return true;
     }
+  }
+
+  private static boolean hasOnlyKeyColumns(Table table, Message key) {
+    return key.payload().propertyNames().stream()
+        .allMatch(name -> DebeziumRows.isKeyColumn(table, name));
   }
 
   private static PartitionStoppedException createUnorderedStop(Table table, String cause) {

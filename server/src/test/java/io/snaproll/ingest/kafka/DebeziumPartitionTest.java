@@ -8,6 +8,7 @@ import com.google.common.base.Joiner;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,6 +71,43 @@ final class DebeziumPartitionTest {
     assertRows("3=333 4=4 5=5");
     readChange("u", 3, 330, formatWal(2, 600, 490));
     readChange("r", 3, 1, "'lsn':500,'ts_ms':1");
+    assertRows("3=333 4=4 5=5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lsn", "sequence", "binlog", "gtid"})
+  void ignoresAReplayOfChangesThatNoGapOrTombstoneAffects(String shape) {
+    for (int gapLength : new int[] {0, 2}) {
+      for (int tombstoneIndex = 0; tombstoneIndex < 3; tombstoneIndex++) {
+        rowsById.clear();
+        cursorsByPartition.clear();
+        readChange("c", 2, 200, formatPosition(shape, 1));
+        List<Runnable> reads = new ArrayList<>();
+        reads.add(() -> readChange("c", 3, 300, formatPosition(shape, 2)));
+        reads.add(() -> readChange("u", 3, 333, formatPosition(shape, 3)));
+        reads.add(
+            tombstoneIndex,
+            () -> {
+              gapOffsetCount = gapLength;
+              readRecord(2, null);
+            });
+        reads.forEach(Runnable::run);
+        readChange("r", 4, 4, formatPosition(shape, 4));
+        readChange("c", 3, 300, formatPosition(shape, 2));
+        assertThat(formatRows())
+            .as("gapLength=%d tombstoneIndex=%d", gapLength, tombstoneIndex)
+            .isEqualTo("3=333 4=4");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lsn", "sequence", "binlog", "gtid"})
+  void stopsAtAnUnmarkedSnapshotFromAnEarlierPosition(String shape) {
+    readChange("u", 3, 333, formatPosition(shape, 3));
+    String source = formatPosition(shape, 1).replace("'ts_ms':1", "'ts_ms':9");
+    assertStopAndSkip("a new snapshot", () -> readChange("r", 4, 4, source));
+    readChange("r", 5, 5, source);
     assertRows("3=333 4=4 5=5");
   }
 
@@ -341,6 +379,16 @@ final class DebeziumPartitionTest {
     assertRows("");
     assertThatThrownBy(() -> KafkaPosition.decode("{\"format\":3}"))
         .hasMessageContaining("format=3");
+  }
+
+  private static String formatPosition(String shape, int transactionId) {
+    long offset = 100L * transactionId;
+    return switch (shape) {
+      case "lsn" -> "'lsn':" + offset;
+      case "sequence" -> formatWal(transactionId, offset - 50, offset);
+      case "binlog" -> formatBinlog("", 6, offset, transactionId);
+      default -> formatBinlog("a:" + transactionId, 6, offset, transactionId);
+    };
   }
 
   /** Transactions commit in the order of their ids. */
