@@ -24,7 +24,7 @@ and a message costs far more than they do.
 Eight serving machines of 4 vCPUs with 8 GiB heaps, three that ingest and merge, MinIO on tmpfs and nine generators. 600,000 sellers, 760 days,
 114M events of history and 87,000 events/s. The machines' traffic passes through a tunnel in user space, which took about a core of each, and the
 fastest answered up to four times as many tiles as the slowest. Figures are the nodes' own counts over 5 s of a 7 s step. Steps that most generators
-skipped are left out.
+skipped are left out. All 11,600 answers sampled from the second and the last build equalled the model; `verify` was not run.
 
 ## Each change by itself
 
