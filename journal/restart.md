@@ -53,10 +53,10 @@ Listing the loaded classes added 4%, so small heaps go without.
 A peer's sample is empty in a cold cluster, and was replayed without TLS or sellers' tokens. Queries now come from the schema, and a lake's size decides
 whether they are needed. Listing keys for them was a scan of 3 to 5 s on a cold node, so a ranking finds them instead.
 
-A cluster that had served no query then failed no tile in two runs. Its first 5 to 7 s had page p99 up to 1.5 s, nearly all of it the cold generator's own lag.
+A cluster that had served no query then failed no tile in three runs. Its first 5 to 7 s had page p99 up to 1.5 s, nearly all of it the cold generator's own lag.
 
-Before readiness the warm-up is weak. In its 7 s it answers 19,000 requests on an idle cluster, but 200 to 6,000 beside a replay or the producers' backlog, and
-in three restarts of all nodes one or two timed out before their first tile. A longer one would prolong an outage.
+Before readiness the warm-up is weak. In its 7 s it answers 19,000 requests on an idle cluster, but 200 to 9,000 beside a replay or the producers' backlog, and
+in each of the last four restarts of all nodes, one timed out before its first tile. A longer one would prolong an outage.
 
 ## HAProxy
 
@@ -102,3 +102,20 @@ has no connection limit and so suits it badly. Its history loaded at half the ra
 Release 1 has one round: it did not recover between the faults of the second, and its producer gave up after 2 minutes.
 
 A wiped node's shards and warm-up were done within 30 s, so it presumably waits for its key buckets. The second and third pauses therefore left one ready node.
+
+All nodes killed and started again within 2 s. Seconds are from the kill, and a run offers 1,140,000 tiles:
+
+| | commit gap | all current | first ready | last failed tile | failed tiles | of those, after readiness |
+| --- | --- | --- | --- | --- | --- | --- |
+| Now | 18.4, 13.7, 14.5 | 17.3, 12.7, 13.3 | 23, 18, 21 | 40, 46, over 57 | 531,000, 615,000, 611,000 | 69,000, 237,000, 178,000 |
+| Release 1 | | | 29 | Over 58 | 870,000, and 110,000 in the next minute | |
+
+Without a fault and once warm, release 1 had page p99 of 142 ms there, and this build 47 to 55 ms.
+
+## Not measured
+
+- The machines' answers were not compared with the model; only the reads at pins were checked to stay the same.
+- Release 1 on the box, analysts on the machines (the generator saturated), and `cold-start`.
+- Power loss. In the only attempt, the script restarted just one node.
+- `cut-off-leader` and `old-tag` at full size. At a tenth of it, on seven cores that already failed tiles without a fault, one run did not finish in 330 s. In
+  the other, no tile failed during the 12 s of the cut, but 23% of all did, after it healed. The tag's first read took 265 ms, and the slowest 1.4 s.
