@@ -9,8 +9,12 @@ package io.snaproll.ingest;
 final class AdmissionWindow {
   private static final long MAX_AGE_MILLIS = 1_500;
 
-  /** Covers the round trips to a busy object store, which would otherwise limit the throughput. */
-  private static final long WINDOW_MILLIS = 1_000;
+  /** Beyond the store's round trips, a longer window is only a queue that makes nodes stale. */
+  private static final long MIN_WINDOW_MILLIS = 300;
+
+  private static final long MAX_WINDOW_MILLIS = 1_000;
+  private static final long COMMITS_PER_WINDOW = 8;
+  private static final long MIN_COMMIT_EXPIRY_MILLIS = 60_000;
 
   private static final long REPLICA_WINDOW_MILLIS = 250;
   private static final long WAITING_WINDOW_MILLIS = 500;
@@ -42,6 +46,8 @@ final class AdmissionWindow {
   private long floorUpdateMillis;
   private long rowsPerSecond;
   private long acknowledgementDelayMillis;
+  private long minCommitMillis = MAX_WINDOW_MILLIS;
+  private long minCommitUpdateMillis;
   private long sampleMillis;
   private long sampleVisibleRowCount = Long.MAX_VALUE;
 
@@ -59,14 +65,14 @@ final class AdmissionWindow {
     updateFloor(nowMillis, lag.ageMillis());
     acknowledgementDelayMillis =
         lag.rowCount() - lag.largestFileRowCount() > 2 * MAX_FLOOR_ROW_COUNT
-            ? Math.clamp(lag.ageMillis() - MAX_ACKNOWLEDGED_AGE_MILLIS, 0, WINDOW_MILLIS)
+            ? Math.clamp(lag.ageMillis() - MAX_ACKNOWLEDGED_AGE_MILLIS, 0, MAX_WINDOW_MILLIS)
             : 0;
     if (lag.ageMillis() > MAX_AGE_MILLIS) {
       return -1;
     }
     return lag.largestFileRowCount() * 5 / 4
         + Math.min(
-            computeRowCount(WINDOW_MILLIS) - lag.rowCount(),
+            computeRowCount(getWindowMillis()) - lag.rowCount(),
             computeRowCount(REPLICA_WINDOW_MILLIS) - lag.replicaRowCount());
   }
 
@@ -95,6 +101,20 @@ final class AdmissionWindow {
     return Math.max(2 * MAX_FLOOR_ROW_COUNT, computeRowCount(WAITING_WINDOW_MILLIS));
   }
 
+  /** The fastest recent commit shows the store's latency without any queue. */
+  void recordCommit(long nowMillis, long durationMillis) {
+    if (durationMillis <= minCommitMillis || nowMillis - minCommitUpdateMillis > MIN_COMMIT_EXPIRY_MILLIS) {
+      minCommitMillis = durationMillis;
+    }
+    if (durationMillis <= 2 * minCommitMillis) {
+      minCommitUpdateMillis = nowMillis;
+    }
+  }
+
+  private long getWindowMillis() {
+    return Math.min(MAX_WINDOW_MILLIS, MIN_WINDOW_MILLIS + COMMITS_PER_WINDOW * minCommitMillis);
+  }
+
   private long computeRowCount(long windowMillis) {
     return Math.max(floorRowCount, rowsPerSecond * windowMillis / 1_000);
   }
@@ -110,7 +130,7 @@ final class AdmissionWindow {
       long sampleRate =
           Math.max(0, visibleRowCount - sampleVisibleRowCount) * 1_000 / elapsedMillis;
       long decayedRate = rowsPerSecond * (RATE_DECAY_MILLIS - elapsedMillis) / RATE_DECAY_MILLIS;
-      rowsPerSecond = ageMillis < WINDOW_MILLIS ? Math.max(sampleRate, decayedRate) : sampleRate;
+      rowsPerSecond = ageMillis < getWindowMillis() ? Math.max(sampleRate, decayedRate) : sampleRate;
       sampleMillis = nowMillis;
       sampleVisibleRowCount = visibleRowCount;
     }
@@ -123,7 +143,7 @@ final class AdmissionWindow {
     floorUpdateMillis = nowMillis;
     if (ageMillis > MAX_AGE_MILLIS) {
       floorRowCount = Math.max(MIN_FLOOR_ROW_COUNT, floorRowCount / 2);
-    } else if (ageMillis < WINDOW_MILLIS / 2) {
+    } else if (ageMillis < MAX_WINDOW_MILLIS / 2) {
       floorRowCount = Math.min(MAX_FLOOR_ROW_COUNT, floorRowCount * 2);
     }
   }

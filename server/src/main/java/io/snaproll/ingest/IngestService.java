@@ -251,6 +251,8 @@ public final class IngestService {
     reservation.release(group.sizeBytes);
     switch (outcome) {
       case Outcome.EventsCommitted(long[] snapshotIds) -> {
+        long nowMillis = environment.monotonicMillis();
+        lag.getWindow().recordCommit(nowMillis, nowMillis - group.startMillis);
         for (int i = 0; i < snapshotIds.length; i++) {
           answerCommitted(group.requests.get(i), snapshotIds[i]);
         }

@@ -91,6 +91,18 @@ class AdmissionWindowTest {
   }
 
   @Test
+  void windowFollowsTheFastestCommitOfTheLastMinute() {
+    AdmissionWindow window = new AdmissionWindow(0);
+    window.recordCommit(0, 5);
+    window.computeFreeRowCount(59_000, 0, Lag.NONE);
+    window.recordCommit(60_000, 200);
+    assertThat(window.computeFreeRowCount(60_000, 1_300_000, new Lag(300_000, 0, 0, 300))).isEqualTo(40_000);
+
+    window.recordCommit(60_001, 200);
+    assertThat(window.computeFreeRowCount(60_001, 1_900_000, new Lag(900_000, 0, 0, 900))).isEqualTo(100_000);
+  }
+
+  @Test
   void replicaMayTrailAnotherByAQuarterOfTheWindow() {
     AdmissionWindow window = new AdmissionWindow(0);
     window.computeFreeRowCount(1_000, 0, Lag.NONE);
