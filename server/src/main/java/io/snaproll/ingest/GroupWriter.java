@@ -30,7 +30,7 @@ import java.util.function.Consumer;
  * removes those that no longer can. Any thread may call.
  */
 final class GroupWriter {
-  private static final int THREAD_COUNT = 32;
+  private static final int THREAD_COUNT = 16;
 
   private final Cluster cluster;
   private final Executor executor;

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventPrefetcher {
   private static final int MAX_RUNNING_READ_COUNT = 32;
+  private static final int MAX_INLINE_DECODE_FILE_COUNT = 2;
   private static final int BATCHES_PER_BUFFER = 3;
   private static final long ESTIMATED_KEY_BYTES = 64;
 
@@ -102,7 +103,7 @@ final class EventPrefetcher {
     return taken;
   }
 
-  void startReads(Executor executor) {
+  void startReads(MergeContext.Workers workers) {
     LakeState state = cluster.state();
     while (!readingPack
         && runningReadCount < MAX_RUNNING_READ_COUNT
@@ -113,7 +114,7 @@ final class EventPrefetcher {
       Pack pack = state.findPack(nextReadSnapshotId);
       if (pack != null) {
         readingPack = true;
-        readPack(executor, nextReadSnapshotId, pack.lastSnapshotId());
+        readPack(workers.readExecutor(), nextReadSnapshotId, pack.lastSnapshotId());
       } else if (snapshot == null) {
         throw new IllegalStateException("snapshot " + nextReadSnapshotId + " is not in the log");
       } else if (snapshot.files().isEmpty()) {
@@ -130,7 +131,7 @@ final class EventPrefetcher {
         runningReadCount++;
         bufferedBytes += reservedBytes;
         updateReservation();
-        new SnapshotRead(executor, snapshot, reservedBytes).start();
+        new SnapshotRead(workers, snapshot, reservedBytes).start();
         nextReadSnapshotId++;
       }
     }
@@ -217,14 +218,16 @@ final class EventPrefetcher {
    */
   private final class SnapshotRead {
     private final Executor executor;
+    private final Executor decodeExecutor;
     private final Snapshot snapshot;
     private final long reservedBytes;
     private final SnapshotEvents[] parts;
     private final AtomicInteger unreadFileCount;
     private volatile @Nullable IOException failure;
 
-    SnapshotRead(Executor executor, Snapshot snapshot, long reservedBytes) {
-      this.executor = executor;
+    SnapshotRead(MergeContext.Workers workers, Snapshot snapshot, long reservedBytes) {
+      executor = workers.readExecutor();
+      decodeExecutor = workers.mergeExecutor();
       this.snapshot = snapshot;
       this.reservedBytes = reservedBytes;
       parts = new SnapshotEvents[snapshot.files().size()];
@@ -238,13 +241,32 @@ final class EventPrefetcher {
       }
     }
 
+    /** Decoding on the many read threads would take the processors from queries and heartbeats. */
     private void readFile(int fileIndex) {
       try {
-        RowBatch rows = SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex)).decode();
+        SmallFiles.FetchedFile file = SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex));
+        if (parts.length <= MAX_INLINE_DECODE_FILE_COUNT) {
+          decodeFile(fileIndex, file);
+        } else {
+          decodeExecutor.execute(() -> decodeFile(fileIndex, file));
+        }
+      } catch (IOException e) {
+        failure = e;
+        finishFile();
+      }
+    }
+
+    private void decodeFile(int fileIndex, SmallFiles.FetchedFile file) {
+      try {
+        RowBatch rows = file.decode();
         parts[fileIndex] = partitionRows(snapshot.id(), List.of(rows));
       } catch (IOException e) {
         failure = e;
       }
+      finishFile();
+    }
+
+    private void finishFile() {
       if (unreadFileCount.decrementAndGet() == 0) {
         context.coordinator().execute(this::finishFiles);
       }

@@ -107,14 +107,14 @@ final class MergePipeline {
         startTasks(MAX_TASK_COUNT, List.of(), mergeExecutor);
       } else {
         skipMergedSnapshots();
-        prefetcher.startReads(workers.readExecutor());
+        prefetcher.startReads(workers);
         List<SnapshotEvents> snapshots = prefetcher.take();
         if (!snapshots.isEmpty()) {
           startMerge(snapshots, mergeExecutor);
         }
       }
     }
-    prefetcher.startReads(workers.readExecutor());
+    prefetcher.startReads(workers);
   }
 
   /** A live pipeline neither waits for a replay's threads nor for a flush that a replay began. */
