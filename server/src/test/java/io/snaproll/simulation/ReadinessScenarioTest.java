@@ -77,6 +77,22 @@ class ReadinessScenarioTest {
   }
 
   @ScriptedTest
+  void equallyStaleNodesWithLateHeartbeatsStayReady(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 2, ALL_REPLICAS, 60_000)) {
+      List<Machine> machines = cluster.simulation.machines;
+      for (Machine machine : machines) {
+        machine.slowDownExecutor("apply", 10 * SECOND);
+        // The delay applies to each of the clock reads in a tick.
+        machine.slowDownExecutor("heartbeat", 30 * MILLISECOND);
+      }
+      sendWritesForever(cluster);
+
+      cluster.assertInvariant(
+          "every node is ready", 8 * SECOND, () -> machines.stream().allMatch(Machine::isReady));
+    }
+  }
+
+  @ScriptedTest
   void nodesAreUnreadyButAnswerInAnOutageOfTheLake(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
       List<Machine> machines = cluster.simulation.machines;
