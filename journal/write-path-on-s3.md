@@ -33,7 +33,7 @@ Four nodes ingested and merged, and two served 20,000 tiles/s of the standard wo
 | With the cache, direct requests and pacing | 999 (1.4) | | |
 | With up to 32 groups in flight, 48 read threads and more read-ahead | | | 993 (2.1) |
 | With a rate estimate that falls gradually | | 993 (2.7), 1,002 (1.8), 999 (1.6) | |
-| With packing postponed (now) | 1,003 (2.0), 846 (19), 817 (18) | 986 (2.2), 1,002 (1.8), 955 (10.5) | 712 (20) |
+| With packing postponed | 1,003 (2.0), 846 (19), 817 (18) | 986 (2.2), 1,002 (1.8), 955 (10.5) | 712 (20) |
 
 - With 50..150 ms, 8 groups of 20,000 rows in flight fit the limit of 605,000. Even at 174,000 events/s that build acknowledged almost nothing in every third
   second, probably because one low sample of the apply rate closed the window.
@@ -44,12 +44,20 @@ Four nodes ingested and merged, and two served 20,000 tiles/s of the standard wo
 
 ## The drill where processors are the limit
 
-`ingest-burst` with two nodes and the generator on one machine of 8 vCPUs, two runs each. The generator lagged by 1.2 to 3.6 s. Every checked answer was right.
+`ingest-burst` with two nodes and the generator on one machine of 8 vCPUs. The nodes became 1.1 to 1.8 s stale, both were unready at times, and they refused reads with 503. Three changes followed:
 
-| | release 1 | now |
-| --- | --- | --- |
-| Events/s | 228,000; 165,000 | 193,000; 168,000 |
-| Unanswered tiles | 0; 0 | **12.4%; 16.0%** |
+- Where processors are the limit, a window of 1 s is a standing queue. It is now 300 ms plus eight times the fastest recent commit, up to 1 s.
+- The files of a large commit are decoded on the merge threads, not on 48 read threads.
+- A stale node with one heartbeat 350 ms late took itself for partitioned. It now stays ready while it receives the log and has heard a majority within 1 s.
 
-In a repetition the nodes were 1.1 to 1.8 s stale, at times unready, and refused reads with 503. Where processors are the limit, the window of 1 s is a standing queue.
-A window of 300 ms plus eight times the fastest recent commit was written, but its only run was on a machine with a load average of 170, and decides nothing.
+| runs on six machines | tiles refused | unanswered, % | 1,000 events/s |
+| --- | --- | --- | --- |
+| Release 1 | 0, 0, 0, 0 | 0, 0, 0.5, 12.1 | 228, 165, 196, 132 |
+| Before | 4,237; 6,017; 4,870 | 12.4, 16.0, 23.6 | 193, 168, 236 |
+| The window alone | 14, 33 | 10.7, 4.3 | 203, 143 |
+| All three | 3; 297; 1,154 | 6.6, 3.3, 2.7 | 196, 265, 108 |
+
+The generator lagged by 1.0 to 4.4 s, so many unanswered tiles are probably its own timeouts. With the generator on three vCPUs of its own, 6,000 tiles/s and a burst to
+600,000 events/s, the unanswered share was 0, 0, 0 and 0.16%; one run each of release 1 and of the build before had 0 too. There the new build took 27 and 29% fewer events than those two did on the same machines.
+
+After these runs, the readiness rule was corrected to use the leader's evidence for the log instead of the node's own polls. The bursts on MinIO were not repeated. With 15..70 ms the window stays at 1 s; without added delay it is about 400 ms.

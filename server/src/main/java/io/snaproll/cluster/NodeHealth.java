@@ -66,7 +66,8 @@ public final class NodeHealth {
             .map(peers::getServeProgress)
             .filter(peer -> follower.wasNewestWithin(peer.snapshotId(), stalenessMillis / 2))
             .count();
-    return (fresherCount > 0 && 2 * fresherCount >= servers.size()) || (isPartitioned() && hasLostContact());
+    return (fresherCount > 0 && 2 * fresherCount >= servers.size())
+        || (isPartitioned() && hasLostContact());
   }
 
   /** Overload also makes a node stale and its heartbeats late, but it still receives the log. */
@@ -74,7 +75,8 @@ public final class NodeHealth {
     List<Member> members = peers.listCoreMembers();
     return follower.countUnpushedEntries() > MAX_UNPUSHED_ENTRY_COUNT
         || follower.getStalenessMillis(Long.MAX_VALUE) > MAX_STALENESS_MILLIS
-        || 2 * members.stream().map(peers::resolveProcess).filter(peers::isLive).count() <= members.size();
+        || 2 * members.stream().map(peers::resolveProcess).filter(peers::isLive).count()
+            <= members.size();
   }
 
   /** Returns what this node offers to readers. The heartbeat executor calls it once in a tick. */

@@ -103,7 +103,8 @@ final class AdmissionWindow {
 
   /** The fastest recent commit shows the store's latency without any queue. */
   void recordCommit(long nowMillis, long durationMillis) {
-    if (durationMillis <= minCommitMillis || nowMillis - minCommitUpdateMillis > MIN_COMMIT_EXPIRY_MILLIS) {
+    if (durationMillis <= minCommitMillis
+        || nowMillis - minCommitUpdateMillis > MIN_COMMIT_EXPIRY_MILLIS) {
       minCommitMillis = durationMillis;
     }
     if (durationMillis <= 2 * minCommitMillis) {
@@ -130,7 +131,8 @@ final class AdmissionWindow {
       long sampleRate =
           Math.max(0, visibleRowCount - sampleVisibleRowCount) * 1_000 / elapsedMillis;
       long decayedRate = rowsPerSecond * (RATE_DECAY_MILLIS - elapsedMillis) / RATE_DECAY_MILLIS;
-      rowsPerSecond = ageMillis < getWindowMillis() ? Math.max(sampleRate, decayedRate) : sampleRate;
+      rowsPerSecond =
+          ageMillis < getWindowMillis() ? Math.max(sampleRate, decayedRate) : sampleRate;
       sampleMillis = nowMillis;
       sampleVisibleRowCount = visibleRowCount;
     }

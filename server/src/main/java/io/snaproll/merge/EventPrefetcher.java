@@ -244,7 +244,8 @@ final class EventPrefetcher {
     /** Decoding on the many read threads would take the processors from queries and heartbeats. */
     private void readFile(int fileIndex) {
       try {
-        SmallFiles.FetchedFile file = SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex));
+        SmallFiles.FetchedFile file =
+            SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex));
         if (parts.length <= MAX_INLINE_DECODE_FILE_COUNT) {
           decodeFile(fileIndex, file);
         } else {

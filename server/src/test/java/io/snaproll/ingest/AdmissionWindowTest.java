@@ -96,10 +96,12 @@ class AdmissionWindowTest {
     window.recordCommit(0, 5);
     window.computeFreeRowCount(59_000, 0, Lag.NONE);
     window.recordCommit(60_000, 200);
-    assertThat(window.computeFreeRowCount(60_000, 1_300_000, new Lag(300_000, 0, 0, 300))).isEqualTo(40_000);
+    assertThat(window.computeFreeRowCount(60_000, 1_300_000, new Lag(300_000, 0, 0, 300)))
+        .isEqualTo(40_000);
 
     window.recordCommit(60_001, 200);
-    assertThat(window.computeFreeRowCount(60_001, 1_900_000, new Lag(900_000, 0, 0, 900))).isEqualTo(100_000);
+    assertThat(window.computeFreeRowCount(60_001, 1_900_000, new Lag(900_000, 0, 0, 900)))
+        .isEqualTo(100_000);
   }
 
   @Test
