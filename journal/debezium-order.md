@@ -28,6 +28,19 @@ shows the converter's setting. Snapshot reads have no such field, so the example
 
 A snapshot does not delete the rows that it lacks, because a filtered one looks the same. One that begins a new connector run stops the partition instead.
 
+## Gaps in the offsets
+
+Transaction markers leave a gap after every transaction, so nearly every repeat on such a topic was unproven.
+
+| option | result |
+| --- | --- |
+| Trust gaps if `cleanup.policy` lacks `compact` | Needs `DescribeConfigs`, and loses changes if the topic was compacted earlier. |
+| Give an unproven repeat its position's version | Loses a change whose original was compacted, if the replay has a lower position: PostgreSQL's first transaction after a restart, or another MySQL server. |
+| Chosen: forget gaps and tombstones at the partition's end | Compaction keeps each key's latest record, so a consumer without lag has read them all. A consumer that lags from before the gap until the replay still applies it. |
+
+The first two were rejected by reasoning. The random test now also reads a topic that grows, and checks that without lag a replay changes no row
+(with GTIDs, none that it would not change without gaps).
+
 ## What the tests found in the new rule
 
 | test | finding |

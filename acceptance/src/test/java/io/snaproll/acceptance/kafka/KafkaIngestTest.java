@@ -70,6 +70,8 @@ class KafkaIngestTest {
               "cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
       builder.addNodeArguments("--kafka-debezium", topic + "=orders");
     }
+    broker.createTopic("exactly-once", 1, Map.of());
+    builder.addNodeArguments("--kafka-debezium", "exactly-once=orders");
     builder.addNodeArguments("--kafka-config", broker.writeClientConfig(SHORT_SESSION));
     cluster = builder.startCluster();
     client = cluster.getClient(0);
@@ -264,6 +266,23 @@ class KafkaIngestTest {
   }
 
   @Test
+  void ignoresAReplayAcrossTransactionMarkers() {
+    try (KafkaProducer<String, String> producer =
+        broker.createProducer(Map.of("transactional.id", "connector"))) {
+      producer.initTransactions();
+      commitChange(producer, "1", 100, 10);
+      commitChange(producer, "3", 200, 300);
+      commitChange(producer, "3", 300, 333);
+      waitUntil(
+          "the cursor passes the last marker",
+          () -> postSkip("exactly-once", 1000).body().contains("at offset 6"));
+      commitChange(producer, "3", 200, 300);
+      commitChange(producer, "4", 400, 1000);
+    }
+    waitForTotal(client, 3, 1343);
+  }
+
+  @Test
   void copiesInvalidRecordsToTheDeadLetterTopicAndReportsAMissingTopic() throws IOException {
     broker.createTopic("mixed", 1, Map.of());
     broker.createTopic("rejected", 1, Map.of());
@@ -382,13 +401,22 @@ class KafkaIngestTest {
 
   private void produceChange(
       String topic, String orderId, String operation, long lsn, long amountCents) {
+    produceKeyed(topic, formatKey(orderId), formatChange(orderId, operation, lsn, amountCents));
+  }
+
+  private void commitChange(
+      KafkaProducer<String, String> producer, String orderId, long lsn, long amountCents) {
+    String change = formatChange(orderId, "u", lsn, amountCents);
+    producer.beginTransaction();
+    await(producer.send(new ProducerRecord<>("exactly-once", formatKey(orderId), change)));
+    producer.commitTransaction();
+  }
+
+  private String formatChange(String orderId, String operation, long lsn, long amountCents) {
     String row = createOrder(orderId, amountCents).replace("\"version\":1,", "");
-    produceKeyed(
-        topic,
-        formatKey(orderId),
-        formatJson(
-            "{'%s':%s,'source':{'lsn':%d},'op':'%s'}",
-            operation.equals("d") ? "before" : "after", row, lsn, operation));
+    return formatJson(
+        "{'%s':%s,'source':{'lsn':%d},'op':'%s'}",
+        operation.equals("d") ? "before" : "after", row, lsn, operation);
   }
 
   private static void produce(String topic, int partition, String... values) {

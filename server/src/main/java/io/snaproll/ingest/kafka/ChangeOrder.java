@@ -63,6 +63,11 @@ final class ChangeOrder {
 
   private boolean gapAfterLast;
 
+  /** Changes up to here may have been skipped unread, with no later record of their key. */
+  private @Nullable SourcePosition lostUntil;
+
+  private boolean lossAfterLast;
+
   ChangeOrder copy() {
     ChangeOrder copy = new ChangeOrder();
     copy.last = last;
@@ -78,6 +83,8 @@ final class ChangeOrder {
     copy.undoneKeyHash = undoneKeyHash;
     copy.unresolvedKeyHashes = new TreeSet<>(unresolvedKeyHashes);
     copy.gapAfterLast = gapAfterLast;
+    copy.lostUntil = lostUntil;
+    copy.lossAfterLast = lossAfterLast;
     return copy;
   }
 
@@ -222,6 +229,10 @@ final class ChangeOrder {
       incompleteUntilKeyHash = keyHash;
       gapAfterLast = false;
     }
+    if (lossAfterLast) {
+      lostUntil = change;
+      lossAfterLast = false;
+    }
     last = change;
     lastKeyHash = keyHash;
     undoneKeyHash = null;
@@ -246,6 +257,30 @@ final class ChangeOrder {
       unresolvedKeyHashes.clear();
       expectReplay();
     }
+  }
+
+  /** Records that the gap before the next record may hold changes that nothing supersedes. */
+  void recordLoss() {
+    lossAfterLast = true;
+  }
+
+  /**
+   * Records that the partition has no further record yet. Compaction keeps each key's latest
+   * record, so the gaps so far hid no current state, unless a replay is unfinished.
+   */
+  void recordPartitionEnd() {
+    boolean expectsReplay = Objects.equals(last, incompleteUntil) && incompleteUntilKeyHash == null;
+    if (isReplaying() || undoneKeyHash != null || expectsReplay || lossAfterLast) {
+      return;
+    }
+    if (!Objects.equals(incompleteUntil, lostUntil)) {
+      incompleteUntil = lostUntil;
+      incompleteUntilKeyHash = null;
+    }
+    if (lostUntil == null) {
+      completeUntil = null;
+    }
+    unresolvedKeyHashes.clear();
   }
 
   /** Makes a replay apply from its first change of the key that a tombstone has just deleted. */

@@ -98,6 +98,7 @@ final class DebeziumDecoder {
         return position;
       }
     } catch (JacksonException | IllegalArgumentException | ArithmeticException _) {
+      state.order.recordLoss();
       state.recordGap();
     }
     return null;

@@ -89,6 +89,13 @@ final class PartitionReader {
     }
   }
 
+  /** Requires that the position is the end offset that the broker sent with the last fetch. */
+  void recordPartitionEnd() {
+    if (position.debezium != null) {
+      position.debezium.order.recordPartitionEnd();
+    }
+  }
+
   /** Continues at another position if an operator has asked for that, and otherwise throws. */
   void skipOrStop(String reason, String topicId, long nextOffset) {
     consumeSkip(reason, nextOffset);
@@ -97,6 +104,7 @@ final class PartitionReader {
     updateState(
         state -> {
           state.order.expectReplay();
+          state.order.recordLoss();
           state.recordGap();
         });
   }

@@ -164,6 +164,9 @@ final class Partitions {
                 advance(
                     partition,
                     reader -> reader.passGap(next.offset(), next.leaderEpoch().orElse(null)));
+                if (consumer.currentLag(partition).orElse(-1) == 0) {
+                  advance(partition, PartitionReader::recordPartitionEnd);
+                }
               }
             });
   }

@@ -37,6 +37,8 @@ final class DebeziumPartitionTest {
 
   private record Row(long version, boolean deleted, String cents) {}
 
+  private record Entry(int id, int changeIndex, @Nullable String value) {}
+
   private final Map<Long, Row> rowsById = new TreeMap<>();
   private final Map<Integer, String> cursorsByPartition = new HashMap<>();
   private final Map<String, String> headers = new HashMap<>();
@@ -109,6 +111,33 @@ final class DebeziumPartitionTest {
     assertStopAndSkip("a new snapshot", () -> readChange("r", 4, 4, source));
     readChange("r", 5, 5, source);
     assertRows("3=333 4=4 5=5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lsn", "sequence", "binlog", "gtid"})
+  void ignoresAReplayOfGapsAndTombstonesBeforeThePartitionEnd(String shape) {
+    for (int i = 1; i <= 20; i++) {
+      gapOffsetCount = 1;
+      readRecord(100 + i, null);
+      gapOffsetCount = 1;
+      readChange("u", 3, i, formatPosition(shape, i));
+    }
+    recordPartitionEnd();
+    for (int i = 2; i <= 20; i++) {
+      gapOffsetCount = 1;
+      readChange("u", 3, i, formatPosition(shape, i));
+      assertRows("3=20");
+    }
+  }
+
+  @Test
+  void appliesACorrectionOfAnUnreadableRecordAfterThePartitionEnd() {
+    readChange("c", 1, 10, "'lsn':100");
+    assertStopAndSkip("invalid Debezium JSON", () -> readRecord(2, "{"));
+    readChange("c", 3, 30, "'lsn':300");
+    recordPartitionEnd();
+    readChange("c", 2, 20, "'lsn':200");
+    assertRows("1=10 2=20 3=30");
   }
 
   @Test
@@ -299,9 +328,8 @@ final class DebeziumPartitionTest {
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "mysql", "mysql with GTIDs"})
   void equalsTheSourceAfterRandomReplaysFailoversAndCompactions(String source) {
-    record Entry(int id, @Nullable String value) {}
-    for (int seed = 0; seed < Integer.getInteger("debezium.seeds", 300); seed++) {
-      Random random = new Random(seed);
+    for (int seed = 0; seed < 2 * Integer.getInteger("debezium.seeds", 300); seed++) {
+      Random random = new Random(seed / 2);
       List<Integer> ids = random.ints(12, 1, 5).boxed().toList();
       BitSet deletes = BitSet.valueOf(new long[] {random.nextLong()});
       Map<Integer, Integer> expected = new TreeMap<>();
@@ -320,10 +348,10 @@ final class DebeziumPartitionTest {
                     transactionId);
         topic.put(
             (long) topic.size(),
-            new Entry(id, formatChange(deletes.get(i) ? "d" : "c", id, i, position)));
+            new Entry(id, i, formatChange(deletes.get(i) ? "d" : "c", id, i, position)));
         expected.put(id, i);
         if (deletes.get(i)) {
-          topic.put((long) topic.size(), new Entry(id, null));
+          topic.put((long) topic.size(), new Entry(id, i, null));
           expected.remove(id);
         }
         if (random.nextInt(6) == 0) {
@@ -331,13 +359,27 @@ final class DebeziumPartitionTest {
           fileNumber = source.endsWith("GTIDs") ? random.nextInt(1, 6) : fileNumber;
         }
       }
+      if (seed % 2 == 0) {
+        // With GTIDs, positions do not prove every repeat, even without a gap.
+        assertThat(findRepeatsThatChangeRows(topic.values(), 1))
+            .as("seed=%d", seed)
+            .isEqualTo(
+                source.endsWith("GTIDs")
+                    ? findRepeatsThatChangeRows(topic.values(), 0)
+                    : List.of());
+      }
       rowsById.clear();
       cursorsByPartition.clear();
+      // With an odd seed, the topic grows while it is read.
+      long lastOffset = seed % 2 == 0 ? topic.lastKey() : 0;
       while (!topic.isEmpty()) {
+        if (lastOffset < topic.firstKey()) {
+          lastOffset = topic.firstKey() + random.nextInt(12);
+        }
         if (random.nextInt(4) == 0) {
           Set<Integer> laterIds = new HashSet<>();
           topic
-              .headMap(topic.firstKey() + random.nextInt(20), true)
+              .headMap(Math.min(lastOffset, topic.firstKey() + random.nextInt(20)), true)
               .descendingMap()
               .values()
               .removeIf(entry -> !laterIds.add(entry.id));
@@ -345,6 +387,9 @@ final class DebeziumPartitionTest {
         Map.Entry<Long, Entry> next = topic.pollFirstEntry();
         gapOffsetCount = Math.toIntExact(next.getKey() - decodeCursor().offset);
         readRecord(next.getValue().id, next.getValue().value);
+        if (next.getKey() == lastOffset) {
+          recordPartitionEnd();
+        }
       }
       assertThat(formatRows())
           .as("seed=%d", seed)
@@ -379,6 +424,25 @@ final class DebeziumPartitionTest {
     assertRows("");
     assertThatThrownBy(() -> KafkaPosition.decode("{\"format\":3}"))
         .hasMessageContaining("format=3");
+  }
+
+  /** Reads {@code entries} without lag, with {@code gapLength} offsets before each change. */
+  private List<Entry> findRepeatsThatChangeRows(Iterable<Entry> entries, int gapLength) {
+    List<Entry> repeats = new ArrayList<>();
+    rowsById.clear();
+    cursorsByPartition.clear();
+    int maxChangeIndex = -1;
+    for (Entry entry : entries) {
+      String previousRows = formatRows();
+      gapOffsetCount = entry.value == null ? 0 : gapLength;
+      readRecord(entry.id, entry.value);
+      recordPartitionEnd();
+      if (entry.changeIndex <= maxChangeIndex && !formatRows().equals(previousRows)) {
+        repeats.add(entry);
+      }
+      maxChangeIndex = Math.max(maxChangeIndex, entry.changeIndex);
+    }
+    return repeats;
   }
 
   private static String formatPosition(String shape, int transactionId) {
@@ -433,11 +497,20 @@ final class DebeziumPartitionTest {
             encodeJson(value));
     gapOffsetCount = 0;
     headers.forEach((name, text) -> record.headers().add(name, text.getBytes(UTF_8)));
-    PartitionReader reader =
-        new PartitionReader(
-            "cursor", new KafkaSettings.Source("t", true), partitionCount, null, null, position);
+    PartitionReader reader = createReader(position);
     reader.readRecords(List.of(record), schema, this::mergeRows);
     cursorsByPartition.put(partition, reader.takeUpdate().position());
+  }
+
+  private void recordPartitionEnd() {
+    PartitionReader reader = createReader(decodeCursor());
+    reader.recordPartitionEnd();
+    cursorsByPartition.put(partition, reader.takeUpdate().position());
+  }
+
+  private PartitionReader createReader(KafkaPosition position) {
+    return new PartitionReader(
+        "cursor", new KafkaSettings.Source("t", true), partitionCount, null, null, position);
   }
 
   private KafkaPosition decodeCursor() {
