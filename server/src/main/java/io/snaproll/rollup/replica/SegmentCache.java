@@ -73,6 +73,8 @@ final class SegmentCache {
     unfinishedFiles.add(path);
     try {
       store.putFile(reference.key(), path);
+      // Only a check after the upload shows that the disk did not corrupt the bytes that were sent.
+      Segment.verifyFile(reference, path);
     } finally {
       recordUse(reference);
       unfinishedFiles.remove(path);

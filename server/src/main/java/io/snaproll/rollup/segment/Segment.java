@@ -62,6 +62,25 @@ public final class Segment {
     }
   }
 
+  /** Throws CorruptDataException unless the file at {@code path} is complete and intact. */
+  public static void verifyFile(SegmentReference reference, Path path) throws IOException {
+    SegmentOrigin noOrigin =
+        new SegmentOrigin() {
+          @Override
+          public byte[] readRange(long offset, int length) throws IOException {
+            throw discardCopy();
+          }
+
+          @Override
+          public CorruptDataException discardCopy() {
+            return new CorruptDataException(path + " failed a checksum");
+          }
+        };
+    try (Arena arena = Arena.ofConfined()) {
+      open(reference, path, noOrigin, arena).loadAll();
+    }
+  }
+
   /** Returns the parts of one table in {@code segments}, in their order. */
   public static List<SegmentTable> findTables(List<Segment> segments, int tableId) {
     return segments.stream()

@@ -1,5 +1,7 @@
 package io.snaproll.rollup.replica;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.google.common.io.MoreFiles;
 import static io.snaproll.rollup.replica.CheckpointFixture.createRetention;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -224,6 +226,35 @@ class ShardCheckpointsTest {
     assertThat(fixture.localDirectory).isEmptyDirectory();
     fixture.replaceDisk();
     assertArchivedTotal(30);
+  }
+
+  @Test
+  void publishesNoCheckpointOfASegmentThatTheLocalDiskCorrupted() throws IOException {
+    AtomicBoolean corrupts = new AtomicBoolean(true);
+    InterceptedStore store =
+        new InterceptedStore(
+            fixture.lake.store(),
+            (_, _) -> {
+              if (corrupts.getAndSet(false)) {
+                for (Path file : MoreFiles.listFiles(fixture.localDirectory)) {
+                  byte[] content = Files.readAllBytes(file);
+                  content[0] ^= 1;
+                  Files.write(file, content);
+                }
+              }
+            });
+    fixture.segments = new SegmentCache(fixture.localDirectory, store, fixture.checkpoints, () -> 0);
+    fixture.writer =
+        new CheckpointWriter(
+            fixture.lake, fixture.checkpoints, fixture.segments, () -> 0, random::nextLong);
+    long id = commitHistory();
+
+    assertThatThrownBy(() -> fixture.writeCheckpoints(id, id)).isInstanceOf(CorruptDataException.class);
+    assertThat(listIds()).doesNotContain(id);
+
+    fixture.writeCheckpoints(id, id);
+    fixture.replaceDisk();
+    assertArchivedTotal(id);
   }
 
   @Test
