@@ -223,9 +223,14 @@ final class ShardEvictor {
         listedId > shard.oldestSnapshotId()
             ? catalog.getWriter().readAndMigrate(shard.shardId(), listedId)
             : null;
-    return listed != null
-        ? listed
-        : catalog.getWriter().writeChanges(shard, shard.snapshotId(), retention);
+    if (listed != null) {
+      return listed;
+    }
+    // The write reads the mapped segments, and a full replay cannot wait for the prefetcher.
+    for (Segment segment : shard.listSegments()) {
+      segment.loadAll();
+    }
+    return catalog.getWriter().writeChanges(shard, shard.snapshotId(), retention);
   }
 
   private void finishPreparation(Prepared prepared) {
