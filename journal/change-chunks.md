@@ -63,3 +63,10 @@ The staged sums were meant to be bounded by the rollups themselves. That ended w
 snapshots. Failing the view would lose it to a deletion that shrinks it. So a replay whose staged sums would take a ninth of the heap discards them, reads the
 snapshot again, and sorts it externally: scratch shards, local segments, merges of 16, a checkpoint, and new shards loaded from that. Replacing
 whole shards needs no change to readers. Nothing newer becomes visible meanwhile, and the new shards get half of their usual heap.
+
+## Small heaps, later
+
+With the later storage changes, seeds 7 (three runs) and 8 of `RandomLimitsTest` passed, but with thousands of allocation stalls. Samples of seed 7's
+live heap reached 136 of 256 MB. A wrong guess was ZGC's pages for each age: `-XX:MaxTenuringThreshold=1` left the stalls as they were.
+The memory account (80%), the merge's buffers and the applied snapshot added up to 104% of the heap, so the account now has 70%. Seeds 9 to 14 then passed.
+The earlier exits were not reproduced, so their cause is not established.

@@ -70,3 +70,14 @@ segment had 37,323 series, and the indexes of its later ones count again, for ov
 
 The next step is to store each page's largest series by currency in the segment, as the heap's pages do, and to number columns by currency. More machines were not added: each downloads
 9.6 GB, and one took 7.5 GB in 150 s. Release 1 was not run at this size, and neither was the heap copy, which does not fit.
+
+## Two ways to lose a tag's checkpoint
+
+Four of 16,000 new simulation seeds deleted a checkpoint that a pin or tag needed. No answer was wrong. The first guess was one cause for all four.
+
+1. A disk corrupted a segment between its write and its upload. The file is now checked after the upload. That fixed three seeds.
+2. A paused writer, or a write that timed out and arrived later, published a manifest after its segments had been collected. In seed 583 it
+   replaced an intact checkpoint of the same snapshot. Manifests are now created with put-if-absent.
+
+A late manifest can still appear where no other exists. It is deleted when it is first read or at the next collection, and the simulation reports that
+if a hold falls in its range. Preventing it needs a boundary in the log, as for event files.

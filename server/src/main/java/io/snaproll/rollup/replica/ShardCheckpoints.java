@@ -130,10 +130,20 @@ final class ShardCheckpoints {
     }
   }
 
+  /**
+   * Leaves an intact checkpoint of the same snapshot in place, because the segments of a writer
+   * that was paused may have been deleted as garbage.
+   */
   void write(Checkpoint checkpoint) throws IOException {
-    lake.store()
-        .put(
-            getKey(checkpoint.shardId(), checkpoint.snapshotId()), Json.encode(FORMAT, checkpoint));
+    String key = getKey(checkpoint.shardId(), checkpoint.snapshotId());
+    byte[] content = Json.encode(FORMAT, checkpoint);
+    if (!lake.store().putIfAbsent(key, content)) {
+      Stored existing = read(checkpoint.shardId(), checkpoint.snapshotId());
+      if (existing != null && existing.legacyContent == null) {
+        return;
+      }
+      lake.store().put(key, content);
+    }
     known.get(checkpoint.shardId()).put(checkpoint.snapshotId(), Optional.of(checkpoint));
   }
 

@@ -1,12 +1,11 @@
 package io.snaproll.rollup.replica;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import com.google.common.io.MoreFiles;
 import static io.snaproll.rollup.replica.CheckpointFixture.createRetention;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.MoreFiles;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -130,6 +130,7 @@ class ShardCheckpointsTest {
     firstWriter.writeChanges(rollups.shards[0], commitAmendments(10), createRetention(0));
     assertThat(garbage.listExpiredKeys(createRetention(0))).isEmpty();
     String replacedKey = fixture.lake.store().list("rollups/").getFirst();
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, 10));
     fixture.writeCheckpoints(10, 0);
     writeEveryTenthCheckpoint(60);
 
@@ -243,16 +244,33 @@ class ShardCheckpointsTest {
                 }
               }
             });
-    fixture.segments = new SegmentCache(fixture.localDirectory, store, fixture.checkpoints, () -> 0);
+    fixture.segments =
+        new SegmentCache(fixture.localDirectory, store, fixture.checkpoints, () -> 0);
     fixture.writer =
         new CheckpointWriter(
             fixture.lake, fixture.checkpoints, fixture.segments, () -> 0, random::nextLong);
     long id = commitHistory();
 
-    assertThatThrownBy(() -> fixture.writeCheckpoints(id, id)).isInstanceOf(CorruptDataException.class);
+    assertThatThrownBy(() -> fixture.writeCheckpoints(id, id))
+        .isInstanceOf(CorruptDataException.class);
     assertThat(listIds()).doesNotContain(id);
 
     fixture.writeCheckpoints(id, id);
+    fixture.replaceDisk();
+    assertArchivedTotal(id);
+  }
+
+  @Test
+  void lateCheckpointWithoutItsSegmentsReplacesNoIntactOne() throws IOException {
+    long id = commitHistory();
+    fixture.writeCheckpoints(id, id);
+    Checkpoint late = fixture.checkpoints.findKnown(0, id);
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, id));
+    fixture.lake.store().delete(late.segments().getFirst().key());
+    fixture.writeCheckpoints(id, id);
+
+    fixture.checkpoints.write(late);
+
     fixture.replaceDisk();
     assertArchivedTotal(id);
   }
