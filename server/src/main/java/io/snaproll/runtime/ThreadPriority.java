@@ -20,6 +20,13 @@ public final class ThreadPriority {
   /** Such a thread gets a tenth of a normal thread's share of a busy processor. */
   private static final int BACKGROUND_NICE_INCREMENT = 10;
 
+  /**
+   * With fewer processors, background threads keep normal priority. A preempted one would wait for
+   * seconds, and with it the JVM's handshakes and all users of its locks
+   * (journal/small-machines.md).
+   */
+  private static final int MIN_PROCESSOR_COUNT_FOR_NICE = 4;
+
   private static final long SHORT_TIME_SLICE_NANOS = 300_000;
 
   // sched_setattr(2) and its struct sched_attr. Older C libraries have no function for it.
@@ -40,7 +47,7 @@ public final class ThreadPriority {
 
   static void lowerCurrentThread() {
     IS_BACKGROUND.set(true);
-    if (IS_LINUX) {
+    if (IS_LINUX && Runtime.getRuntime().availableProcessors() >= MIN_PROCESSOR_COUNT_FOR_NICE) {
       addNice(BACKGROUND_NICE_INCREMENT);
     }
   }
