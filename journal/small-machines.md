@@ -61,6 +61,9 @@ The first five rows ran together, and the last later. Figures are of the first m
 | Both, and `Tier3DelayOn=1` | 57,000 | 8.6 | Stopped |
 | **Nice 0** | 84,000, 102,000 | 5.6, 5.5 | Stopped after 6 and 4 minutes; one restart took 101 s |
 
+Four more cold starts of each ran together for 95 s, and showed **no gain**. The worst staleness was 6.2, 9.2, 8.0 and 6.4 s for the baseline,
+and 9.2, 6.0, 9.4 and 7.2 s with nice 0. They committed 49,000 to 78,000 and 71,000 to 85,000 rows. This test can therefore still fail on 2 cores.
+
 ## Choice
 
 With fewer than 4 processors, background threads keep normal priority. The guess that a later or slower C2 would help was wrong for `HotSellerExpiryTest`,
