@@ -1,0 +1,101 @@
+# The promises under faults, after release 1
+
+## Problem
+
+Relays, slices, segments, bucket splits and lazy restores changed nearly every path between a commit and an answer. Someone who wrote none of
+them checked the promises on real machines, and read the changes to fault tests since 974b564.
+
+## Promises
+
+| promise | check | verdict |
+| --- | --- | --- |
+| An acknowledged event survives any crash | Every group on every node at the end; `verify` | Held |
+| An answer or page equals a recompute at its snapshot; a request is atomic | Every answer against the model | Held |
+| A session never goes backward | Every `min_snapshot` | Held |
+| A commit is visible in 10 s under normal load | Answers from 10 s after every node is ready | Held in the runs below; **broken** by three test clusters on 2 vCPUs |
+| An idempotency key commits once | Duplicates, retries and replays | Held |
+| Retention, pins and tags hold across restarts | Holders; `verify --tag` at the end of runs 2 to 4 | Held |
+| `staleness_ms` is a bound; `committed_at` never decreases; errors are as documented | Every response | Held |
+| Splits, backfills and changes of `--replicas` change no answer | The model; `verify` for the new view | Held |
+| Views may exceed the heap | Readers with small heaps | Held with 512 MiB; **broken** with 192 and 256 MiB |
+
+Not checked here: SQL and PostgreSQL sessions, CSV apart from `verify`, Kafka, refusals of sellers, wrong clocks, copies of a lake, several regions,
+relay trees of over two levels, a power loss of MinIO, and the peak query rate.
+
+## Method
+
+The history checker, its model and its workload are unchanged since release 1. It ran with `--url` from a copy whose client sends half of the requests
+over HTTP/2, and half of the single-seller tiles with that seller's token. All traffic had TLS. It offered 600 to 2,000 reads/s, 30% of them for one seller.
+Retention was 10 s. The machines were AMD EPYC guests of uneven speed, linked by tunnels that use their CPUs.
+
+| cluster | lake | nodes | sellers |
+| --- | --- | --- | --- |
+| A | MinIO | Three of 6 vCPUs with every role; four readers of 3 vCPUs | 5,000 |
+| B | MinIO | Three of 6 vCPUs that ingest and merge; four readers of 3 vCPUs | 30,000 in run 1, then 60,000 |
+| C | A directory | Three with every role and a reader of 256 MiB, on the lake's machine of 8 vCPUs | 20,000 |
+
+| run | commit | faults |
+| --- | --- | --- |
+| 1 | 4e4ec78 | Kills and pauses of the leader and the relay; two wiped disks, and all; corrupt disks; two-way and one-way partitions, also from the store; a kill of MinIO; power loss of one node and of all |
+| 2 | af98dd3 | SIGTERM; a partition from peers and store during a backfill; old and corrupt disks; a bridge; readers cut off; a pause of three nodes; power loss of all |
+| 3, 4 | 225fa2d, dc5a0c1 | A kill; wiped disks of a merge node and the relay; a partition; power loss of all. A and B had a backfill |
+
+C had no partitions, and lost power with its lake eight times. Recoveries often overlapped the next fault, so visibility was checked in only part of a run.
+
+## Results
+
+| run | `--replicas` | offered events/s | final buckets | events | tiles | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 A | all | 87,000 | 12 | 29.3M | 1.11M | Passed |
+| 1 B, two readers of 256 MiB | 2, 3, 2, all, 2 | 30,000 | 12, from 4 | 11.8M | 0.79M | Passed |
+| 1 C | all, 2, all | 17,400 | 11, from 4 | 5.3M | 0.35M | Passed |
+| 2 A | 2, 3, 2 | 87,000 | 19, from 12 | 37.2M | 0.95M | Passed |
+| 2 B, 192 and 256 MiB | all | 30,000 | 32, from 2 | 8.0M | 0.34M | **Failed** |
+| 2 C | 2 | 17,400 | 50, from 2 | 6.5M | 0.30M | Passed |
+| 3 A | 2, all, 2 | 87,000 | 18, from 12 | 20.8M | 0.52M | Passed |
+| 3 B, 512 MiB | all | 50,000 | 9, from 4 | 12.2M | 0.27M | Passed |
+| 3 C | all | 17,400 | 6, from 2 | 4.2M | 0.21M | Passed |
+| 4 A | 2, all, 2 | 87,000 | 18, from 12 | 20.5M | 0.52M | Passed |
+| 4 B, 512 MiB | all | 50,000 | 9, from 4 | 13.9M | 0.30M | Passed |
+| 4 C | all | 17,400 | 5, from 2 | 4.1M | 0.20M | Passed |
+
+No run had a wrong answer or lost an event, and `verify` always exited 0. In 2 B the readers' heaps were over 90% full, one stayed unready for 5 minutes, and one of
+192 MiB exited with `OutOfMemoryError`. That is not fixed, and was not repeated: runs 3 and 4 have a larger heap, which the manual now requires.
+
+## Findings
+
+- **A checkpoint of a pin or tag could be destroyed.** Of 16,000 new simulation seeds at af98dd3, four failed that check. In the two that were traced first, a corrupt
+  local segment was uploaded unchecked. Taking the same message for the same cause was wrong: seed 905513 was a late manifest. Both are fixed, and seeds 800,001 to 805,500 pass at dc5a0c1.
+- **Eviction waited 15 s for the background download** after a restart, and applies with it. Fixed; run 4 no longer had that error.
+- **Recovery is slow with small heaps.** After a power loss, readers of 512 MiB were all ready in 83 and 106 s, and refused 33 to 41% of the reads until then.
+- **Restarts at peak are slow on these machines.** A killed node of A was ready 15 and 23 s after its start with 2 replicas. With all shards it first answered after 23 s, and ended its warm-up after 40 s.
+- **In 4 B the wiped reader logged 52 times that a shard had lost a segment,** and restored those shards. Probably cleanup deleted the segments before the reader had downloaded them.
+- **A fifth seed failed because the JVM could not create a thread,** and passes alone. Probably segment mappings, which wait for the collector, reached `vm.max_map_count`:
+  a simulation had 13,500 of them at one moment, and real nodes under 850.
+
+## Changes to fault tests
+
+| change | as strict as before? |
+| --- | --- |
+| Harness, `RecoveryTest`, `ElasticityTest`, `ClusterSizeTest`, `DerivedDataCheck`, `MergeServiceTest`, the simulation's faults and 404s | Stricter |
+| `S3StoreFaultTest`, `DirectoryStoreTest`, `SequencerTest`, `CommitLogTest`, `MaintenanceTest`, `KafkaIngestTest`, `MergeGuardTest`, `IngestServiceTest` | Yes: new cases and new signatures |
+| `UnreachableLakeTest`, `S3LakeTest`, the simulation's readiness check | Yes: fd0a0bd relaxed them, and 986e09f restored them |
+| `ShardCheckpointsTest` | Yes. Its second writer now follows a deletion, because an intact checkpoint is no longer replaced; a new case covers that |
+| `PeersTest`, `TestCluster` | Yes, but their members were changed so that they use no relay |
+| `RestartTest` | Its heap grew to 1,100 MiB so that it still writes a class archive; the assertions stay |
+| The simulation's commit times | **Weaker, by design.** A time may be corrected, and the check uses the production `CommitTimes` for that. `CommitClockTest` compares with true times |
+| `ResponseSenderTest` | **Deleted** in 0fe54ef. Tests of stalled exports remain, but none counts the formatted chunks |
+
+The tests that release 1 had weakened are restored: 100 and 500 commits in `ElasticityTest`, exit code 1 for a remaining thread, C2 on every machine, exact 404s, scripted scenarios
+and the real key index. With the defects of seeds 185 and 47188 put back, their scenarios failed under all five seeds, as did `equallyStaleNodesWithLateHeartbeatsStayReady` without its fix.
+
+The system does not pass all restored tests on a guest of 2 vCPUs. One run each; every violation is `NOT_VISIBLE`:
+
+| test | af98dd3 | release 1 |
+| --- | --- | --- |
+| `ElasticityTest`, all shards | **4 violations** | Passed |
+| `ElasticityTest`, 2 replicas | **2,229 violations** | Not run |
+| `ElasticityTest`, six nodes | Passed | Not run |
+| `HotSellerExpiryTest` | **519 violations** | 3,092 violations |
+
+These were not repeated after 8be969e, which changes thread priorities below 4 processors.
