@@ -70,3 +70,6 @@ With the later storage changes, seeds 7 (three runs) and 8 of `RandomLimitsTest`
 live heap reached 136 of 256 MB. A wrong guess was ZGC's pages for each age: `-XX:MaxTenuringThreshold=1` left the stalls as they were.
 The memory account (80%), the merge's buffers and the applied snapshot added up to 104% of the heap, so the account now has 70%. Seeds 9 to 14 then passed.
 The earlier exits were not reproduced, so their cause is not established.
+
+One request of 500,000 orders, each amended once, over 60,000 sellers and 100 extra views changes 6M groups. On one node with 8 GiB and 8 shared cores it
+was not visible after 71 s. The node was then killed, and showed the right totals 71 s after its restart. One run, without a profile.
