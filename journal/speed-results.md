@@ -4,6 +4,61 @@ Every run behind the published figures, on guests with 32 vCPUs of an AMD EPYC a
 28 GiB were touched first, because these guests supply untouched pages slowly. Unless noted, the sampled answers and the
 final state equalled the model, and `verify` was clean.
 
+## The production workload
+
+`bin/snaproll bench --workload production --protocol P --start-rate N`, with the protocols in turn and the default steps. Run 1 is of af98dd3, and
+runs 2 and 3 are of 225fa2d on another guest. `verify` ran only in the first run, and was clean: 42.6M events and 24.4M groups in 17 s.
+In that run the vCPUs waited 314 s for the host, and in the others under 6 s. Loading the 30M events of history took 45 to 54 s.
+
+| protocol, run | tiles/s | node CPU per tile, us | page p99, ms | send to visible p99, ms | longest pinned read, ms | steps in thousands; † failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `http`, 1 | 166,877 | 61.4 | 48 | 152 | 468 | 200†, 172†, 128, 150, 161, 167 |
+| `http`, 2 | 173,793 | 56.7 | 30 | 82 | 241 | 180†, 155, 168, 174 |
+| `http`, 3 | 150,190 | 57.9 | 12 | 52 | 280 | 180†, 155†, 115, 135, 145, 150 |
+| `http2`, 1 | 236,636 | 43.7 | 23 | 98 | 809 | 380†, 328†, 243†, 134, 189, 216, 230, 237 |
+| `http2`, 2 | 260,689 | 41.3 | 76 | 237 | 9,486 | 270†, 233, 251, 261 |
+| `http2`, 3 | 260,689 | 40.5 | 32 | 101 | 395 | 270†, 233, 251, 261 |
+| `pages`, 1 | 417,195 | 24.9 | 37 | 116 | 808 | 500†, 431†, 320, 376, 403, 417 |
+| `pages`, 2 | 342,100 | 28.7 | 77 | 207 | 638 | 410†, 353†, 263, 308, 331, 342 |
+| `pages`, 3 | 395,862 | 24.8 | 23 | 107 | 701 | 410†, 353, 382, 396 |
+
+**All three goals are missed.** HTTP/1.1 has 48% of the standard workload's median instead of 80%, HTTP/2 has 261,000 instead of 600,000,
+and pages have 396,000 instead of 1,000,000. Every failed step had page p99 above 100 ms; five also missed the event rate, and two had over 0.1% of tiles refused.
+The pinned read of 9.5 s is not explained.
+
+In every run the failed steps came first, and all later ones passed. The scores therefore describe the first minute after the warm-up, and probably
+understate a settled cluster; a longer warm-up was not tried. The last steps used 2.8 to 3.6 of each node's 4 cores, so that would not reach the goals.
+These are the threads of one node in runs 2 and 3, from `/proc` in windows of 20 s:
+
+| cores | 85 to 125 s after the start | from 145 s |
+| --- | --- | --- |
+| HTTP event loops | 1.25 to 2.12 | 1.40 to 1.84 |
+| Maintenance, in the four runs in which it was among that node's six busiest pools | 0.37 to 0.60 | 0.11 to 0.20 |
+| JIT compiler | 0.11 to 0.31 | Up to 0.15 |
+| Apply | 0.15 to 0.20 | 0.16 to 0.18 |
+| Merge | 0.09 to 0.11 | 0.09 to 0.11 |
+
+The early maintenance is probably the packing of the history. The six busiest pools add up to about 1 core less than the node's figure in the step reports;
+the windows include the pauses between steps, and the rest was not attributed. No profile was taken.
+
+## Highest passing rate of 4e4ec78
+
+`bin/snaproll bench --start-rate N`, alternately with release 1 (974b564), each build with its own generator. The vCPUs waited at most 7 s for the host.
+
+| build, run | tiles/s | node CPU per tile, us | page p99, ms | send to visible p99, ms | history load, events/s | steps in thousands; † failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Release 1, 1 | 242,068 | 43.0 | 62 | 101 | 725,553 | 260†, 224, 242, 251† |
+| 4e4ec78, 1 | 358,400 | 28.7 | 33 | 76 | 670,414 | 320, 371†, 346, 358 |
+| Release 1, 2 | 251,034 | 37.8 | 30 | 68 | 777,697 | 260†, 224, 242, 251 |
+| 4e4ec78, 2 | 308,965 | 33.1 | 25 | 77 | 649,635 | 320†, 276, 298, 309 |
+| Release 1, 3 | 251,034 | 39.4 | 64 | 103 | 717,455 | 260†, 224, 242, 251 |
+| 4e4ec78, 3 | 345,600 | 29.1 | 24 | 53 | 617,295 | 320, 371†, 346, 358† |
+
+The ratio of the medians is 1.38. **The goals, 400,000 and 1.5, are missed.** Both builds still had page p99 above 1 s in the last third of the warm-up.
+In two runs of release 1 and one of 4e4ec78, only the step directly after it failed, so those scores may be low and the ratio high.
+
+The history, which cold nodes load, was slower in each round: by 10% between the medians. The cause was not examined, and the ingest rate of warm nodes was not compared.
+
 ## Highest passing rate of 962c582
 
 `bin/snaproll bench --start-rate 270000`, alternately, each build with its own generator, on an idle guest.
