@@ -1,182 +1,193 @@
 package io.snaproll.rollup;
 
 import static com.google.common.math.LongMath.saturatedAdd;
-import static com.google.common.math.LongMath.saturatedSubtract;
 import static io.snaproll.rollup.SeriesBounds.MAX_LEADER_COUNT;
 
 import io.snaproll.rollup.LeaderSelector.Leaders;
-import io.snaproll.rollup.segment.CellVisitor;
+import io.snaproll.rollup.segment.PageTerms;
+import io.snaproll.rollup.segment.RankedTerms;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
-import java.util.BitSet;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the candidates of a ranking in a {@link LayeredReader} that has one term per cell, from a
- * lower bound of one accumulator's total of every series. The base's part comes from its {@link
- * SnapshotColumns}, or else from two running totals of each block. One thread owns it.
+ * Finds the candidates of a descending ranking in a {@link LayeredReader}. A series' total is the
+ * sum of its {@link RankedTerms} in the overlay and in each page of each layer. Each of these
+ * <em>sources</em> gets a cutoff, and the cutoffs add up to less than the threshold, so a series
+ * that reaches it exceeds some cutoff. A cutoff below a source's floor costs a scan, so the sources
+ * with the highest floors for their size get those. One thread owns it.
  */
 final class LayeredRanking {
+  /** Scanning this many blocks costs less than reading one more candidate in all layers. */
+  private static final int MAX_CHEAP_SCAN_COST = 512;
+
   private final LayeredReader reader;
-  private final TableBase base;
   private final SeriesFilter filter;
-  private final int accumulatorIndex;
-  private final int baseSeriesCount;
+  private final List<RankedTerms> sources = new ArrayList<>();
 
-  /** The matching series of the overlay that can reach {@code minTotal}. */
-  private final IntArrayList overlaySeries;
+  /** By source; the overlay follows the last layer. */
+  private final IntArrayList layers = new IntArrayList();
 
-  /** By unified index. It is below {@code minTotal} or arbitrary unless the series can match. */
-  private final long[] totals;
-
-  /** The most by which a series' total exceeds its element of {@code totals}. */
-  private final long maxError;
-
-  private final long minTotal;
-  private boolean overflowed;
-
-  /**
-   * Prepares a search for totals from {@code threshold} on.
-   *
-   * @param overlayBound a total, at least 0, that no matching series exceeds in the overlay
-   */
   LayeredRanking(
-      LayeredReader reader,
-      SeriesFilter filter,
-      int accumulatorIndex,
-      long threshold,
-      long overlayBound) {
+      LayeredReader reader, SeriesFilter filter, int accumulatorIndex, RankedTerms overlay) {
     this.reader = reader;
     this.filter = filter;
-    this.accumulatorIndex = accumulatorIndex;
-    base = reader.base();
-    baseSeriesCount = base.getFirstIndex(base.layers().size());
-    HeapReader overlay = reader.overlay();
-    overlaySeries = IntArrayList.wrap(overlay.selectSeries(filter));
-    totals = new long[baseSeriesCount + overlay.catalog().seriesCount()];
-    maxError = sumBase();
-    minTotal = saturatedSubtract(threshold, maxError);
-    overlaySeries.removeIf(
-        index ->
-            overlayBound < Long.MAX_VALUE
-                && saturatedAdd(totals[unifyOverlayIndex(index)], overlayBound) < minTotal);
-    overlay.scan(
-        overlaySeries.toIntArray(),
-        false,
-        (position, _, _, addends, _) ->
-            addTerm(unifyOverlayIndex(overlaySeries.getInt(position)), addends[accumulatorIndex]));
+    int unitTag =
+        filter.hasOneUnit(reader.layout())
+            ? StoredKeys.computeUnitTag(filter.values()[0])
+            : PageTerms.ALL_UNITS;
+    for (LayeredSlice slice : reader.getSlices(false)) {
+      for (LayeredSlice.Part part : slice.parts()) {
+        sources.add(new PageTerms(part.page(), slice.slotMask(), accumulatorIndex, unitTag));
+        layers.add(part.layer());
+      }
+    }
+    sources.add(overlay);
+    layers.add(reader.base().layers().size());
+  }
+
+  /** Returns a total that no matching series exceeds. */
+  long findMaxBound() {
+    long bound = 0;
+    for (RankedTerms source : sources) {
+      bound = saturatedAdd(bound, source.findMaxBound());
+    }
+    return bound;
   }
 
   /**
-   * Returns the matching series whose total may be up to {@code max}, or null if it cannot tell.
+   * Returns all candidates if that needs only cheap scans. Otherwise it returns the best leaders,
+   * which raise the threshold for {@link #findCandidates}.
    */
-  int @Nullable [] selectSeries(long max) {
-    if (overflowed) {
+  Leaders findLeaders(long threshold) {
+    long[] floors = findFloors();
+    int[] candidates = findCandidates(floors.clone(), threshold, 0);
+    return candidates != null
+        ? new Leaders(candidates, Long.MIN_VALUE)
+        : new Leaders(
+            selectSeries(sumMargins(floors, new long[floors.length]), threshold, MAX_LEADER_COUNT),
+            Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the matching series that can reach {@code threshold}, or null if {@link LayeredTotals}
+   * has to find them, or is faster because its columns replace a scan of most blocks.
+   */
+  int @Nullable [] findCandidates(long threshold) {
+    long blockCount = 0;
+    for (RankedTerms source : sources.subList(0, sources.size() - 1)) {
+      blockCount += source.estimateScanCost();
+    }
+    return findCandidates(
+        findFloors(),
+        threshold,
+        LayeredTotals.mayHaveColumns(reader.base())
+            ? blockCount / 2 + sources.getLast().estimateScanCost()
+            : Long.MAX_VALUE);
+  }
+
+  private int @Nullable [] findCandidates(long[] cutoffs, long threshold, long maxScanCost) {
+    if (threshold <= 0 || !tryLowerCutoffs(cutoffs, threshold, maxScanCost)) {
       return null;
     }
-    BitSet selected = new BitSet();
-    for (int index = 0; index < totals.length; index++) {
-      if (totals[index] <= max && isCandidate(index)) {
-        selected.set(index);
+    raiseCutoffs(cutoffs, (threshold - sumBounds(cutoffs)) / 2);
+    return selectSeries(
+        sumMargins(cutoffs, cutoffs), threshold - sumBounds(cutoffs), Integer.MAX_VALUE);
+  }
+
+  private long[] findFloors() {
+    long[] floors = new long[sources.size()];
+    Arrays.setAll(floors, i -> sources.get(i).findFloor());
+    return floors;
+  }
+
+  /**
+   * Sets cutoffs to 0 until their sum is below {@code threshold}, with room to spare, because a sum
+   * just below it leaves many candidates. {@code maxScanCost} omits the cheap scans.
+   */
+  private boolean tryLowerCutoffs(long[] cutoffs, long threshold, long maxScanCost) {
+    long sum = sumBounds(cutoffs);
+    if (sum <= threshold / 2 || sum == Long.MAX_VALUE) {
+      return sum < threshold;
+    }
+    double[] gains = new double[cutoffs.length];
+    Arrays.setAll(gains, i -> cutoffs[i] / (sources.get(i).estimateScanCost() + 1.0));
+    int[] order = new int[cutoffs.length];
+    Arrays.setAll(order, i -> i);
+    IntArrays.quickSort(order, (left, right) -> Double.compare(gains[right], gains[left]));
+    long remainingCost = maxScanCost;
+    for (int index : order) {
+      int cost = sources.get(index).estimateScanCost();
+      boolean cheap = cost <= MAX_CHEAP_SCAN_COST;
+      if (cheap ? sum > threshold / 2 : sum >= threshold - threshold / 8 && cost <= remainingCost) {
+        remainingCost -= cheap ? 0 : cost;
+        sum -= cutoffs[index];
+        cutoffs[index] = 0;
       }
     }
-    return registerSeries(selected);
+    return sum < threshold - threshold / 8;
   }
 
-  /** Returns the matching series with the highest totals. */
-  Leaders findLeaders() {
-    if (overflowed) {
-      return LeaderSelector.UNBOUNDED;
+  /** Divides about {@code increase} among the cutoffs, so that fewer leaders are read. */
+  private void raiseCutoffs(long[] cutoffs, long increase) {
+    long[] ranges = new long[cutoffs.length];
+    double rangeSum = 1;
+    for (int i = 0; i < ranges.length; i++) {
+      ranges[i] = Math.max(0, sources.get(i).findMaxBound() - cutoffs[i]);
+      rangeSum += (double) ranges[i];
     }
-    IntHeapPriorityQueue leaders =
-        new IntHeapPriorityQueue((left, right) -> Long.compare(totals[left], totals[right]));
-    long otherTotal = Long.MIN_VALUE;
-    for (int index = 0; index < totals.length; index++) {
-      if (totals[index] > otherTotal && isCandidate(index)) {
-        leaders.enqueue(index);
-        otherTotal = leaders.size() > MAX_LEADER_COUNT ? totals[leaders.dequeueInt()] : otherTotal;
+    for (int i = 0; i < ranges.length; i++) {
+      cutoffs[i] += (long) (increase * (ranges[i] / rangeSum));
+    }
+  }
+
+  /** By unified index, sums by how much the terms above {@code cutoffs} exceed {@code origins}. */
+  private Int2LongMap sumMargins(long[] cutoffs, long[] origins) {
+    TableBase base = reader.base();
+    Int2LongMap margins = new Int2LongOpenHashMap();
+    for (int i = 0; i < cutoffs.length; i++) {
+      int layer = layers.getInt(i);
+      long origin = origins[i];
+      sources
+          .get(i)
+          .passTermsAbove(
+              cutoffs[i],
+              (seriesIndex, term) -> {
+                int index =
+                    layer < base.layers().size()
+                        ? base.unifyIndex(layer, seriesIndex)
+                        : base.unifyOverlayIndex(reader.overlay(), seriesIndex);
+                margins.put(index, saturatedAdd(margins.get(index), term - origin));
+              });
+    }
+    return margins;
+  }
+
+  /** Returns up to {@code maxCount} matching series with the highest margins from a minimum on. */
+  private int[] selectSeries(Int2LongMap margins, long minMargin, int maxCount) {
+    IntArrayList series = new IntArrayList(margins.keySet());
+    series.removeIf(index -> margins.get(index) < minMargin);
+    series.unstableSort(
+        (int left, int right) -> Long.compare(margins.get(right), margins.get(left)));
+    IntArrayList selected = new IntArrayList();
+    for (int i = 0; i < series.size() && selected.size() < maxCount; i++) {
+      if (reader.registerIfMatching(series.getInt(i), filter)) {
+        selected.add(series.getInt(i));
       }
     }
-    BitSet selected = new BitSet();
-    while (!leaders.isEmpty()) {
-      selected.set(leaders.dequeueInt());
-    }
-    return new Leaders(registerSeries(selected), saturatedAdd(otherTotal, maxError));
+    return selected.toIntArray();
   }
 
-  /** Stores the base's part of the totals, and returns its largest error. */
-  private long sumBase() {
-    List<LayeredSlice> slices = reader.getSlices(false);
-    long snapshotId = Math.min(reader.overlay().snapshotId(), base.lastSnapshotId());
-    SnapshotColumns columns =
-        new SnapshotColumns(
-            reader.overlay().table(), snapshotId, accumulatorIndex, baseSeriesCount);
-    CoarseTotals coarse = new CoarseTotals();
-    for (int i = 0; i < slices.size() && slices.size() <= CoarseTotals.MAX_SLICE_COUNT; i++) {
-      LayeredSlice slice = slices.get(i);
-      coarse.addSlice(
-          columns.findColumns(slice.startTime(), visitor -> visitCells(slice, visitor)),
-          slice.slotMask());
+  private static long sumBounds(long[] bounds) {
+    long sum = 0;
+    for (long bound : bounds) {
+      sum = saturatedAdd(sum, bound);
     }
-    if (coarse.hasSmallUnit() && coarse.trySumSlices(baseSeriesCount)) {
-      for (int index = 0; index < baseSeriesCount; index++) {
-        totals[index] = coarse.getLowerBound(index);
-      }
-      return coarse.getMaxError();
-    }
-    for (LayeredSlice slice : slices) {
-      for (LayeredSlice.Part part : slice.parts()) {
-        part.page()
-            .sumBlocks(
-                slice.slotMask(),
-                accumulatorIndex,
-                (index, term) -> addTerm(base.unifyIndex(part.layer(), index), term));
-      }
-    }
-    return 0;
-  }
-
-  private void visitCells(LayeredSlice slice, CellVisitor visitor) {
-    for (LayeredSlice.Part part : slice.parts()) {
-      part.page()
-          .visitCells(
-              accumulatorIndex,
-              (index, slot, term) ->
-                  visitor.visitCell(base.unifyIndex(part.layer(), index), slot, term));
-    }
-  }
-
-  /** An index that is not its series' unified one stands for no series. */
-  private boolean isCandidate(int index) {
-    if (totals[index] < minTotal) {
-      return false;
-    }
-    int layer = base.findFirstLayer(index);
-    int layerIndex = index - base.getFirstIndex(layer);
-    return index
-            == (index < baseSeriesCount
-                ? base.unifyIndex(layer, layerIndex)
-                : unifyOverlayIndex(layerIndex))
-        && reader.matchesFilter(index, filter);
-  }
-
-  private int[] registerSeries(BitSet selected) {
-    for (int i = 0; i < overlaySeries.size() && !selected.isEmpty(); i++) {
-      if (selected.get(unifyOverlayIndex(overlaySeries.getInt(i)))) {
-        var _ = reader.registerOverlaySeries(overlaySeries.getInt(i));
-      }
-    }
-    return selected.stream().toArray();
-  }
-
-  private int unifyOverlayIndex(int overlayIndex) {
-    return base.unifyOverlayIndex(reader.overlay(), overlayIndex);
-  }
-
-  private void addTerm(int index, long term) {
-    long sum = totals[index] + term;
-    overflowed |= ((totals[index] ^ sum) & (term ^ sum)) < 0;
-    totals[index] = sum;
+    return sum;
   }
 }

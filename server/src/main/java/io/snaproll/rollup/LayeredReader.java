@@ -1,6 +1,5 @@
 package io.snaproll.rollup;
 
-import static com.google.common.math.LongMath.saturatedAdd;
 import static io.snaproll.rollup.segment.SegmentTable.ABSENT;
 
 import io.snaproll.change.DimensionValue;
@@ -9,11 +8,15 @@ import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.SegmentTable;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ final class LayeredReader extends TableReader {
 
   private static final int MAX_SEPARATELY_LOADED_VALUE_COUNT = 64;
 
+  private record ResolvedSeries(
+      int unifiedIndex, byte[] key, DimensionValue[] values, int[] layerIndexes) {}
+
   private final TableBase base;
   private final HeapReader overlay;
   private final TimeRanges timeRanges;
@@ -34,6 +40,9 @@ final class LayeredReader extends TableReader {
 
   /** By unified index, the overlay's index of each series that has been selected. */
   private final Int2IntMap overlayIndexes = new Int2IntOpenHashMap(4);
+
+  /** By unified index, the series of a point query, whose keys are read only once. */
+  private final Int2ObjectMap<ResolvedSeries> resolvedSeries = new Int2ObjectOpenHashMap<>(4);
 
   private @Nullable List<LayeredSlice> slices;
   private @Nullable List<LayeredSlice> excessSlices;
@@ -122,7 +131,9 @@ final class LayeredReader extends TableReader {
     boolean leading = dimension == StoredKeys.findLeadingDimension(layout());
     int[] overlaySeries = overlay.trySelectSeries(filter, value, maxCount);
     IntArrayList selected = new IntArrayList();
-    if (overlaySeries == null || !addBaseSeries(leading ? value : null, maxCount, selected)) {
+    boolean resolved = leading && value != null && tryResolveSeries(value, selected);
+    if (overlaySeries == null
+        || (!resolved && !addBaseSeries(leading ? value : null, maxCount, selected))) {
       return null;
     }
     if (value != null && !leading) {
@@ -172,7 +183,7 @@ final class LayeredReader extends TableReader {
   }
 
   /** Returns the unified index of a series of the overlay, and prepares the series for a scan. */
-  int registerOverlaySeries(int overlayIndex) {
+  private int registerOverlaySeries(int overlayIndex) {
     int index = base.unifyOverlayIndex(overlay, overlayIndex);
     overlayIndexes.put(index, overlayIndex);
     return index;
@@ -183,7 +194,7 @@ final class LayeredReader extends TableReader {
     return overlayIndexes.getOrDefault(seriesIndex, ABSENT);
   }
 
-  byte[] getStoredKey(int seriesIndex) {
+  private byte[] getStoredKey(int seriesIndex) {
     int layer = base.findFirstLayer(seriesIndex);
     int index = seriesIndex - base.getFirstIndex(layer);
     return layer == layerCount
@@ -192,7 +203,7 @@ final class LayeredReader extends TableReader {
   }
 
   /** Ignores a list of shard values, by which series are selected. */
-  boolean matchesFilter(int seriesIndex, SeriesFilter filter) {
+  private boolean matchesFilter(int seriesIndex, SeriesFilter filter) {
     DimensionValue[] values = null;
     for (int dimension : layout().seriesDimensions()) {
       DimensionFilter condition = filter.filters()[dimension];
@@ -207,15 +218,36 @@ final class LayeredReader extends TableReader {
     return true;
   }
 
-  /** Returns a total that no series exceeds in the base. */
-  long findBaseBound(int accumulatorIndex) {
-    long bound = 0;
-    for (LayeredSlice slice : getSlices(false)) {
-      for (LayeredSlice.Part part : slice.parts()) {
-        bound = saturatedAdd(bound, part.page().getBound(accumulatorIndex));
+  /** Returns whether a series matches, in which case it is prepared for a scan. */
+  boolean registerIfMatching(int seriesIndex, SeriesFilter filter) {
+    if (!matchesFilter(seriesIndex, filter)) {
+      return false;
+    }
+    DimensionValue shardValue = decodeValues(seriesIndex)[layout().view().shardDimensionIndex()];
+    for (int overlayIndex : overlay.selectSeries(filter, shardValue)) {
+      var _ = registerOverlaySeries(overlayIndex);
+    }
+    return true;
+  }
+
+  /** Stores each layer's index of a series, or {@link SegmentTable#ABSENT}, from {@code offset}. */
+  void copyLayerIndexes(int seriesIndex, int[] target, int offset) {
+    ResolvedSeries resolved = resolvedSeries.get(seriesIndex);
+    if (resolved != null) {
+      System.arraycopy(resolved.layerIndexes, 0, target, offset, layerCount);
+      return;
+    }
+    int first = base.findFirstLayer(seriesIndex);
+    Arrays.fill(target, offset, offset + first, ABSENT);
+    if (first < layerCount) {
+      target[offset + first] = seriesIndex - base.getFirstIndex(first);
+    }
+    if (first + 1 < layerCount) {
+      byte[] key = getStoredKey(seriesIndex);
+      for (int layer = first + 1; layer < layerCount; layer++) {
+        target[offset + layer] = base.layers().get(layer).findSeries(key);
       }
     }
-    return bound;
   }
 
   /** Fetches what a scan with {@code filter} reads. */
@@ -257,7 +289,48 @@ final class LayeredReader extends TableReader {
   }
 
   private DimensionValue[] decodeValues(int seriesIndex) {
-    return StoredKeys.decodeKey(layout(), getStoredKey(seriesIndex));
+    ResolvedSeries resolved = resolvedSeries.get(seriesIndex);
+    return resolved != null
+        ? resolved.values
+        : StoredKeys.decodeKey(layout(), getStoredKey(seriesIndex));
+  }
+
+  /**
+   * Adds the series that have {@code leadingValue}, with one lookup in each layer, if they are few.
+   */
+  private boolean tryResolveSeries(DimensionValue leadingValue, IntArrayList selected) {
+    byte[] prefix = StoredKeys.encodePrefix(leadingValue);
+    List<ResolvedSeries> found = new ArrayList<>();
+    for (int i = 0; i < layerCount; i++) {
+      int layer = i;
+      if (!base.layers()
+          .get(layer)
+          .tryVisitKeys(
+              prefix,
+              (key, index) ->
+                  internSeries(found, key, base.getFirstIndex(layer) + index).layerIndexes[layer] =
+                      index)) {
+        return false;
+      }
+    }
+    for (ResolvedSeries series : found) {
+      resolvedSeries.put(series.unifiedIndex, series);
+      selected.add(series.unifiedIndex);
+    }
+    return true;
+  }
+
+  private ResolvedSeries internSeries(List<ResolvedSeries> found, byte[] key, int unifiedIndex) {
+    for (ResolvedSeries series : found) {
+      if (Arrays.equals(series.key, key)) {
+        return series;
+      }
+    }
+    int[] layerIndexes = new int[layerCount];
+    Arrays.fill(layerIndexes, ABSENT);
+    found.add(
+        new ResolvedSeries(unifiedIndex, key, StoredKeys.decodeKey(layout(), key), layerIndexes));
+    return found.getLast();
   }
 
   /**

@@ -58,7 +58,9 @@ final class LayeredScanner {
   }
 
   void scanSeries() {
-    findLayerIndexes();
+    for (int position = 0; position < series.length; position++) {
+      reader.copyLayerIndexes(series[position], layerIndexes, position * layerCount);
+    }
     scanOverlay();
     for (LayeredSlice slice : reader.getSlices(false)) {
       scanSlice(slice, 0);
@@ -70,22 +72,6 @@ final class LayeredScanner {
     }
     for (LayeredSlice slice : reader.getSlices(true)) {
       scanSlice(slice, Blocks.CELL_BITS);
-    }
-  }
-
-  private void findLayerIndexes() {
-    Arrays.fill(layerIndexes, ABSENT);
-    for (int position = 0; position < series.length; position++) {
-      int first = base.findFirstLayer(series[position]);
-      if (first < layerCount) {
-        layerIndexes[position * layerCount + first] = series[position] - base.getFirstIndex(first);
-      }
-      if (first + 1 < layerCount) {
-        byte[] key = reader.getStoredKey(series[position]);
-        for (int layer = first + 1; layer < layerCount; layer++) {
-          layerIndexes[position * layerCount + layer] = base.layers().get(layer).findSeries(key);
-        }
-      }
     }
   }
 

@@ -34,15 +34,15 @@ final class LayeredSlice {
         int index =
             table.findFirstPage(excess, PageSlices.computeMinStartTime(firstTime, bucketWidth));
         for (; index < table.countPages(excess); index++) {
-          SegmentPage page = table.openPage(excess, index, snapshotId);
-          if (page.startTime() > lastTime) {
+          long startTime = table.getStartTime(excess, index);
+          if (startTime > lastTime) {
             break;
           }
-          int slots = PageSlices.selectSlots(page.startTime(), firstTime, lastTime, bucketWidth);
+          int slots = PageSlices.selectSlots(startTime, firstTime, lastTime, bucketWidth);
           if (slots != 0) {
             slices
-                .computeIfAbsent(page.startTime(), LayeredSlice::new)
-                .addSlots(layer, page, slots);
+                .computeIfAbsent(startTime, LayeredSlice::new)
+                .addSlots(layer, table.openPage(excess, index, snapshotId), slots);
           }
         }
       }

@@ -4,16 +4,17 @@ import static com.google.common.math.LongMath.saturatedAdd;
 import static io.snaproll.rollup.SeriesBounds.MAX_LEADER_COUNT;
 
 import io.snaproll.rollup.PageSlices.Slice;
+import io.snaproll.rollup.segment.RoundedBounds;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Finds the series whose total of one accumulator can reach a threshold from below, by their {@link
- * SeriesBounds} and without reading any block. One thread owns it, for all shards of a query.
+ * SeriesBounds} and without reading any block on the heap. A {@link LayeredRanking} adds the
+ * segments. One thread owns it, for all shards of a query.
  */
 public final class LeaderSelector {
   /**
@@ -22,21 +23,15 @@ public final class LeaderSelector {
    * @param otherBound a total that no matching series outside {@code series} exceeds, unless it is
    *     below the threshold
    */
-  public record Leaders(int[] series, long otherBound) {
-    /** Returns {@code candidates} without the leaders. */
-    public int[] removeFrom(int[] candidates) {
-      IntArrayList others = new IntArrayList(candidates);
-      others.removeAll(new IntOpenHashSet(series));
-      return others.toIntArray();
-    }
-  }
+  public record Leaders(int[] series, long otherBound) {}
 
-  static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
+  private static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
 
   private static final int MAX_USEFUL_SHARE_DIVISOR = 10;
 
   private final SeriesFilter filter;
   private final int accumulatorIndex;
+  private final SeriesPruner pruner;
   private final int fromPartition;
   private final int toPartition;
   private final IntArrayList selected = new IntArrayList();
@@ -47,12 +42,13 @@ public final class LeaderSelector {
   private long[] marginSums = LongArrays.EMPTY_ARRAY;
 
   /** {@code reader} is one of the query's readers, all of which are open. */
-  public LeaderSelector(TableReader reader, SeriesFilter filter, int accumulatorIndex) {
+  public LeaderSelector(
+      TableReader reader, SeriesFilter filter, int accumulatorIndex, SeriesPruner pruner) {
+    this.pruner = pruner;
     this.filter = filter;
     this.accumulatorIndex = accumulatorIndex;
     TableLayout layout = reader.layout();
-    boolean oneUnit =
-        filter.values().length == 1 && filter.indexedDimension() == layout.findUnitDimension();
+    boolean oneUnit = filter.hasOneUnit(layout);
     fromPartition = oneUnit ? layout.units().getPartition(filter.values()[0]) : 0;
     toPartition = oneUnit ? fromPartition + 1 : layout.units().countPartitions();
   }
@@ -64,8 +60,7 @@ public final class LeaderSelector {
     }
     return switch (reader) {
       case HeapReader heap -> findHeapBound(heap);
-      case LayeredReader layered ->
-          saturatedAdd(findHeapBound(layered.overlay()), layered.findBaseBound(accumulatorIndex));
+      case LayeredReader layered -> createRanking(layered).findMaxBound();
     };
   }
 
@@ -75,11 +70,25 @@ public final class LeaderSelector {
     }
     return switch (reader) {
       case HeapReader heap -> findHeapLeaders(heap, threshold);
-      case LayeredReader layered ->
-          new LayeredRanking(
-                  layered, filter, accumulatorIndex, threshold, findHeapBound(layered.overlay()))
-              .findLeaders();
+      case LayeredReader layered -> createRanking(layered).findLeaders(threshold);
     };
+  }
+
+  /** Returns all matching series that can reach {@code threshold}, and possibly others. */
+  public int[] findCandidates(TableReader reader, long threshold) {
+    int[] series =
+        reader instanceof LayeredReader layered && filter.allowsRankingIndexes(reader)
+            ? createRanking(layered).findCandidates(threshold)
+            : null;
+    return series == null ? pruner.findCandidates(reader, threshold) : series;
+  }
+
+  private LayeredRanking createRanking(LayeredReader reader) {
+    return new LayeredRanking(
+        reader,
+        filter,
+        accumulatorIndex,
+        new OverlayTerms(reader.overlay(), accumulatorIndex, this, pruner));
   }
 
   private long findHeapBound(HeapReader reader) {
@@ -160,7 +169,7 @@ public final class LeaderSelector {
       for (int j = i * MAX_LEADER_COUNT; j < (i + 1) * MAX_LEADER_COUNT; j++) {
         long margin = computeMargin(leaders[j], floors[i]);
         if (margin >= minMargin) {
-          int number = candidates.intern(SeriesBounds.getSeriesIndex(leaders[j]), 0);
+          int number = candidates.intern(RoundedBounds.getLeaderIndex(leaders[j]), 0);
           marginSums[number] = saturatedAdd(marginSums[number], margin);
         }
       }
@@ -173,6 +182,6 @@ public final class LeaderSelector {
   }
 
   private static long computeMargin(long leader, long floor) {
-    return Math.max(0, SeriesBounds.getBound(leader) - floor);
+    return Math.max(0, RoundedBounds.getLeaderBound(leader) - floor);
   }
 }

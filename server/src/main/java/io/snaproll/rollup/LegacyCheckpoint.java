@@ -44,7 +44,7 @@ public final class LegacyCheckpoint {
       int end = reader.readUnsignedInt() + reader.position();
       for (TableLayout layout : TableLayout.listLayouts(schema)) {
         if (layout.tableId() == tableId) {
-          writer.writeTable(tableId, readTable(reader, layout), false);
+          ShardEncoder.writeTable(layout, readTable(reader, layout), false, writer);
         }
       }
       reader.seek(end);

@@ -1,5 +1,10 @@
 package io.snaproll.rollup;
 
+import static io.snaproll.rollup.segment.RoundedBounds.createLeader;
+import static io.snaproll.rollup.segment.RoundedBounds.getLeaderBound;
+import static io.snaproll.rollup.segment.RoundedBounds.getLeaderIndex;
+
+import io.snaproll.rollup.segment.RoundedBounds;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -13,9 +18,9 @@ import java.util.function.IntUnaryOperator;
  * decreases, so it holds for every snapshot and needs no versions.
  *
  * <p>A partition is one array: each accumulator's floor, then each one's highest bound, then each
- * one's leaders. A leader is one long, its rounded bound and its series index, or 0 if it is
- * unused. The writer raises the floor before it replaces a leader, and a reader reads the floor
- * last.
+ * one's leaders. A leader is one long, as in {@link RoundedBounds}, or 0 if it is unused; most
+ * changes leave its rounded bound as it is. The writer raises the floor before it replaces a
+ * leader, and a reader reads the floor last.
  */
 final class SeriesBounds {
   static final int MAX_LEADER_COUNT = 16;
@@ -28,11 +33,6 @@ final class SeriesBounds {
   private static final long[][] NO_PARTITIONS = {};
   private static final int HEADER_ROW_COUNT = 2;
 
-  /**
-   * Bounds are rounded up by less than 2%, so most changes of a leader leave its bound as it is.
-   */
-  private static final int FRACTION_BITS = 6;
-
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
   private final int width;
@@ -43,16 +43,6 @@ final class SeriesBounds {
 
   SeriesBounds(int width) {
     this.width = width;
-  }
-
-  static int getSeriesIndex(long leader) {
-    return (int) leader;
-  }
-
-  static long getBound(long leader) {
-    long code = leader >>> Integer.SIZE;
-    long shift = Math.max(0, (code >>> FRACTION_BITS) - 1);
-    return (code - (shift << FRACTION_BITS)) << shift;
   }
 
   /**
@@ -118,8 +108,8 @@ final class SeriesBounds {
     long[][] copies = Arrays.stream(partitions).map(long[]::clone).toArray(long[][]::new);
     for (long[] array : copies) {
       for (int i = HEADER_ROW_COUNT * width; i < array.length; i++) {
-        int newIndex = array[i] == 0 ? Page.ABSENT : mapping.applyAsInt(getSeriesIndex(array[i]));
-        array[i] = newIndex == Page.ABSENT ? 0 : createLeader(newIndex, getBound(array[i]));
+        int newIndex = array[i] == 0 ? Page.ABSENT : mapping.applyAsInt(getLeaderIndex(array[i]));
+        array[i] = newIndex == Page.ABSENT ? 0 : createLeader(newIndex, getLeaderBound(array[i]));
       }
     }
     SeriesBounds result = new SeriesBounds(width);
@@ -175,10 +165,10 @@ final class SeriesBounds {
     }
     int start = HEADER_ROW_COUNT * width + accumulatorIndex * leaderCount;
     int highestIndex = width + accumulatorIndex;
-    ELEMENTS.setOpaque(array, highestIndex, Math.max(array[highestIndex], getBound(leader)));
+    ELEMENTS.setOpaque(array, highestIndex, Math.max(array[highestIndex], getLeaderBound(leader)));
     int lowest = start;
     for (int i = start; i < start + leaderCount; i++) {
-      if (getSeriesIndex(array[i]) == getSeriesIndex(leader) && array[i] != 0) {
+      if (getLeaderIndex(array[i]) == getLeaderIndex(leader) && array[i] != 0) {
         ELEMENTS.setRelease(array, i, Math.max(array[i], leader));
         return true;
       }
@@ -187,7 +177,7 @@ final class SeriesBounds {
     if (array[lowest] != 0 && leaderCount < maxLeaderCount) {
       return false;
     }
-    long floor = Math.max(array[accumulatorIndex], getBound(Math.min(array[lowest], leader)));
+    long floor = Math.max(array[accumulatorIndex], getLeaderBound(Math.min(array[lowest], leader)));
     ELEMENTS.setRelease(array, accumulatorIndex, floor);
     ELEMENTS.setRelease(array, lowest, Math.max(array[lowest], leader));
     return true;
@@ -213,12 +203,5 @@ final class SeriesBounds {
     grown[partition] = array;
     partitions = grown;
     return array;
-  }
-
-  /** Rounds the bound up to its leading bits, and puts the number of omitted bits above them. */
-  private static long createLeader(int seriesIndex, long bound) {
-    long shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(bound) - FRACTION_BITS - 1);
-    long code = (shift << FRACTION_BITS) + ((bound - 1) >> shift) + 1;
-    return (code << Integer.SIZE) | seriesIndex;
   }
 }

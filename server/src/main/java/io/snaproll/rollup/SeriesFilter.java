@@ -72,6 +72,11 @@ public final class SeriesFilter {
     return reader.hasOneTermPerCell() && !totals && !listsShardValues();
   }
 
+  /** Returns whether {@link #values} is one value of the unit dimension. */
+  boolean hasOneUnit(TableLayout layout) {
+    return values.length == 1 && indexedDimension == layout.findUnitDimension();
+  }
+
   View view() {
     return view;
   }

@@ -42,8 +42,7 @@ public final class SeriesPruner {
           switch (reader) {
             case HeapReader heap -> selectByColumns(heap, min, max);
             case LayeredReader layered ->
-                new LayeredRanking(layered, filter, accumulatorIndex, min, Long.MAX_VALUE)
-                    .selectSeries(max);
+                new LayeredTotals(layered, filter, accumulatorIndex).selectSeries(min, max);
           };
     }
     return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);

@@ -48,7 +48,7 @@ public final class ShardEncoder {
       }
       HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, lastId);
       TableSource source = sortTerms(reader, terms.getFirst(), terms.getLast());
-      writer.writeTable(table.layout().tableId(), source, firstReadableId < lastId);
+      writeTable(table.layout(), source, firstReadableId < lastId, writer);
     }
   }
 
@@ -63,7 +63,7 @@ public final class ShardEncoder {
     for (Table table : shard.listTables()) {
       List<TableSource> sources = new ArrayList<>(openSources(table.listLayers(), snapshotId));
       sources.add(copyCells(shard.openHeapReader(table, TimeRanges.of(null), snapshotId)));
-      writer.writeTable(table.layout().tableId(), new MergedSource(sources), false);
+      writeTable(table.layout(), new MergedSource(sources), false, writer);
     }
   }
 
@@ -75,10 +75,8 @@ public final class ShardEncoder {
     for (TableLayout layout : TableLayout.listLayouts(schema)) {
       List<SegmentTable> layers = Segment.findTables(segments, layout.tableId());
       if (!layers.isEmpty()) {
-        writer.writeTable(
-            layout.tableId(),
-            new MergedSource(openSources(layers, writer.lastSnapshotId())),
-            false);
+        writeTable(
+            layout, new MergedSource(openSources(layers, writer.lastSnapshotId())), false, writer);
       }
     }
   }
@@ -88,6 +86,13 @@ public final class ShardEncoder {
         .map(TableLayout::tableId)
         .toList()
         .containsAll(segment.tableIds());
+  }
+
+  static void writeTable(
+      TableLayout layout, TableSource source, boolean hasHistory, SegmentWriter writer)
+      throws IOException {
+    writer.writeTable(
+        layout.tableId(), source, key -> StoredKeys.computeUnitTag(layout, key), hasHistory);
   }
 
   static List<TableSource> openSources(List<SegmentTable> layers, long snapshotId) {

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * recently used. One thread owns an instance, for one table and query.
  */
 final class SnapshotColumns {
+  static final int MAX_SERIES_COUNT = 1 << 16;
+
   private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
-  private static final int MAX_SERIES_COUNT = 1 << 16;
   private static final int MAX_BUILT_PAGE_COUNT = 2;
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 

@@ -57,6 +57,16 @@ final class StoredKeys {
     return values;
   }
 
+  /** Returns the 16 bits by which a segment tells units apart. Stored data depends on them. */
+  static int computeUnitTag(DimensionValue unit) {
+    return (char) unit.computeShardHash();
+  }
+
+  static int computeUnitTag(TableLayout layout, byte[] key) {
+    int dimension = layout.findUnitDimension();
+    return dimension < 0 ? 0 : computeUnitTag(decodeKey(layout, key)[dimension]);
+  }
+
   /** Converts a key to the form of change records and of the {@link SeriesDictionary}. */
   static byte[] toDictionaryKey(TableLayout layout, byte[] key) {
     DimensionValue[] values = decodeKey(layout, key);

@@ -46,6 +46,7 @@ final class RollupBenchmark {
     SHAPES.put("equal-year", new Shape(Distribution.DENSE_EQUAL, 60_000, 400, 1, 1));
     SHAPES.put("production", new Shape(Distribution.DENSE_ZIPF, 60_000, 400, 4, 1));
     SHAPES.put("mixed", new Shape(Distribution.DENSE_AND_ZIPF, 60_000, 400, 4, 1));
+    SHAPES.put("mixed-large", new Shape(Distribution.DENSE_AND_ZIPF, 600_000, 64, 4, 1));
     SHAPES.put("sparse", new Shape(Distribution.SPARSE_EQUAL, 60_000, 760, 4, 1L << 32));
     SHAPES.put("currencies", new Shape(Distribution.SPARSE_ZIPF, 60_000, 400, 150, 1));
     SHAPES.put("large", new Shape(Distribution.SPARSE_ZIPF, 600_000, 760, 4, 1));
@@ -80,13 +81,18 @@ final class RollupBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     for (String name : arguments.length == 0 ? SHAPES.keySet() : List.of(arguments)) {
-      Shape shape = SHAPES.get(name);
-      if (shape == null) {
-        throw new IllegalArgumentException("shape=" + name + " is not one of " + SHAPES.keySet());
-      }
+      Shape shape = getShape(name);
       System.out.printf("%n%s: %s%n", name, shape);
       new RollupBenchmark(shape).run();
     }
+  }
+
+  static Shape getShape(String name) {
+    Shape shape = SHAPES.get(name);
+    if (shape == null) {
+      throw new IllegalArgumentException("shape=" + name + " is not one of " + SHAPES.keySet());
+    }
+    return shape;
   }
 
   private void run() throws IOException {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -41,7 +42,7 @@ final class RankingModelTest {
 
   private record Total(long seller, long count, long cents) {}
 
-  private final RollupFixture fixture = new RollupFixture(RollupFixture.SALES_DDL, 2);
+  private RollupFixture fixture = new RollupFixture(RollupFixture.SALES_DDL, 2);
   private final List<Sale> sales = new ArrayList<>();
   private final NavigableMap<Long, List<Sale>> salesBySnapshot = new TreeMap<>();
   private Random random;
@@ -98,6 +99,31 @@ final class RankingModelTest {
     }
   }
 
+  /** With this many series there are no columns, and with 8 shards the threshold is guessed. */
+  @ParameterizedTest
+  @CsvSource({"0, 1, 70000", "3, 1, 70000", "6, 8, 6000", "9, 8, 6000"})
+  void rankingsOfLargeSegmentsEqualTheModel(
+      int seed, int shardCount, int sellerCount, @TempDir Path directory) throws IOException {
+    chooseShape(seed);
+    fixture = new RollupFixture(RollupFixture.SALES_DDL, shardCount);
+    for (int seller = 1; seller <= sellerCount; seller++) {
+      addSale(seller, 1);
+    }
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
+    for (long id = 1; id <= 12; id++) {
+      applyRandomChanges(id);
+      if (id % 4 == 0) {
+        checkpoints.writeCheckpoints(id - 1, 0);
+        checkpoints.evictShards(id - 1, 0);
+        RollupFixture archived = checkpoints.openArchived(id - 2);
+        for (int i = 0; i < 20; i++) {
+          checkRanking(fixture, id);
+          checkRanking(archived, id - 2);
+        }
+      }
+    }
+  }
+
   @Test
   void columnsExistOnlyWhileRankingsReadThem() {
     for (int seller = 0; seller < 200; seller++) {
@@ -129,14 +155,17 @@ final class RankingModelTest {
       fixture.retractRow(sale.seller, sale.day, sale.currency, sale.cents);
     }
     for (int i = random.nextInt(3) == 0 ? 1_500 : 20; i > 0; i--) {
-      int seller = 1 + random.nextInt(100 + 16 * (int) snapshotId);
-      String currency = "C" + (random.nextInt(4) > 0 ? 0 : random.nextInt(currencyCount));
-      Sale sale =
-          new Sale(seller, random.nextInt(DAY_COUNT), currency, drawCents(seller, snapshotId));
-      sales.add(sale);
-      fixture.addRow(sale.seller, sale.day, sale.currency, sale.cents);
+      addSale(1 + random.nextInt(100 + 16 * (int) snapshotId), snapshotId);
     }
     salesBySnapshot.put(fixture.commitSnapshot(), List.copyOf(sales));
+  }
+
+  private void addSale(int seller, long snapshotId) {
+    String currency = "C" + (random.nextInt(4) > 0 ? 0 : random.nextInt(currencyCount));
+    Sale sale =
+        new Sale(seller, random.nextInt(DAY_COUNT), currency, drawCents(seller, snapshotId));
+    sales.add(sale);
+    fixture.addRow(sale.seller, sale.day, sale.currency, sale.cents);
   }
 
   private long drawCents(int seller, long snapshotId) {

@@ -10,8 +10,6 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.runtime.WorkLimits;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -173,34 +171,32 @@ final class QueryExecutor {
 
   /**
    * The leaders of the shards with the highest bounds set the cutoff; a shard's other series are
-   * read only if their bound reaches it.
+   * read only if their bound reaches it. The first pass over the leaders guesses a threshold from
+   * the shards' bounds, and the second is needed only if that was too high.
    */
   private void rankByLeaders(TableReader[] readers, RowOrder.Key measure, SeriesPruner pruner) {
-    LeaderSelector selector = new LeaderSelector(readers[0], filter, measure.column().index());
-    long[] maxBounds = new long[readers.length];
-    Arrays.setAll(maxBounds, i -> selector.findMaxBound(readers[i]));
-    int[] order = new int[readers.length];
-    Arrays.setAll(order, i -> i);
-    IntArrays.quickSort(order, (left, right) -> Long.compare(maxBounds[right], maxBounds[left]));
-    List<LeaderSelector.Leaders> leadersByRank = new ArrayList<>();
-    for (int rank = 0;
-        rank < order.length && maxBounds[order[rank]] >= getThreshold(measure);
-        rank++) {
-      TableReader reader = readers[order[rank]];
-      long threshold = getThreshold(measure);
-      leadersByRank.add(selector.findLeaders(reader, threshold));
-      if (!tryExamineSeries(leadersByRank.getLast().series().length)) {
-        return;
+    LeaderSelector selector =
+        new LeaderSelector(readers[0], filter, measure.column().index(), pruner);
+    RankedShard[] shards = new RankedShard[readers.length];
+    Arrays.setAll(shards, i -> new RankedShard(readers[i], selector));
+    Arrays.sort(shards, (left, right) -> Long.compare(right.maxBound(), left.maxBound()));
+    long guess =
+        query.limit() < shards.length ? shards[(int) query.limit()].maxBound() / 2 : Long.MIN_VALUE;
+    for (long minThreshold : new long[] {guess, Long.MIN_VALUE}) {
+      for (RankedShard shard : shards) {
+        int[] leaders = shard.takeLeaders(Math.max(minThreshold, getThreshold(measure)));
+        if (!tryExamineSeries(leaders.length)) {
+          return;
+        }
+        addCompleteRows(
+            shard.reader(), pruner.pruneSeries(shard.reader(), leaders, getThreshold(measure)));
       }
-      addCompleteRows(
-          reader, pruner.pruneSeries(reader, leadersByRank.getLast().series(), threshold));
     }
-    for (int rank = 0; rank < leadersByRank.size(); rank++) {
-      TableReader reader = readers[order[rank]];
-      LeaderSelector.Leaders leaders = leadersByRank.get(rank);
+    for (RankedShard shard : shards) {
       long threshold = getThreshold(measure);
-      if (leaders.otherBound() >= threshold && tryExamineSeries(reader.estimateSeriesCount())) {
-        addCompleteRows(reader, leaders.removeFrom(pruner.findCandidates(reader, threshold)));
+      if (shard.mayHaveOtherCandidates(threshold)
+          && tryExamineSeries(shard.reader().estimateSeriesCount())) {
+        addCompleteRows(shard.reader(), shard.takeOtherCandidates(threshold));
       }
     }
   }

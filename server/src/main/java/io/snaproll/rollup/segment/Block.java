@@ -3,6 +3,7 @@ package io.snaproll.rollup.segment;
 import static com.google.common.math.LongMath.saturatedAdd;
 
 import io.snaproll.common.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -23,15 +24,14 @@ public final class Block {
   private final long[] cells;
   private final ByteWriter history = new ByteWriter(0);
 
-  /** By accumulator, the magnitude of all negative changes in the history. */
-  private final long[] decreases;
+  /** By slot and accumulator, the magnitude of all negative changes in the history. */
+  private long[] decreases = LongArrays.EMPTY_ARRAY;
 
   private int slotMask;
 
   public Block(int width) {
     this.width = width;
     cells = new long[SLOT_COUNT * width];
-    decreases = new long[width];
   }
 
   public void clear() {
@@ -43,8 +43,10 @@ public final class Block {
           0);
     }
     slotMask = 0;
-    history.clear();
-    Arrays.fill(decreases, 0);
+    if (history.size() > 0) {
+      history.clear();
+      Arrays.fill(decreases, 0);
+    }
   }
 
   public void addValue(int slot, int accumulatorIndex, long value) {
@@ -101,10 +103,12 @@ public final class Block {
    * that a reader of an earlier one can subtract it. Calls are in ascending order of {@code age}.
    */
   public void recordChange(long age, int slot, long[] addends, int offset) {
+    decreases = LongArrays.ensureCapacity(decreases, cells.length);
     history.writeUnsigned(age * SLOT_COUNT + slot);
     for (int i = 0; i < width; i++) {
       history.writeSigned(addends[offset + i]);
-      decreases[i] = saturatedAdd(decreases[i], Math.max(0, -addends[offset + i]));
+      decreases[slot * width + i] =
+          saturatedAdd(decreases[slot * width + i], Math.max(0, -addends[offset + i]));
     }
   }
 
@@ -149,13 +153,9 @@ public final class Block {
     return history;
   }
 
-  /** Returns a value that no total of an accumulator exceeds, for any slots and snapshot. */
-  long computeBound(int accumulatorIndex) {
-    long bound = decreases[accumulatorIndex];
-    for (int slots = slotMask; slots != 0; slots &= slots - 1) {
-      long value = getValue(Integer.numberOfTrailingZeros(slots), accumulatorIndex);
-      bound = saturatedAdd(bound, Math.max(0, value));
-    }
-    return bound;
+  /** Returns a value, at least 0, that an accumulator of a slot exceeds at no snapshot. */
+  long computeBound(int slot, int accumulatorIndex) {
+    int index = slot * width + accumulatorIndex;
+    return saturatedAdd(Math.max(0, cells[index]), decreases.length == 0 ? 0 : decreases[index]);
   }
 }

@@ -12,6 +12,8 @@ record SegmentFooter(String key, List<TableEntry> tables) {
   /**
    * Locates a table's <em>index</em>, which follows its pages: the keys, their offsets, the hash
    * buckets, the page entries of the cells and those of the excess.
+   *
+   * @param partitionTags see {@link SummaryWriter}
    */
   record TableEntry(
       int tableId,
@@ -24,7 +26,8 @@ record SegmentFooter(String key, List<TableEntry> tables) {
       long cellCount,
       long pagesOffset,
       long keysOffset,
-      long keysBytes) {}
+      long keysBytes,
+      List<Integer> partitionTags) {}
 
   static SegmentFooter decode(String key, byte[] bytes) throws CorruptDataException {
     return Json.decode(FORMAT, key, bytes, SegmentFooter.class);

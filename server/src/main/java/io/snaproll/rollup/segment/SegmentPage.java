@@ -4,27 +4,33 @@ import static io.snaproll.rollup.segment.Block.SLOT_COUNT;
 
 import io.snaproll.common.ByteReader;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 
 /**
  * The blocks of a {@link SegmentTable} for one run of time buckets, at one snapshot. The blocks are
- * followed by their directory, in order of series. A block is a row of running totals for each
- * occupied slot, and then its <em>history</em>, if the table has one: the changes that a reader of
- * an earlier snapshot subtracts, newest first. One thread owns it.
+ * followed by their directory, in order of series, and by their {@link PageSummary}s. A block is a
+ * row of running totals for each occupied slot, and then its <em>history</em>, if the table has
+ * one: the changes that a reader of an earlier snapshot subtracts, newest first. One thread owns
+ * it.
  */
 public final class SegmentPage {
   static final int ALL_SLOTS = -1;
 
-  // A page entry is the start time, these fields, and an upper bound for each accumulator.
-  private static final int BLOCKS_OFFSET_FIELD = 8;
-  private static final int DIRECTORY_OFFSET_FIELD = 16;
-  private static final int BLOCK_COUNT_FIELD = 24;
-  private static final int CELL_COUNT_FIELD = 32;
-  private static final int BOUNDS_FIELD = 40;
+  // The words of a page entry are these fields, and an upper bound for each accumulator.
+  static final int START_TIME_FIELD = 0;
+  private static final int BLOCKS_OFFSET_FIELD = 1;
+  private static final int DIRECTORY_OFFSET_FIELD = 2;
+  private static final int BLOCK_COUNT_FIELD = 3;
+  private static final int CELL_COUNT_FIELD = 4;
+  private static final int BOUNDS_FIELD = 5;
 
-  // A directory entry is the series index, the slot mask, and twice the offset plus 1 if wide.
-  private static final int SLOT_MASK_FIELD = 4;
-  private static final int LOCATION_FIELD = 8;
-  private static final int DIRECTORY_ENTRY_BYTES = 16;
+  // A directory entry is the series index, the slot mask, and the result of createLocation.
+  private static final int DIRECTORY_ENTRY_LENGTH = 2;
+  private static final int DIRECTORY_ENTRY_BYTES = DIRECTORY_ENTRY_LENGTH * Long.BYTES;
+  private static final int UNIT_TAG_SHIFT = Long.SIZE - Character.SIZE;
+
+  private static final int MAX_INTERPOLATION_COUNT = 6;
+  private static final int DIRECTORY_BATCH_SIZE = 224;
 
   @FunctionalInterface
   public interface TotalConsumer {
@@ -37,35 +43,42 @@ public final class SegmentPage {
   }
 
   private final SegmentFile file;
-  private final long entryOffset;
+  private final List<Integer> partitionTags;
+  private final long[] pageEntry;
   private final int width;
   private final int seriesCount;
 
   /** The number of snapshots from the one that is read to the segment's last. */
   private final long age;
 
-  private final long startTime;
-  private final long directoryOffset;
   private final int blockCount;
+
+  /** The directory entry of the block {@code entryIndex}, which was read last. */
+  private final long[] directoryEntry = new long[DIRECTORY_ENTRY_LENGTH];
+
+  private int entryIndex = -1;
   private long[] rowWords = LongArrays.EMPTY_ARRAY;
 
-  SegmentPage(SegmentFile file, long entryOffset, int width, int seriesCount, long age) {
+  SegmentPage(SegmentFile file, SegmentFooter.TableEntry table, long[] pageEntry, long age) {
     this.file = file;
-    this.entryOffset = entryOffset;
-    this.width = width;
-    this.seriesCount = seriesCount;
+    this.pageEntry = pageEntry;
     this.age = age;
-    startTime = file.getLong(entryOffset);
-    directoryOffset = file.getLong(entryOffset + DIRECTORY_OFFSET_FIELD);
-    blockCount = (int) file.getLong(entryOffset + BLOCK_COUNT_FIELD);
+    partitionTags = table.partitionTags();
+    width = table.width();
+    seriesCount = table.seriesCount();
+    blockCount = (int) pageEntry[BLOCK_COUNT_FIELD];
   }
 
   static int computeEntryBytes(int width) {
-    return BOUNDS_FIELD + width * Long.BYTES;
+    return (BOUNDS_FIELD + width) * Long.BYTES;
+  }
+
+  static long createLocation(int unitTag, long offset, boolean wide) {
+    return ((long) unitTag << UNIT_TAG_SHIFT) | (offset << 1) | (wide ? 1 : 0);
   }
 
   public long startTime() {
-    return startTime;
+    return pageEntry[START_TIME_FIELD];
   }
 
   public int blockCount() {
@@ -73,36 +86,41 @@ public final class SegmentPage {
   }
 
   public long cellCount() {
-    return file.getLong(entryOffset + CELL_COUNT_FIELD);
-  }
-
-  /** Returns a value, at least 0, that no block's total over any slots exceeds. */
-  public long getBound(int accumulatorIndex) {
-    return file.getLong(entryOffset + BOUNDS_FIELD + (long) accumulatorIndex * Long.BYTES);
+    return pageEntry[CELL_COUNT_FIELD];
   }
 
   public ByteRange getRange() {
-    return new ByteRange(
-        file, file.getLong(entryOffset + BLOCKS_OFFSET_FIELD), getDirectoryEntry(blockCount));
+    long end = getSummaryOffset(hasSummaries() ? partitionTags.size() + 1 : 0, 0);
+    return new ByteRange(file, pageEntry[BLOCKS_OFFSET_FIELD], end);
   }
 
   public int getSeriesIndex(int blockIndex) {
-    return file.getInt(getDirectoryEntry(blockIndex));
+    return (int) readEntry(blockIndex)[0];
   }
 
-  /** Returns the index of a series' block, or {@link SegmentTable#ABSENT}. */
+  /**
+   * Returns the index of a series' block, or {@link SegmentTable#ABSENT}. Series are in the order
+   * of a hash, so the search interpolates, from the entry that was read last.
+   */
   public int findBlock(int seriesIndex) {
     // The fewer series a page lacks, the fewer blocks can be this one's.
     int low = Math.max(0, seriesIndex - (seriesCount - blockCount));
     int high = Math.min(blockCount - 1, seriesIndex);
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int found = getSeriesIndex(middle);
-      if (found == seriesIndex) {
-        return middle;
+    double density = (double) blockCount / seriesCount;
+    for (int probeCount = 0; low <= high; probeCount++) {
+      long distance = seriesIndex - (entryIndex < 0 ? -1L : (int) directoryEntry[0]);
+      if (distance == 0) {
+        return entryIndex;
       }
-      low = found < seriesIndex ? middle + 1 : low;
-      high = found < seriesIndex ? high : middle - 1;
+      low = distance > 0 ? Math.max(low, entryIndex + 1) : low;
+      high = distance > 0 ? high : Math.min(high, entryIndex - 1);
+      if (low <= high) {
+        var _ =
+            readEntry(
+                probeCount < MAX_INTERPOLATION_COUNT
+                    ? Math.clamp(entryIndex + (long) (distance * density), low, high)
+                    : (low + high) >>> 1);
+      }
     }
     return SegmentTable.ABSENT;
   }
@@ -123,8 +141,17 @@ public final class SegmentPage {
   public void addTotals(int blockIndex, int selectedSlots, long[] totals) {
     int slotMask = getSlotMask(blockIndex);
     long location = getLocation(blockIndex);
-    for (int i = 0; i < width; i++) {
-      totals[i] += sumSlots(location, slotMask, selectedSlots, i);
+    for (long slots = Integer.toUnsignedLong(selectedSlots); slots != 0; ) {
+      int toSlot = Long.numberOfTrailingZeros(slots + Long.lowestOneBit(slots));
+      int fromRow = countRowsBefore(slotMask, Long.numberOfTrailingZeros(slots));
+      int toRow = countRowsBefore(slotMask, toSlot);
+      if (fromRow < toRow) {
+        addRow(location, toRow - 1, 1, totals);
+      }
+      if (fromRow < toRow && fromRow > 0) {
+        addRow(location, fromRow - 1, -1, totals);
+      }
+      slots &= -1L << toSlot;
     }
     if (age > 0) {
       undoChanges(location, slotMask, selectedSlots, (_, i, value) -> totals[i] += value);
@@ -132,26 +159,25 @@ public final class SegmentPage {
   }
 
   /**
-   * Passes each block's total of one accumulator over {@code selectedSlots}, in one or more terms.
+   * Passes the totals of one accumulator over {@code selectedSlots} that are at least {@code
+   * minTotal}, of the blocks with a {@code unitTag} as in {@link PageTerms}. It may omit zeros.
    */
-  public void sumBlocks(int selectedSlots, int accumulatorIndex, TotalConsumer consumer) {
-    long[] directory = new long[2 * blockCount];
-    file.copyWords(directoryOffset, directory, directory.length);
-    for (int i = 0; i < directory.length; i += 2) {
-      int seriesIndex = (int) directory[i];
-      int slotMask = (int) (directory[i] >>> Integer.SIZE);
-      consumer.accept(
-          seriesIndex, sumSlots(directory[i + 1], slotMask, selectedSlots, accumulatorIndex));
-      if (age > 0) {
-        undoChanges(
-            directory[i + 1],
-            slotMask,
-            selectedSlots,
-            (_, index, value) -> {
-              if (index == accumulatorIndex) {
-                consumer.accept(seriesIndex, value);
-              }
-            });
+  public void sumBlocks(
+      int selectedSlots, int accumulatorIndex, int unitTag, long minTotal, TotalConsumer consumer) {
+    long[] entries = new long[DIRECTORY_ENTRY_LENGTH * Math.min(blockCount, DIRECTORY_BATCH_SIZE)];
+    for (int first = 0; first < blockCount; first += DIRECTORY_BATCH_SIZE) {
+      int length = DIRECTORY_ENTRY_LENGTH * Math.min(blockCount - first, DIRECTORY_BATCH_SIZE);
+      file.copyWords(getDirectoryOffset(first), entries, length);
+      for (int i = 0; i < length; i += DIRECTORY_ENTRY_LENGTH) {
+        int slotMask = (int) (entries[i] >>> Integer.SIZE);
+        long location = entries[i + 1];
+        if ((unitTag == PageTerms.ALL_UNITS || unitTag == location >>> UNIT_TAG_SHIFT)
+            && (age > 0 || (slotMask & selectedSlots) != 0)) {
+          long total = sumBlock(location, slotMask, selectedSlots, accumulatorIndex);
+          if (total >= minTotal) {
+            consumer.accept((int) entries[i], total);
+          }
+        }
       }
     }
   }
@@ -169,20 +195,71 @@ public final class SegmentPage {
     }
   }
 
+  SegmentFile file() {
+    return file;
+  }
+
+  List<Integer> partitionTags() {
+    return partitionTags;
+  }
+
+  /** Returns a value, at least 0, that no block's total over any slots exceeds. */
+  long getBound(int accumulatorIndex) {
+    return pageEntry[BOUNDS_FIELD + accumulatorIndex];
+  }
+
+  boolean hasSummaries() {
+    return SummaryWriter.hasSummaries(blockCount, partitionTags.size() + 1);
+  }
+
+  long getSummaryOffset(int partition, int accumulatorIndex) {
+    return getDirectoryOffset(blockCount)
+        + ((long) partition * width + accumulatorIndex) * PageSummary.SIZE_BYTES;
+  }
+
+  long sumBlock(int blockIndex, int selectedSlots, int accumulatorIndex) {
+    return sumBlock(
+        getLocation(blockIndex), getSlotMask(blockIndex), selectedSlots, accumulatorIndex);
+  }
+
+  private long sumBlock(long location, int slotMask, int selectedSlots, int accumulatorIndex) {
+    long total = sumSlots(location, slotMask, selectedSlots, accumulatorIndex);
+    if (age == 0) {
+      return total;
+    }
+    long[] changes = new long[width];
+    undoChanges(location, slotMask, selectedSlots, (_, i, value) -> changes[i] += value);
+    return total + changes[accumulatorIndex];
+  }
+
   /** Copies the rows of {@code slots}, which are occupied, and the row before them, in one read. */
   private void addRows(long location, int slotMask, int slots, Block target) {
-    boolean wide = isWide(location);
-    int totalsPerWord = wide ? 1 : 2;
     int fromRow = Math.max(0, countRowsBefore(slotMask, Integer.numberOfTrailingZeros(slots)) - 1);
     int toRow = countRowsBefore(slotMask, SLOT_COUNT - Integer.numberOfLeadingZeros(slots));
-    int firstWord = fromRow * width / totalsPerWord;
-    int wordCount = Math.ceilDiv(toRow * width, totalsPerWord) - firstWord;
-    rowWords = LongArrays.ensureCapacity(rowWords, wordCount * totalsPerWord, 0);
-    file.copyWords((location >>> 1) + (long) firstWord * Long.BYTES, rowWords, wordCount);
-    if (!wide) {
+    int offset = copyRows(location, fromRow, toRow);
+    target.addRunningTotals(slotMask, slots, rowWords, offset);
+  }
+
+  private void addRow(long location, int row, int sign, long[] totals) {
+    int offset = copyRows(location, row, row + 1) + row * width;
+    for (int i = 0; i < width; i++) {
+      totals[i] += sign * rowWords[offset + i];
+    }
+  }
+
+  /**
+   * Copies running totals to {@code rowWords}, and returns the index at which row 0 would start.
+   */
+  private int copyRows(long location, int fromRow, int toRow) {
+    int shift = isWide(location) ? 0 : 1;
+    int firstWord = (fromRow * width) >> shift;
+    int wordCount = ((toRow * width + shift) >> shift) - firstWord;
+    rowWords = LongArrays.ensureCapacity(rowWords, wordCount << shift, 0);
+    file.copyWords(getOffset(location) + (long) firstWord * Long.BYTES, rowWords, wordCount);
+    if (!isWide(location)) {
       widenTotals(rowWords, wordCount);
     }
-    target.addRunningTotals(slotMask, slots, rowWords, -firstWord * totalsPerWord);
+    return -(firstWord << shift);
   }
 
   private static void widenTotals(long[] words, int wordCount) {
@@ -214,13 +291,13 @@ public final class SegmentPage {
   private long getTotal(long location, int row, int accumulatorIndex) {
     long index = (long) row * width + accumulatorIndex;
     return isWide(location)
-        ? file.getLong((location >>> 1) + index * Long.BYTES)
-        : file.getInt((location >>> 1) + index * Integer.BYTES);
+        ? file.getLong(getOffset(location) + index * Long.BYTES)
+        : file.getInt(getOffset(location) + index * Integer.BYTES);
   }
 
   /** Passes the negation of each selected change that is later than the snapshot. */
   private void undoChanges(long location, int slotMask, int selectedSlots, ValueConsumer consumer) {
-    long offset = (location >>> 1) + computeRowsBytes(location, slotMask);
+    long offset = getOffset(location) + computeRowsBytes(location, slotMask);
     ByteReader history = new ByteReader(file.getBytes(offset + Integer.BYTES, file.getInt(offset)));
     while (history.hasRemaining()) {
       long header = history.readUnsigned();
@@ -238,7 +315,7 @@ public final class SegmentPage {
   }
 
   private long getLocation(int blockIndex) {
-    return file.getLong(getDirectoryEntry(blockIndex) + LOCATION_FIELD);
+    return readEntry(blockIndex)[1];
   }
 
   private long computeRowsBytes(long location, int slotMask) {
@@ -248,11 +325,24 @@ public final class SegmentPage {
   }
 
   private int getSlotMask(int blockIndex) {
-    return file.getInt(getDirectoryEntry(blockIndex) + SLOT_MASK_FIELD);
+    return (int) (readEntry(blockIndex)[0] >>> Integer.SIZE);
   }
 
-  private long getDirectoryEntry(int blockIndex) {
-    return directoryOffset + (long) blockIndex * DIRECTORY_ENTRY_BYTES;
+  private long[] readEntry(int blockIndex) {
+    if (entryIndex != blockIndex) {
+      entryIndex = -1; // A failed read leaves arbitrary words.
+      file.copyWords(getDirectoryOffset(blockIndex), directoryEntry, DIRECTORY_ENTRY_LENGTH);
+      entryIndex = blockIndex;
+    }
+    return directoryEntry;
+  }
+
+  private long getDirectoryOffset(int blockIndex) {
+    return pageEntry[DIRECTORY_OFFSET_FIELD] + (long) blockIndex * DIRECTORY_ENTRY_BYTES;
+  }
+
+  private static long getOffset(long location) {
+    return (location << Character.SIZE) >>> (Character.SIZE + 1);
   }
 
   private static boolean isWide(long location) {

@@ -2,14 +2,18 @@ package io.snaproll.rollup.segment;
 
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One table of a {@link Segment}. Its series are sorted by key, and a bucket for the leading bits
- * of the key's hash narrows the search. Nothing of it is on the heap. Thread-safe; any read may
- * throw {@link MissingExtentException}.
+ * of the key's hash narrows the search. Only the entries of a few pages are on the heap.
+ * Thread-safe; any read may throw {@link MissingExtentException}.
  */
 public final class SegmentTable {
   public static final int ABSENT = -1;
+
+  private static final int MAX_CACHED_PAGE_COUNT = 64;
+  private static final int MAX_VISITED_KEY_COUNT = 32;
 
   private final Segment segment;
   private final SegmentFile file;
@@ -23,6 +27,9 @@ public final class SegmentTable {
   private final long bucketsOffset;
 
   private final long pageEntriesOffset;
+
+  /** The entries of the last pages of the cells, in reverse order; empty until one is read. */
+  private volatile long[][] cachedPageEntries = {};
 
   SegmentTable(Segment segment, SegmentFile file, SegmentFooter.TableEntry entry) {
     this.segment = segment;
@@ -94,7 +101,7 @@ public final class SegmentTable {
 
   /** Returns the start or the end of the series whose keys start with {@code prefix}. */
   public int findPrefixBound(byte[] prefix, boolean end) {
-    long offset = bucketsOffset + (long) computeBucket(prefix, bucketCount) * Integer.BYTES;
+    long offset = getBucketOffset(prefix);
     int low = file.getInt(offset);
     int high = file.getInt(offset + Integer.BYTES);
     while (low < high) {
@@ -108,13 +115,42 @@ public final class SegmentTable {
     return low;
   }
 
+  /**
+   * Passes each key that starts with {@code prefix}, and its series index, from one read of their
+   * hash bucket. Returns false instead if the bucket is large.
+   */
+  public boolean tryVisitKeys(byte[] prefix, ObjIntConsumer<byte[]> visitor) {
+    long offset = getBucketOffset(prefix);
+    int firstIndex = file.getInt(offset);
+    int keyCount = file.getInt(offset + Integer.BYTES) - firstIndex;
+    if (keyCount == 0 || keyCount > MAX_VISITED_KEY_COUNT) {
+      return keyCount == 0;
+    }
+    long[] entries = new long[keyCount + 1];
+    file.copyWords(keyOffsetsOffset + (long) firstIndex * Long.BYTES, entries, entries.length);
+    long start = entries[0] >>> 1;
+    byte[] keys = file.getBytes(start, (int) ((entries[keyCount] >>> 1) - start));
+    for (int i = 0; i < keyCount; i++) {
+      int from = (int) ((entries[i] >>> 1) - start);
+      int to = (int) ((entries[i + 1] >>> 1) - start);
+      if (Arrays.equals(keys, from, Math.min(to, from + prefix.length), prefix, 0, prefix.length)) {
+        visitor.accept(Arrays.copyOfRange(keys, from, to), firstIndex + i);
+      }
+    }
+    return true;
+  }
+
+  public long getStartTime(boolean excess, int pageIndex) {
+    return getPageEntry(excess, pageIndex)[SegmentPage.START_TIME_FIELD];
+  }
+
   /** Returns the index of the first page that starts at or after {@code startTime}. */
   public int findFirstPage(boolean excess, long startTime) {
     int low = 0;
     int high = countPages(excess);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (file.getLong(getPageEntryOffset(excess, middle)) < startTime) {
+      if (getStartTime(excess, middle) < startTime) {
         low = middle + 1;
       } else {
         high = middle;
@@ -127,13 +163,36 @@ public final class SegmentTable {
   public SegmentPage openPage(boolean excess, int pageIndex, long snapshotId) {
     long age =
         entry.hasHistory() ? Math.max(0, segment.reference().lastSnapshotId() - snapshotId) : 0;
-    return new SegmentPage(
-        file, getPageEntryOffset(excess, pageIndex), entry.width(), seriesCount(), age);
+    return new SegmentPage(file, entry, getPageEntry(excess, pageIndex), age);
   }
 
   /** Returns the terms at a snapshot, as for {@link #openPage}. */
   public TableSource openSource(long snapshotId) {
     return new Source(snapshotId);
+  }
+
+  private long getBucketOffset(byte[] prefix) {
+    return bucketsOffset + (long) computeBucket(prefix, bucketCount) * Integer.BYTES;
+  }
+
+  private long[] getPageEntry(boolean excess, int pageIndex) {
+    int lastIndex = entry.pageCount() - 1;
+    if (excess || lastIndex - pageIndex >= MAX_CACHED_PAGE_COUNT) {
+      return readPageEntry(excess, pageIndex);
+    }
+    long[][] entries = cachedPageEntries;
+    if (entries.length == 0) {
+      entries = new long[Math.min(entry.pageCount(), MAX_CACHED_PAGE_COUNT)][];
+      Arrays.setAll(entries, i -> readPageEntry(false, lastIndex - i));
+      cachedPageEntries = entries;
+    }
+    return entries[lastIndex - pageIndex];
+  }
+
+  private long[] readPageEntry(boolean excess, int pageIndex) {
+    long[] words = new long[SegmentPage.computeEntryBytes(entry.width()) / Long.BYTES];
+    file.copyWords(getPageEntryOffset(excess, pageIndex), words, words.length);
+    return words;
   }
 
   private int compareKey(int seriesIndex, byte[] prefix) {

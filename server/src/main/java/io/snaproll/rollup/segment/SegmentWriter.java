@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /** Streams tables to a new local {@link Segment} file. One thread owns it. */
 public final class SegmentWriter implements Closeable {
@@ -37,9 +38,12 @@ public final class SegmentWriter implements Closeable {
     return tables.isEmpty();
   }
 
-  /** Appends a table, unless it has no block. */
-  public void writeTable(int tableId, TableSource source, boolean hasHistory) throws IOException {
-    new TableEncoder(source, hasHistory).writeTable(tableId);
+  /** Appends a table, unless it has no block. {@link SummaryWriter} explains the unit tags. */
+  public void writeTable(
+      int tableId, TableSource source, ToIntFunction<byte[]> unitTagsByKey, boolean hasHistory)
+      throws IOException {
+    new TableEncoder(source, new SummaryWriter(source, unitTagsByKey), hasHistory)
+        .writeTable(tableId);
   }
 
   public SegmentReference finishSegment() throws IOException {
@@ -63,6 +67,7 @@ public final class SegmentWriter implements Closeable {
 
   private final class TableEncoder {
     private final TableSource source;
+    private final SummaryWriter summaries;
     private final boolean hasHistory;
     private final int width;
     private final Block block;
@@ -74,7 +79,8 @@ public final class SegmentWriter implements Closeable {
     private long blockCount;
     private long cellCount;
 
-    TableEncoder(TableSource source, boolean hasHistory) {
+    TableEncoder(TableSource source, SummaryWriter summaries, boolean hasHistory) {
+      this.summaries = summaries;
       this.source = source;
       this.hasHistory = hasHistory;
       width = source.width();
@@ -103,7 +109,8 @@ public final class SegmentWriter implements Closeable {
                 groupCount,
                 pagesOffset,
                 keysOffset,
-                keysBytes));
+                keysBytes,
+                summaries.getPartitionTags()));
       }
     }
 
@@ -122,16 +129,12 @@ public final class SegmentWriter implements Closeable {
       long blocksOffset = output.offset();
       long firstBlockCount = blockCount;
       long firstCellCount = cellCount;
-      long[] bounds = new long[width];
       directory.clear();
       boolean hasBlock = true;
       for (; hasBlock && cursor.startTime() == startTime; hasBlock = cursor.nextBlock()) {
         block.clear();
         cursor.addTo(block);
         writeBlock(cursor.seriesIndex());
-        for (int i = 0; i < width; i++) {
-          bounds[i] = Math.max(bounds[i], block.computeBound(i));
-        }
       }
       if (!directory.isEmpty()) {
         pageCount++;
@@ -142,8 +145,8 @@ public final class SegmentWriter implements Closeable {
                 output.offset(),
                 blockCount - firstBlockCount,
                 cellCount - firstCellCount));
-        pageEntries.addElements(pageEntries.size(), bounds);
         output.writeLongs(directory);
+        pageEntries.addElements(pageEntries.size(), summaries.finishPage(output));
       }
       return hasBlock;
     }
@@ -163,7 +166,9 @@ public final class SegmentWriter implements Closeable {
       blockCount++;
       cellCount += Integer.bitCount(slotMask);
       directory.add(((long) slotMask << Integer.SIZE) | seriesIndex);
-      directory.add(2 * output.offset() + (wide ? 1 : 0));
+      directory.add(
+          SegmentPage.createLocation(summaries.getUnitTag(seriesIndex), output.offset(), wide));
+      summaries.addBlock(seriesIndex, block);
       for (int i = 0; i < length; i++) {
         if (wide) {
           output.writeLong(totals[i]);

@@ -1,0 +1,136 @@
+package io.snaproll.rollup;
+
+import static com.google.common.math.LongMath.saturatedSubtract;
+
+import io.snaproll.rollup.segment.CellVisitor;
+import io.snaproll.rollup.segment.PageTerms;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the candidates of a ranking in a {@link LayeredReader} that has one term per cell, from a
+ * lower bound of one accumulator's total of every series. The base's part comes from its {@link
+ * SnapshotColumns}, or else from two running totals of each block. One thread owns it.
+ */
+final class LayeredTotals {
+  private final LayeredReader reader;
+  private final TableBase base;
+  private final SeriesFilter filter;
+  private final int accumulatorIndex;
+  private final int baseSeriesCount;
+
+  /** By unified index. It is arbitrary unless the series matches. */
+  private final long[] totals;
+
+  /** The most by which a series' total exceeds its element of {@code totals}. */
+  private final long maxError;
+
+  private boolean overflowed;
+
+  LayeredTotals(LayeredReader reader, SeriesFilter filter, int accumulatorIndex) {
+    this.reader = reader;
+    this.filter = filter;
+    this.accumulatorIndex = accumulatorIndex;
+    base = reader.base();
+    baseSeriesCount = base.getFirstIndex(base.layers().size());
+    HeapReader overlay = reader.overlay();
+    int[] overlaySeries = overlay.selectSeries(filter);
+    totals = new long[baseSeriesCount + overlay.catalog().seriesCount()];
+    maxError = sumBase();
+    overlay.scan(
+        overlaySeries,
+        false,
+        (position, _, _, addends, _) ->
+            addTerm(unifyOverlayIndex(overlaySeries[position]), addends[accumulatorIndex]));
+  }
+
+  static boolean mayHaveColumns(TableBase base) {
+    return base.getFirstIndex(base.layers().size()) <= SnapshotColumns.MAX_SERIES_COUNT;
+  }
+
+  /**
+   * Returns the matching series whose total may be in the closed interval, or null if it cannot
+   * tell.
+   */
+  int @Nullable [] selectSeries(long min, long max) {
+    if (overflowed) {
+      return null;
+    }
+    long minTotal = saturatedSubtract(min, maxError);
+    IntArrayList selected = new IntArrayList();
+    for (int index = 0; index < totals.length; index++) {
+      if (totals[index] >= minTotal
+          && totals[index] <= max
+          && isUnified(index)
+          && reader.registerIfMatching(index, filter)) {
+        selected.add(index);
+      }
+    }
+    return selected.toIntArray();
+  }
+
+  /** Stores the base's part of the totals, and returns its largest error. */
+  private long sumBase() {
+    List<LayeredSlice> slices = reader.getSlices(false);
+    long snapshotId = Math.min(reader.overlay().snapshotId(), base.lastSnapshotId());
+    SnapshotColumns columns =
+        new SnapshotColumns(
+            reader.overlay().table(), snapshotId, accumulatorIndex, baseSeriesCount);
+    CoarseTotals coarse = new CoarseTotals();
+    for (int i = 0; i < slices.size() && slices.size() <= CoarseTotals.MAX_SLICE_COUNT; i++) {
+      LayeredSlice slice = slices.get(i);
+      coarse.addSlice(
+          columns.findColumns(slice.startTime(), visitor -> visitCells(slice, visitor)),
+          slice.slotMask());
+    }
+    if (coarse.hasSmallUnit() && coarse.trySumSlices(baseSeriesCount)) {
+      for (int index = 0; index < baseSeriesCount; index++) {
+        totals[index] = coarse.getLowerBound(index);
+      }
+      return coarse.getMaxError();
+    }
+    for (LayeredSlice slice : slices) {
+      for (LayeredSlice.Part part : slice.parts()) {
+        part.page()
+            .sumBlocks(
+                slice.slotMask(),
+                accumulatorIndex,
+                PageTerms.ALL_UNITS,
+                Long.MIN_VALUE,
+                (index, term) -> addTerm(base.unifyIndex(part.layer(), index), term));
+      }
+    }
+    return 0;
+  }
+
+  private void visitCells(LayeredSlice slice, CellVisitor visitor) {
+    for (LayeredSlice.Part part : slice.parts()) {
+      part.page()
+          .visitCells(
+              accumulatorIndex,
+              (index, slot, term) ->
+                  visitor.visitCell(base.unifyIndex(part.layer(), index), slot, term));
+    }
+  }
+
+  /** An index that is not its series' unified one stands for no series. */
+  private boolean isUnified(int index) {
+    int layer = base.findFirstLayer(index);
+    int layerIndex = index - base.getFirstIndex(layer);
+    return index
+        == (index < baseSeriesCount
+            ? base.unifyIndex(layer, layerIndex)
+            : unifyOverlayIndex(layerIndex));
+  }
+
+  private int unifyOverlayIndex(int overlayIndex) {
+    return base.unifyOverlayIndex(reader.overlay(), overlayIndex);
+  }
+
+  private void addTerm(int index, long term) {
+    long sum = totals[index] + term;
+    overflowed |= ((totals[index] ^ sum) & (term ^ sum)) < 0;
+    totals[index] = sum;
+  }
+}
