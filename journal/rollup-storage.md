@@ -79,5 +79,18 @@ Four of 16,000 new simulation seeds deleted a checkpoint that a pin or tag neede
 2. A paused writer, or a write that timed out and arrived later, published a manifest after its segments had been collected. In seed 583 it
    replaced an intact checkpoint of the same snapshot. Manifests are now created with put-if-absent.
 
-A late manifest can still appear where no other exists. It is deleted when it is first read or at the next collection, and the simulation reports that
-if a hold falls in its range. Preventing it needs a boundary in the log, as for event files.
+A late manifest could still appear where no other existed. A collector checks that each manifest's segments exist, but a paused collector
+may delete them afterwards, when the first has already deleted the intact checkpoint that the late one seemed to replace.
+
+| option | outcome |
+| --- | --- |
+| A base snapshot in each manifest, and a boundary in the log | Not built. Manifests are not committed through the log, so a reader cannot tell a late one from an old one unless the log also lists every kept checkpoint of every shard. Checkpoints of old tags are written below any boundary. |
+| The log orders the collections and lists the segments that await deletion | Chosen. `expire_segments` is a compare-and-set, so every collector knows all deletions that can still happen. It costs one log entry for each collection that finds garbage. |
+
+The late object can still land, as no store can refuse it. Nothing is deleted on its account, and the first reader or collection removes it.
+
+## A checkpoint round that ran ahead of the shards
+
+`LargeViewTest` once waited 180 s for checkpoints of its last commit. The checkpointer read the row count from the log, wrote the shards at the
+snapshot that they had applied, and recorded the log's count. Shards that the remaining commits did not change then looked current until the next
+event. It now records the count of the snapshot that it wrote. No answer depended on this, only the length of a replay.

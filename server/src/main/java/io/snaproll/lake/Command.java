@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.AddPack.class, name = "add_pack"),
   @JsonSubTypes.Type(value = Command.MergePacks.class, name = "merge_packs"),
   @JsonSubTypes.Type(value = Command.RaiseOrphanBoundary.class, name = "raise_orphan_boundary"),
+  @JsonSubTypes.Type(value = Command.ExpireSegments.class, name = "expire_segments"),
   @JsonSubTypes.Type(value = Command.RecordVerification.class, name = "record_verification"),
   @JsonSubTypes.Type(value = Command.ChangeSchema.class, name = "change_schema"),
   @JsonSubTypes.Type(value = Command.AdvanceBackfill.class, name = "advance_backfill"),
@@ -98,6 +99,9 @@ public sealed interface Command {
    * replaced files that no reader needs any more.
    */
   record RaiseOrphanBoundary(long snapshotId) implements Command {}
+
+  /** Replaces the {@link ExpiredSegments} if they are still those of {@code previousSnapshotId}. */
+  record ExpireSegments(long previousSnapshotId, List<String> keys) implements Command {}
 
   /** Replaces the last {@link Verification}. */
   record RecordVerification(long snapshotId, long differenceCount) implements Command {}

@@ -36,6 +36,7 @@ public final class LakeState {
   private volatile LogRules rules;
   private volatile CommitTimes commitTimes;
   private volatile OrphanBoundary orphanBoundary;
+  private volatile ExpiredSegments expiredSegments;
   private volatile long oldestRetainedSnapshotId;
   private volatile Snapshot latest;
   private volatile @Nullable Member leader;
@@ -54,6 +55,7 @@ public final class LakeState {
     pins = new Holds("pin", manifest.pins());
     tags = new Holds("tag", manifest.tags());
     orphanBoundary = manifest.orphanBoundary();
+    expiredSegments = manifest.expiredSegments();
     oldestRetainedSnapshotId = manifest.oldestRetainedSnapshotId();
     latest = manifest.snapshots().getLast();
     commitTimes =
@@ -74,6 +76,7 @@ public final class LakeState {
         packs.listReplacedFiles(),
         oldestRetainedSnapshotId,
         orphanBoundary,
+        expiredSegments,
         leader,
         membership,
         pins.list(),
@@ -154,6 +157,10 @@ public final class LakeState {
 
   public OrphanBoundary getOrphanBoundary() {
     return orphanBoundary;
+  }
+
+  public ExpiredSegments getExpiredSegments() {
+    return expiredSegments;
   }
 
   public synchronized DataReferences getDataReferences() {
@@ -314,6 +321,14 @@ public final class LakeState {
       case Command.MergePacks(Pack pack) ->
           packs.mergePacks(pack, entry.snapshotId(), getGraceEndLogTime(entry));
       case Command.RaiseOrphanBoundary(long snapshotId) -> raiseOrphanBoundary(snapshotId, entry);
+      case Command.ExpireSegments(long previousSnapshotId, List<String> keys) -> {
+        if (previousSnapshotId != expiredSegments.snapshotId()) {
+          yield new Outcome.Refused(
+              ErrorCode.CONFLICT, "another node has expired segments meanwhile");
+        }
+        expiredSegments = new ExpiredSegments(entry.snapshotId(), keys);
+        yield new Outcome.Applied();
+      }
       case Command.RecordVerification report -> recordVerification(report, entry);
       case Command.ChangeSchema change ->
           schemaChanges.change(change, entry.snapshotId(), rules.maxSchemaChangeCount());

@@ -22,6 +22,7 @@ public record Manifest(
     List<ReplacedFiles> replacedFiles,
     long oldestRetainedSnapshotId,
     OrphanBoundary orphanBoundary,
+    ExpiredSegments expiredSegments,
     @Nullable Member leader,
     Membership membership,
     List<Hold> pins,
@@ -35,6 +36,7 @@ public record Manifest(
   public Manifest {
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
     commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY);
+    expiredSegments = Objects.requireNonNullElse(expiredSegments, ExpiredSegments.NONE);
   }
 
   static Manifest createInitial(LakeConfig config) {
@@ -47,6 +49,7 @@ public record Manifest(
         List.of(),
         0,
         new OrphanBoundary(0, 0, 0),
+        ExpiredSegments.NONE,
         null,
         Membership.createEmpty(config),
         List.of(),

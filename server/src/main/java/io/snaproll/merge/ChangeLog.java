@@ -93,7 +93,8 @@ public final class ChangeLog {
     for (Segment segment : listedSegments.reversed()) {
       if (!position.isBefore(segment.start())
           && position.isBefore(segment.end())
-          && (!segment.isLegacy() || position.chunkIndex() == 0)) {
+          && (position.chunkIndex() == 0
+              || segment.isLegacy() == LegacySegmentReader.isLegacyPosition(position))) {
         byte[] object = lake.store().get(segment.key());
         try {
           if (object != null) {

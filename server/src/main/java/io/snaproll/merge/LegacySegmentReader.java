@@ -32,11 +32,14 @@ final class LegacySegmentReader {
   private ChangePosition position;
   private long remainingSnapshotBytes;
 
-  /** Reads from {@code position}, the start of a snapshot, to {@code end}, that of the segment. */
+  /**
+   * Reads from {@code start}, which begins a snapshot or a legacy chunk, to the segment's {@code
+   * end}.
+   */
   LegacySegmentReader(
-      String key, byte[] object, byte[] identity, ChangePosition position, ChangePosition end)
+      String key, byte[] object, byte[] identity, ChangePosition start, ChangePosition end)
       throws IOException {
-    this.position = position;
+    position = ChangePosition.startOf(start.snapshotId());
     this.end = end;
     firstSnapshotId = Long.parseLong(key.substring(key.lastIndexOf('-') + 1));
     input =
@@ -47,6 +50,16 @@ final class LegacySegmentReader {
       input.close();
       throw new CorruptDataException(key + " was written for another key or lake");
     }
+    // A relay may have sent the earlier chunks before it failed.
+    if (isLegacyPosition(start) && moveToNextSnapshot()) {
+      while (position.isBefore(start)) {
+        var _ = readChunk();
+      }
+    }
+  }
+
+  static boolean isLegacyPosition(ChangePosition position) {
+    return position.chunkIndex() >= SECOND_CHUNK_INDEX;
   }
 
   ChangePosition getPosition() {

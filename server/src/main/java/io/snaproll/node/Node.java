@@ -13,7 +13,7 @@ import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.query.coordinate.BackfillDriver;
 import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.ServeService;
-import io.snaproll.rollup.replica.CheckpointGarbage;
+import io.snaproll.rollup.replica.CheckpointExpiry;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.rollup.replica.RollupStorage;
 import java.util.List;
@@ -52,13 +52,13 @@ public final class Node {
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     startupGate = new StartupGate(cluster);
     readiness = new Readiness(cluster.log(), cluster.health(), serve, this::areRolesRestored);
-    CheckpointGarbage checkpointGarbage = new CheckpointGarbage(cluster.lake());
+
     maintenance =
         new Maintenance(
             cluster,
             schedule.maintenanceIntervalMillis(),
             List.of(
-                () -> checkpointGarbage.listExpiredKeys(cluster.state().getRetention()),
+                new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer()),
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())));
   }
 

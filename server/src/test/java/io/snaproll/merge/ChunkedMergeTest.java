@@ -13,6 +13,7 @@ import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.merge.MergeFixture.Subscriber;
 import io.snaproll.merge.MergeModel.Row;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,14 @@ final class ChunkedMergeTest {
     assertThat(current.continues(start.advance(false))).isTrue();
     assertThat(legacy.continues(start.advance(false))).isFalse();
     assertThat(new ChangeLog(fixture.lake, 0).read(start.advance(false))).isNull();
+
+    ChangeLog relay = new ChangeLog(fixture.lake, 0);
+    ChangeRange expected = requireNonNull(relay.read(requireNonNull(relay.read(start)).end()));
+    assertThat(new ChangeLog(fixture.lake, 0).read(legacy.end()))
+        .as("the continuation after a relay has failed")
+        .usingRecursiveComparison()
+        .withEqualsForType(Arrays::equals, byte[].class)
+        .isEqualTo(expected);
   }
 
   private static List<Row> createWideRows(long version) {

@@ -220,6 +220,24 @@ final class LazyRestoreTest {
   }
 
   @Test
+  void keepsTheObjectWhenOnlyItsDownloadIsDamaged() throws IOException {
+    KeyIndex index = restoreIndex();
+    AtomicInteger readCount = new AtomicInteger();
+    rangeInterceptor =
+        (_, key) -> {
+          // The second read finds the object intact again.
+          if (readCount.incrementAndGet() <= 2) {
+            requireNonNull(store.get(key))[10_000] ^= 1;
+          }
+        };
+
+    assertThatThrownBy(index::downloadNextBlocks).isInstanceOf(CorruptDataException.class);
+
+    assertThat(store.list("index/0/files/")).hasSize(3);
+    assertContent(restoreIndex(), LAST_SNAPSHOT_ID);
+  }
+
+  @Test
   void losesNothingWhileTheLakeIsUnreachable() throws IOException {
     KeyIndex index = restoreIndex();
     rangeInterceptor =

@@ -1,16 +1,28 @@
 package io.snaproll.simulation;
 
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.common.Json;
+import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.SnapshotKeys;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Checks the order in which nodes write and delete derived data. The cluster rebuilds whatever is
  * missing, so a defect here would show in no answer, only in the time of a recovery.
  */
 final class DerivedDataCheck implements Storage.Listener {
+  private static final StoredFormat CHECKPOINT_FORMAT = new StoredFormat("shard-checkpoint", 3);
+
   private record Position(int bucketId, long snapshotId) {
     static Position parse(String key) {
       return new Position(Integer.parseInt(key.split("/", -1)[1]), SnapshotKeys.parse(key));
@@ -21,6 +33,7 @@ final class DerivedDataCheck implements Storage.Listener {
   private final History history;
   private final Storage storage;
   private final Set<Position> segmentEnds = new HashSet<>();
+  private final Map<String, JsonNode> manifests = new HashMap<>();
   private boolean damaged;
 
   DerivedDataCheck(Scheduler scheduler, History history, Storage storage) {
@@ -40,6 +53,12 @@ final class DerivedDataCheck implements Storage.Listener {
       segmentEnds.add(Position.parse(key));
     } else if (key.startsWith("index/") && key.contains("/manifests/")) {
       scheduler.check(hasSegment(Position.parse(key)), "%s is ahead of the change log", key);
+    } else if (key.startsWith("checkpoints/")) {
+      try {
+        manifests.put(key, Json.decode(CHECKPOINT_FORMAT, key, content, JsonNode.class));
+      } catch (CorruptDataException e) {
+        scheduler.check(damaged, "%s is invalid: %s", key, e);
+      }
     }
   }
 
@@ -49,19 +68,35 @@ final class DerivedDataCheck implements Storage.Listener {
       // A segment can expire between its write and its sync.
       segmentEnds.add(Position.parse(key));
     } else if (key.startsWith("checkpoints/") && !damaged) {
-      long[] heldIds = history.getState().getRetention().listHeldSnapshotIds();
-      long deletedId = SnapshotKeys.parse(key);
-      long previousId =
-          storage.list(key.substring(0, key.lastIndexOf('/') + 1)).stream()
-              .mapToLong(SnapshotKeys::parse)
-              .filter(id -> id < deletedId)
-              .max()
-              .orElse(0);
-      scheduler.check(
-          Arrays.stream(heldIds).noneMatch(id -> id > previousId && id <= deletedId),
-          "%s was deleted while a pin or a tag holds one of its snapshots",
-          key);
+      checkCheckpointDeletion(key);
     }
+  }
+
+  /** A late manifest, whose segments have expired, may go if the intact one after it remains. */
+  private void checkCheckpointDeletion(String key) {
+    NavigableMap<Long, String> intactKeys = new TreeMap<>();
+    storage.list(key.substring(0, key.lastIndexOf('/') + 1)).stream()
+        .filter(this::isIntact)
+        .forEach(listed -> intactKeys.put(SnapshotKeys.parse(listed), listed));
+    long deletedId = SnapshotKeys.parse(key);
+    long previousId = Objects.requireNonNullElse(intactKeys.lowerKey(deletedId), 0L);
+    Map.Entry<Long, String> next = intactKeys.higherEntry(deletedId);
+    JsonNode successor = next == null || isIntact(key) ? null : manifests.get(next.getValue());
+    long coveredId =
+        successor == null ? Long.MAX_VALUE : successor.path("first_snapshot_id").asLong();
+    scheduler.check(
+        Arrays.stream(history.getState().getRetention().listHeldSnapshotIds())
+            .noneMatch(id -> id > previousId && id <= deletedId && id < coveredId),
+        "%s was deleted while a pin or a tag holds one of its snapshots",
+        key);
+  }
+
+  private boolean isIntact(String checkpointKey) {
+    JsonNode manifest = manifests.get(checkpointKey);
+    List<String> expiredKeys = history.getState().getExpiredSegments().keys();
+    return manifest == null
+        || manifest.findValuesAsString("key").stream()
+            .allMatch(key -> storage.get(key) != null && !expiredKeys.contains(key));
   }
 
   /** Up to its split, a bucket may continue from a checkpoint of its parent. */

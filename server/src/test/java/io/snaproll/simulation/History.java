@@ -7,7 +7,6 @@ import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
-import io.snaproll.lake.CommitTimes;
 import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -48,7 +47,7 @@ final class History implements Storage.Listener {
   private final Lake lake;
   private final LakeState state;
   private final CommitListener commitListener;
-  private final List<CommitTimes> corrections = new ArrayList<>();
+  private final CommitTimeModel commitTimes;
   private final List<Commit> commits = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private final Set<Long> proposalIds = new HashSet<>();
@@ -65,6 +64,7 @@ final class History implements Storage.Listener {
     }
     dataFiles = new DataFileCheck(scheduler, storage, state, scenario.config());
     commits.add(new Commit(state.getLatest(), 0, 0));
+    commitTimes = new CommitTimeModel(scenario.config().createTimeMillis());
   }
 
   LakeState getState() {
@@ -158,10 +158,9 @@ final class History implements Storage.Listener {
 
   private void append(LogEntry entry) throws IOException {
     scheduler.trace("committed %s", entry);
-    Snapshot previous = state.getLatest();
     Member leader = state.getLeader();
     Map<Long, Outcome> outcomes = state.apply(entry);
-    checkCommitTimes(previous, entry);
+    checkCommitTimes(entry);
     for (Proposal proposal : entry.proposals()) {
       Outcome outcome = outcomes.get(proposal.id());
       countProposal(proposal, outcome, leader);
@@ -179,25 +178,25 @@ final class History implements Storage.Listener {
 
   /** Returns whether a snapshot had {@code timeMillis} before or after one of the corrections. */
   boolean hadCommitTime(long snapshotId, long timeMillis) {
-    long recordedMillis = getSnapshot(snapshotId).commitTimeMillis();
-    return timeMillis == recordedMillis
-        || corrections.stream()
-            .anyMatch(times -> times.correctTime(snapshotId, recordedMillis) == timeMillis);
+    return commitTimes.hadTime(snapshotId, timeMillis);
   }
 
   /** After a correction the whole history is checked again. */
-  private void checkCommitTimes(Snapshot previous, LogEntry entry) {
-    long firstId = previous.id();
-    if (CommitTimes.isCorrection(previous, entry)) {
-      corrections.add(state.getCommitTimes());
-      firstId = 0;
-    }
-    long laterMillis = entry.commitTimeMillis();
-    for (long id = previous.id(); id >= firstId; id--) {
-      long timeMillis = state.getCommitTimes().correctTime(id, getSnapshot(id).commitTimeMillis());
+  private void checkCommitTimes(LogEntry entry) {
+    for (long id = Math.max(0, commitTimes.addEntry(entry) - 1); id < entry.snapshotId(); id++) {
+      long expectedMillis = commitTimes.getTimeMillis(id);
+      long actualMillis =
+          state.getCommitTimes().correctTime(id, getSnapshot(id).commitTimeMillis());
       scheduler.check(
-          timeMillis <= laterMillis, "the commit time of snapshot %d decreased", id + 1);
-      laterMillis = timeMillis;
+          actualMillis == expectedMillis,
+          "snapshot %d has the commit time %d, expected %d",
+          id,
+          actualMillis,
+          expectedMillis);
+      scheduler.check(
+          expectedMillis <= commitTimes.getTimeMillis(id + 1),
+          "the commit time of snapshot %d decreased",
+          id + 1);
     }
   }
 

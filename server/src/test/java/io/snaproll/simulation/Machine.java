@@ -44,6 +44,7 @@ final class Machine {
   private long rollupHeapBytes = 1L << 30;
   private KeyIndexFactory indexFactory;
   private WriteStall writeStall;
+  private String refusedKeyPrefix;
   private int port;
   private long startMicros;
   private long clockErrorMillis;
@@ -204,6 +205,10 @@ final class Machine {
     writeStall = new WriteStall(keyPrefix, durationMicros);
   }
 
+  void refuseWrites(String keyPrefix) {
+    refusedKeyPrefix = keyPrefix;
+  }
+
   /** Applies from the next process on. */
   void setRollupHeapBytes(long rollupHeapBytes) {
     this.rollupHeapBytes = rollupHeapBytes;
@@ -277,7 +282,7 @@ final class Machine {
   /** Under random faults, half of the processes have so little heap that they evict shards. */
   private RollupStorage chooseRollupStorage(Member self) {
     boolean evicts = simulation.scenario.faultEndMicros() > 0 && self.incarnation() % 2 == 0;
-    long shardHeapBytes = (40_000L + Math.floorMod(self.incarnation(), 200_000)) / 3;
+    long shardHeapBytes = 3_000L + Math.floorMod(self.incarnation(), 20_000);
     return new RollupStorage(
         disk.getDirectory().resolve("rollups"),
         evicts ? shardHeapBytes * simulation.scenario.config().shardCount() : rollupHeapBytes,
@@ -324,6 +329,11 @@ final class Machine {
     if (stall != null && step == SimulatedStore.Step.WRITE && key.startsWith(stall.keyPrefix())) {
       writeStall = null;
       process.sleep(stall.durationMicros());
+    }
+    if (refusedKeyPrefix != null
+        && step == SimulatedStore.Step.WRITE
+        && key.startsWith(refusedKeyPrefix)) {
+      throw new IOException("the store refuses " + key);
     }
     simulation.faults.fireStoreTrigger(this, step, key);
     if (scheduler.getNowMicros() < storeOutageEndMicros) {

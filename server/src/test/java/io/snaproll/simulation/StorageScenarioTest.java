@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 /** The limits and the recovery of the rollups' storage. */
 class StorageScenarioTest {
   private static final String VIEW_NAME = "orders_daily";
+  private static final int SHARD_COUNT = 8;
 
   @ScriptedTest
   void fullDisksRefuseEventsAndNewViewsWhileReadsContinue(long seed) {
@@ -102,5 +103,45 @@ class StorageScenarioTest {
       cluster.readAnswer(node, createRequest(VIEW_NAME, 0, secondId));
       assertThat(storage.list("changelog/")).as("regenerated changes").isEmpty();
     }
+  }
+
+  @ScriptedTest
+  void commitThatIsAppliedAfterACheckpointRoundGetsTheNextOne(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 600_000)) {
+      Machine node = cluster.getNode(0);
+      node.slowDownExecutor("merge", 40 * SECOND);
+      cluster.scheduler.runFor(SECOND);
+      long snapshotId = cluster.commitRequest(node);
+      cluster.scheduler.runFor(31 * SECOND);
+      assertThat(node.getServedSnapshotId()).isLessThan(snapshotId);
+      assertThat(countCheckpointedShards(cluster, 1)).isEqualTo(SHARD_COUNT);
+
+      node.slowDownExecutor("merge", 0);
+      cluster.scheduler.runFor(65 * SECOND);
+
+      assertThat(countCheckpointedShards(cluster, snapshotId)).isEqualTo(SHARD_COUNT);
+    }
+  }
+
+  @ScriptedTest
+  void shardThatCannotBeWrittenDelaysNoOtherCheckpoint(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 600_000)) {
+      Machine node = cluster.getNode(0);
+      node.refuseWrites("checkpoints/0/");
+      long snapshotId = cluster.commitRequest(node);
+
+      cluster.scheduler.runFor(35 * SECOND);
+
+      assertThat(countCheckpointedShards(cluster, snapshotId))
+          .isGreaterThanOrEqualTo(SHARD_COUNT - 1);
+    }
+  }
+
+  private static long countCheckpointedShards(ScriptedCluster cluster, long minSnapshotId) {
+    return cluster.simulation.storage.list("checkpoints/").stream()
+        .filter(key -> SnapshotKeys.parse(key) >= minSnapshotId)
+        .map(key -> key.substring(0, key.lastIndexOf('/')))
+        .distinct()
+        .count();
   }
 }

@@ -75,7 +75,11 @@ public final class Maintenance {
     repeat("boundary", intervalMillis, new BoundaryRaiser(cluster, activeBase));
     repeat("data", intervalMillis, new DataCleaner(cluster, deletePool));
     for (GarbageSource source : garbageSources) {
-      Job job = () -> deletePool.forEach(source.listGarbage(), store::delete);
+      Job job =
+          () ->
+              source
+                  .confirmGarbage(source.listGarbage())
+                  .thenCompose(keys -> deletePool.forEach(keys, store::delete));
       repeat("garbage", intervalMillis, job);
     }
     repeat(

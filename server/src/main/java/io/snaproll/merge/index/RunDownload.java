@@ -66,11 +66,19 @@ final class RunDownload {
     }
     try {
       source.copyRange(localEndOffset, endOffset, getPath(), isCancelled);
-      RunScan.verifyLocalBlocks(run, name.localBlockCount(), endIndex, isCancelled);
+
     } catch (CorruptDataException e) {
       throw discardRun(e);
     } catch (NoSuchFileException e) {
       throw new LostRunException(e.getFile() + " was deleted during its download");
+    }
+    try {
+      RunScan.verifyLocalBlocks(run, name.localBlockCount(), endIndex, isCancelled);
+    } catch (CorruptDataException e) {
+      // These blocks are still read from the lake, so this discards the object if the damage is
+      // there.
+      new RunScan(run, isCancelled).verifyBlocks(name.localBlockCount(), endIndex);
+      throw e;
     }
     renameFile(
         endIndex == blockCount

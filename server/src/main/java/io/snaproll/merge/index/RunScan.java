@@ -70,9 +70,14 @@ final class RunScan extends EntryCursor {
       throws IOException {
     RunScan scan = new RunScan(run, isCancelled);
     scan.readsOnlyFile = true;
-    scan.nextBlockIndex = startIndex;
-    while (scan.nextBlockIndex < endIndex) {
-      scan.loadNextBlock();
+    scan.verifyBlocks(startIndex, endIndex);
+  }
+
+  /** Checks blocks where a lookup would read them. The scan must be new. */
+  void verifyBlocks(int startIndex, int endIndex) throws IOException {
+    nextBlockIndex = startIndex;
+    while (nextBlockIndex < endIndex) {
+      loadNextBlock();
     }
   }
 

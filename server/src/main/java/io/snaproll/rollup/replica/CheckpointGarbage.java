@@ -20,20 +20,31 @@ import java.util.stream.Collectors;
  * Finds the checkpoints, segments and change logs that no restore and no retained snapshot needs,
  * now or later. It reads each checkpoint once. One thread at a time uses it.
  */
-public final class CheckpointGarbage {
+final class CheckpointGarbage {
+  /** Bounds the log entry of one collection. */
+  private static final int MAX_SEGMENT_COUNT = 4_096;
+
   private final Lake lake;
   private final ShardCheckpoints checkpoints;
 
-  public CheckpointGarbage(Lake lake) {
+  CheckpointGarbage(Lake lake) {
     this.lake = lake;
     checkpoints = new ShardCheckpoints(lake);
   }
 
-  /** {@code retention} was read before the call. Blocks on the store. */
-  public List<String> listExpiredKeys(Retention retention) throws IOException {
+  /**
+   * The arguments were read before the call. {@code expiredSegmentKeys} count as deleted, and are
+   * returned while they exist. Blocks on the store.
+   */
+  List<String> listExpiredKeys(Retention retention, Set<String> expiredSegmentKeys)
+      throws IOException {
     checkpoints.listAllShards();
+    List<String> listedKeys = lake.store().list(SegmentKey.PREFIX);
+    List<String> segmentKeys = new ArrayList<>(listedKeys);
+    segmentKeys.retainAll(expiredSegmentKeys);
     Map<Integer, List<SegmentKey>> segmentsByShard =
-        lake.store().list(SegmentKey.PREFIX).stream()
+        listedKeys.stream()
+            .filter(key -> !expiredSegmentKeys.contains(key))
             .map(SegmentKey::tryParse)
             .filter(Objects::nonNull)
             .collect(Collectors.groupingBy(SegmentKey::shardId));
@@ -43,7 +54,7 @@ public final class CheckpointGarbage {
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       List<SegmentKey> segments = segmentsByShard.getOrDefault(shardId, List.of());
       Set<String> usedKeys = listUsedSegments(shardId, segments);
-      checkSegmentsExist(shardId, usedKeys, segments);
+      checkSegmentsExist(shardId, usedKeys, segments, expiredSegmentKeys);
       long spareId = chooseSpareId(shardId, retention.oldestSnapshotId(), heldIds);
       replayFloorId = Math.min(replayFloorId, spareId);
       addExpiredCheckpoints(shardId, spareId, heldIds, keys);
@@ -52,8 +63,10 @@ public final class CheckpointGarbage {
           .filter(segment -> segment.createSnapshotId() < spareId)
           .map(SegmentKey::format)
           .filter(key -> !usedKeys.contains(key))
-          .forEach(keys::add);
+          .limit(Math.max(0, MAX_SEGMENT_COUNT - segmentKeys.size()))
+          .forEach(segmentKeys::add);
     }
+    keys.addAll(segmentKeys);
     keys.addAll(ChangeLog.listExpiredKeys(lake, replayFloorId));
     return keys;
   }
@@ -81,11 +94,13 @@ public final class CheckpointGarbage {
   }
 
   /** Nodes that have a local copy of a lost segment would go on building on it. */
-  private void checkSegmentsExist(int shardId, Set<String> usedKeys, List<SegmentKey> segments)
+  private void checkSegmentsExist(
+      int shardId, Set<String> usedKeys, List<SegmentKey> segments, Set<String> expiredKeys)
       throws IOException {
     Set<String> listedKeys = segments.stream().map(SegmentKey::format).collect(Collectors.toSet());
     for (String key : usedKeys) {
-      if (!listedKeys.contains(key) && lake.store().getRange(key, 0, 1) == null) {
+      if (expiredKeys.contains(key)
+          || (!listedKeys.contains(key) && lake.store().getRange(key, 0, 1) == null)) {
         checkpoints.deleteWithSegment(shardId, key, new CorruptDataException(key + " is missing"));
       }
     }

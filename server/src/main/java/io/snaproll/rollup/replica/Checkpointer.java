@@ -4,9 +4,11 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Retention;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +30,13 @@ public final class Checkpointer {
   private static final long MAX_INTERVAL_ROW_COUNT = 1_000_000;
 
   private static final int CHECKS_PER_INTERVAL = 6;
+  private static final long UNKNOWN_ROW_COUNT = -1;
 
   private final Cluster cluster;
   private final CheckpointCatalog catalog;
   private final ShardCheckpoints checkpoints;
   private final ShardReplicator replicator;
+  private final FailureLog failureLog;
   private final long[] checkpointedRowCounts;
   private long visitedRowCount;
   private int remainingCheckCount;
@@ -42,6 +46,7 @@ public final class Checkpointer {
     this.catalog = catalog;
     this.replicator = replicator;
     checkpoints = catalog.getCheckpoints();
+    failureLog = new FailureLog(cluster.environment());
     checkpointedRowCounts = new long[cluster.lake().config().shardCount()];
   }
 
@@ -74,36 +79,42 @@ public final class Checkpointer {
     }
     try {
       checkpoints.listAllShards();
-      ServedShards served = replicator.getServed();
-      for (Shard shard : served.listShards()) {
-        if (isWriter(shard.shardId())) {
-          visitShard(shard, served.snapshotId());
-        }
-      }
     } catch (IOException e) {
-      LOG.atWarn().addKeyValue("error", e).log("Cannot checkpoint the shards");
+      failureLog.report("list the shard checkpoints", e);
+      return;
+    }
+    ServedShards served = replicator.getServed();
+    // The shards may lag the log, whose later rows still need a checkpoint.
+    Snapshot snapshot = cluster.state().findSnapshot(served.snapshotId());
+    long servedRowCount = snapshot == null ? UNKNOWN_ROW_COUNT : snapshot.totalRowCount();
+    for (Shard shard : served.listShards()) {
+      if (isWriter(shard.shardId()) && !Thread.currentThread().isInterrupted()) {
+        visitShard(shard, served.snapshotId(), servedRowCount);
+      }
     }
   }
 
-  private void visitShard(Shard shard, long snapshotId) throws IOException {
+  private void visitShard(Shard shard, long snapshotId, long rowCount) {
     int shardId = shard.shardId();
     Retention retention = cluster.state().getRetention();
     try {
-      if (needsCheckpoint(shard, snapshotId)) {
+      if (needsCheckpoint(shard, snapshotId, rowCount)) {
         catalog.getWriter().writeChanges(shard, snapshotId, retention);
-        checkpointedRowCounts[shardId] = visitedRowCount;
+        checkpointedRowCounts[shardId] = rowCount;
       }
       catalog.getWriter().coverHolds(shard, retention).forEach(id -> repairSnapshot(shardId, id));
       catalog.getWriter().separateHolds(shardId, retention);
     } catch (SnapshotUnavailableException e) {
       LOG.atDebug().addKeyValue("error", e).log("A snapshot was released during its checkpoint");
+    } catch (IOException e) {
+      failureLog.report("checkpoint shard " + shardId, e);
     }
   }
 
-  private boolean needsCheckpoint(Shard shard, long snapshotId) {
+  private boolean needsCheckpoint(Shard shard, long snapshotId, long rowCount) {
     long previousId = checkpoints.getIds(shard.shardId()).last();
     return snapshotId > previousId
-        && (visitedRowCount != checkpointedRowCounts[shard.shardId()]
+        && (rowCount != checkpointedRowCounts[shard.shardId()]
             || snapshotId - previousId >= MAX_IDLE_SNAPSHOT_COUNT
             || previousId == 0
             || ShardEncoder.hasChanges(shard, previousId)

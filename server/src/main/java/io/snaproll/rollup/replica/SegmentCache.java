@@ -2,6 +2,7 @@ package io.snaproll.rollup.replica;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentReference;
@@ -29,6 +30,11 @@ final class SegmentCache {
   @FunctionalInterface
   interface Content {
     void writeTables(SegmentWriter writer) throws IOException;
+  }
+
+  interface FileRetention extends Closeable {
+    @Override
+    void close();
   }
 
   private final Path directory;
@@ -108,6 +114,10 @@ final class SegmentCache {
     lastUseMillis.remove(getPath(reference.key()));
   }
 
+  void recordUse(Shard shard) {
+    shard.listSegments().forEach(segment -> recordUse(segment.reference()));
+  }
+
   void recordUse(SegmentReference reference) {
     lastUseMillis.put(getPath(reference.key()), clockMillis.getAsLong());
   }
@@ -116,7 +126,7 @@ final class SegmentCache {
    * No file becomes idle until the result is closed. A merge or a transfer can outlast any idle
    * time, and its retry would lose the same files again.
    */
-  Closeable retainFiles() {
+  FileRetention retainFiles() {
     long startMillis = clockMillis.getAsLong();
     retentionStartMillis.add(startMillis);
     return () -> retentionStartMillis.remove(startMillis);

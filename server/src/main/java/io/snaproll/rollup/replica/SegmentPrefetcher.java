@@ -88,8 +88,7 @@ public final class SegmentPrefetcher {
     fetchedChains.keySet().removeIf(shardId -> !served.shardIds().get(shardId));
     fetchedChains.values().forEach(chain -> chain.forEach(segments::recordUse));
     Stream.concat(served.listShards().stream(), archivedShards.listShards().stream())
-        .flatMap(shard -> shard.listSegments().stream())
-        .forEach(segment -> segments.recordUse(segment.reference()));
+        .forEach(segments::recordUse);
     try {
       segments.deleteIdleFiles(Math.max(idleMillis, MIN_IDLE_MILLIS));
       if (diskReserve.getMissingBytes() > 0) {

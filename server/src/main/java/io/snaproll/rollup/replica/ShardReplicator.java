@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,7 +171,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
       repairShardIds.clear();
       ShardRestorer restorer = shards.isEmpty() ? foregroundRestorer : backgroundRestorer;
       var mode = shards.isEmpty() ? ShardRestorer.Mode.DEFER_COPY : ShardRestorer.Mode.COPY;
-      restorer.restore(missingIds, mode, restored -> executor.execute(() -> adopt(restored)));
+      restorer.restore(missingIds, mode, createRestoreCallback());
     } else if (!restoring) {
       copyNextShards(assignedIds);
     }
@@ -190,11 +191,21 @@ public final class ShardReplicator implements ShardReplay.Listener {
     if (!shardIds.isEmpty()) {
       restoring = true;
       // At a low priority, the slower reads of mapped tables would starve the copy that ends them.
-      foregroundRestorer.restore(
-          shardIds,
-          ShardRestorer.Mode.FINISH_COPY,
-          restored -> executor.execute(() -> adopt(restored)));
+      foregroundRestorer.restore(shardIds, ShardRestorer.Mode.FINISH_COPY, createRestoreCallback());
     }
+  }
+
+  /** Nothing records the use of a shard's segments until it is served, so they are retained. */
+  private Consumer<List<Shard>> createRestoreCallback() {
+    SegmentCache segments = context.catalog().getSegments();
+    SegmentCache.FileRetention retention = segments.retainFiles();
+    return restored ->
+        executor.execute(
+            () -> {
+              restored.forEach(segments::recordUse);
+              retention.close();
+              adopt(restored);
+            });
   }
 
   private boolean isHandedOver(int shardId, Membership membership) {

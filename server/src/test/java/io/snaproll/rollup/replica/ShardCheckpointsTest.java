@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -128,13 +129,13 @@ class ShardCheckpointsTest {
     fixture.replaceDisk();
     CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
     firstWriter.writeChanges(rollups.shards[0], commitAmendments(10), createRetention(0));
-    assertThat(garbage.listExpiredKeys(createRetention(0))).isEmpty();
+    assertThat(garbage.listExpiredKeys(createRetention(0), Set.of())).isEmpty();
     String replacedKey = fixture.lake.store().list("rollups/").getFirst();
     fixture.lake.store().delete(ShardCheckpoints.getKey(0, 10));
     fixture.writeCheckpoints(10, 0);
     writeEveryTenthCheckpoint(60);
 
-    assertThat(garbage.listExpiredKeys(createRetention(60, 10)))
+    assertThat(garbage.listExpiredKeys(createRetention(60, 10), Set.of()))
         .filteredOn(key -> key.startsWith("rollups/"))
         .containsExactly(replacedKey);
   }
@@ -276,6 +277,30 @@ class ShardCheckpointsTest {
   }
 
   @Test
+  void lateCheckpointWhoseSegmentAwaitsDeletionDisplacesNoIntactOne() throws IOException {
+    writeEveryTenthCheckpoint(30);
+    fixture.separateHolds(30, 15);
+    Checkpoint late = fixture.checkpoints.findKnown(0, 15);
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, 15));
+    writeEveryTenthCheckpoint(60);
+    Retention retention = createRetention(60, 15);
+    List<String> keys =
+        new ArrayList<>(new CheckpointGarbage(fixture.lake).listExpiredKeys(retention, Set.of()));
+    String segmentKey = late.segments().getLast().key();
+    assertThat(keys).contains(segmentKey);
+
+    fixture.checkpoints.write(late);
+    keys.addAll(new CheckpointGarbage(fixture.lake).listExpiredKeys(retention, Set.of(segmentKey)));
+    for (String key : keys) {
+      fixture.lake.store().delete(key);
+    }
+
+    assertThat(listIds()).containsExactly(0L, 20L, 50L, 60L);
+    fixture.replaceDisk();
+    assertArchivedTotal(15);
+  }
+
+  @Test
   void deletesACheckpointWhoseSegmentIsCorruptInTheLake() throws IOException {
     writeEveryTenthCheckpoint(10);
     String key = fixture.lake.store().list("rollups/").getFirst();
@@ -386,7 +411,7 @@ CREATE MATERIALIZED VIEW counts AS SELECT id, COUNT(*) AS n FROM t GROUP BY 1;
   private void deleteGarbage(Retention retention) throws IOException {
     CheckpointGarbage garbage = new CheckpointGarbage(fixture.lake);
     for (int round = 0; round < 2; round++) {
-      for (String key : garbage.listExpiredKeys(retention)) {
+      for (String key : garbage.listExpiredKeys(retention, Set.of())) {
         fixture.lake.store().delete(key);
       }
     }
