@@ -13,7 +13,7 @@ Against the sources themselves (`DebeziumDifferentialTest`), release 1 lacks row
 | Version = offset in the partition | Converges, but each replay takes rows back for a while, and partitions are not comparable. |
 | A better position, such as (previous commit, LSN) | Needs 128 bits, and MySQL has none that survives a failover. |
 | Drop everything below the highest position | Loses changes for good: after a restart the previous commit can be out of date, and compaction can remove an original and leave only its replay. |
-| Chosen: the partition's order decides, and positions only prove a repeat | An unproven replay is applied to its end, so a mistake is temporary. |
+| Built first: the partition's order decides, and positions only prove a repeat | An unproven replay is applied to its end, so a mistake is temporary. |
 
 The first three were rejected by reasoning, not built. Versions stay at least as high as positions, so those of release 1 remain comparable. Its
 cursors lack the last position; guessing it from `highest` cannot tell a replay from a failover, so the reader fetches the last 1,000 offsets again.
@@ -36,7 +36,7 @@ Transaction markers leave a gap after every transaction, so nearly every repeat 
 | --- | --- |
 | Trust gaps if `cleanup.policy` lacks `compact` | Needs `DescribeConfigs`, and loses changes if the topic was compacted earlier. |
 | Give an unproven repeat its position's version | Loses a change whose original was compacted, if the replay has a lower position: PostgreSQL's first transaction after a restart, or another MySQL server. |
-| Chosen: forget gaps and tombstones at the partition's end | Compaction keeps each key's latest record, so a consumer without lag has read them all. A consumer that lags from before the gap until the replay still applies it. |
+| Built first: forget gaps and tombstones at the partition's end | Compaction keeps each key's latest record, so a consumer without lag has read them all. A consumer that lags from before the gap until the replay still applies it. |
 
 The first two were rejected by reasoning. The random test now also reads a topic that grows, and checks that without lag a replay changes no row
 (with GTIDs, none that it would not change without gaps).
@@ -51,10 +51,41 @@ The first two were rejected by reasoning. The random test now also reads a topic
 | Two cases in one partition | One gap, or one tombstone without its delete, made every earlier change unproven, so a replay took an unrelated row from 333 to 300. The cursor now keeps the change before the first gap, and the tombstones' keys. A first version gave up at a gap after the tombstone, which a real broker's compaction produced at once. Stopping instead would halt compacted topics at ordinary restarts, and a skip could only apply the same replay. |
 | Reading | A snapshot from an earlier position, with neither a run id nor a `first` marker, silently reset the order. It now stops the partition. |
 
-After the fixes, 60,000 seeds of each of three kinds of source pass (`DebeziumPartitionTest`, `-Ddebezium.seeds`). Long differential runs, with
+After the fixes, 60,000 seeds of each of three kinds of source pass (on the final state only). Long differential runs, with
 Debezium 3.7.1, Kafka 4.4, PostgreSQL 18 and MySQL 9.6, were equal after every fault:
 
 | seed | encoding | faults for each database | PostgreSQL commits | MySQL commits |
 | --- | --- | --- | --- | --- |
 | 2, before the fix within a transaction | No schemas, compressed binlog | 25 | 25,447 | 15,852 |
 | 3 | Schemas | 17 | 13,551 | 12,418 |
+
+## No key goes back
+
+Applying an unproven replay in order showed rows at earlier states: on a backlog with a gap and a replay, behind a blocking snapshot, after a skip and
+in MySQL's last transaction. It also dropped an envelope without `sequence` whose position was below another key's.
+
+| option | result |
+| --- | --- |
+| A version that is a function of (previous commit, LSN) | The first transaction after a restart has an out-of-date previous commit, so one change has two versions. If compaction left only the replay, it loses for good. |
+| Version = LSN, raised only for a create that waited | Needs the LSN of every recent delete, without a bound. |
+| A second, hidden version column | Changes the merge, the recompute, the Iceberg query and every stored format. A tombstone still has no position. |
+| A table of positions by key, rebuilt from the topic | Compaction removes the records that it is rebuilt from. |
+| Chosen: defer the last doubtful row of each key in the cursor, until the partition's end | There, a key's last record is its state once the replay has ended. That rests on Kafka's guarantee, not on positions. |
+
+The first four were rejected by reasoning. Positions remain as bounds: a new change's version is at least its position's, so a row just below a position
+loses to that key's later changes in the merge. That applies late envelopes and corrected dead letters key by key, and lets a long replay leave the
+cursor early. With GTIDs the bound comes from the transaction's number, because the binlog position differs between servers.
+
+The result is more code than before, not less. `DebeziumModelTest` now checks every key after every record, with gaps, compaction between any two
+records, stale previous commits, both kinds of snapshot, and failovers to overlapping positions. What it found:
+
+| finding | fix |
+| --- | --- |
+| A change that compaction hid looks new when it is replayed, although a tombstone or a read of its key is later | Such a row has its run and its record's time. A change of another run passes it only with a later time. |
+| A deferred read got the version of the last change before it, and lost to a late change | It gets the version just below the next change. |
+| A blocking snapshot on a MySQL replica with lower positions reset the order, so the next replay was new | Only an accepted new snapshot without GTIDs resets it. |
+| A gap in MySQL's last transaction was forgotten at the partition's end | It is kept until the transaction ends. |
+
+Two histories can give the same records: a connector that has finished, and one that stalls behind its snapshot or tombstone. Waiting for the next change
+would leave a deleted row in a quiet table for good, so the rows are written after 3 s and also stay deferred, and a replay corrects them. With such stalls
+the model checks the final state only. It does not reach the size at which rows are written early; one scripted test does.

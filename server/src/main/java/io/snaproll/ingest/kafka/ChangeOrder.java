@@ -2,303 +2,238 @@ package io.snaproll.ingest.kafka;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a partition's new changes from those that a restarted connector repeats. A partition is in
- * commit order, except that a restart replays a suffix of it.
- *
- * <p>Dropping a new change is wrong forever, whereas applying a replay to its end is wrong only
- * until that end. So a change counts as repeated only if the records prove it, and every change is
- * compared with the last applied one, not with the highest: once a change of a replay is applied,
- * the rest of that replay is too. The consumer's thread owns it. The field names are part of the
- * lake format.
+ * Relates a change to the latest change of its partition. A partition is in commit order, except
+ * that a restarted connector replays a suffix of it. The consumer's thread owns it. The field names
+ * are part of the lake format.
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class ChangeOrder {
   private static final int MAX_GTID_ORIGIN_COUNT = 8;
-  private static final int MAX_UNRESOLVED_KEY_COUNT = 16;
+  private static final int MAX_FINGERPRINT_COUNT = 32;
+
+  /**
+   * @param fingerprint a hash of the key and the row images, which is equal on every server
+   * @param runId the connector run that sent it, or empty
+   */
+  record Change(
+      SourcePosition position, String operation, long keyHash, long fingerprint, String runId) {}
 
   enum Relation {
     NEW,
-    REPEATED,
+    /** The latest change again, which ends a replay. */
+    LATEST,
+    EARLIER,
+    /** In the latest MySQL transaction, whose positions depend on the server. */
+    PROBABLY_EARLIER,
+    /** In the latest MySQL transaction, before or after the latest change. */
+    UNKNOWN,
     /** At an earlier position but a later time than the applied changes: in another log. */
     DIVERGED
   }
 
-  private @Nullable SourcePosition last;
-
-  /** The first change in the transaction of {@link #last}; null once a replay has passed it. */
-  private @Nullable SourcePosition transactionStart;
-
+  private @Nullable Change latest;
+  private Relation previousRelation = Relation.NEW;
   private long latestTimeMicros;
+  private long highestCreateOffset;
 
-  /** The last applied GTID number of each origin, from the least to the most recent origin. */
+  /** The highest GTID number of each origin, from the least to the most recent origin. */
   private Map<String, Long> gtidNumbers = new LinkedHashMap<>();
 
-  private Relation previousRelation = Relation.NEW;
+  /** Of the last changes of the latest MySQL transaction. */
+  private List<Long> fingerprints = new ArrayList<>();
 
-  /** Compaction may have removed changes up to here, which then appear only in a replay. */
-  private @Nullable SourcePosition incompleteUntil;
+  private long transactionStartOffset;
 
-  /** The key hash of the change at {@link #incompleteUntil}, unless that may have been undone. */
-  private @Nullable Long incompleteUntilKeyHash;
+  /** Whether offsets are missing in that transaction, and after the latest change. */
+  private boolean gapInTransaction;
 
-  /** The last change before the first gap, if no change up to it can be missing or undone. */
-  private @Nullable SourcePosition completeUntil;
+  private boolean gapAfterLatest;
 
-  private long completeUntilKeyHash;
-  private long lastKeyHash;
-
-  /** The key hash of a tombstone after {@link #last}, which may be part of a replay. */
-  private @Nullable Long undoneKeyHash;
-
-  /** Those of tombstones before a gap, which may hide the rest of their replay. */
-  private SortedSet<Long> unresolvedKeyHashes = new TreeSet<>();
-
-  private boolean gapAfterLast;
-
-  /** Changes up to here may have been skipped unread, with no later record of their key. */
-  private @Nullable SourcePosition lostUntil;
-
-  private boolean lossAfterLast;
-
-  ChangeOrder copy() {
-    ChangeOrder copy = new ChangeOrder();
-    copy.last = last;
-    copy.transactionStart = transactionStart;
-    copy.latestTimeMicros = latestTimeMicros;
-    copy.gtidNumbers = new LinkedHashMap<>(gtidNumbers);
-    copy.previousRelation = previousRelation;
-    copy.incompleteUntil = incompleteUntil;
-    copy.incompleteUntilKeyHash = incompleteUntilKeyHash;
-    copy.completeUntil = completeUntil;
-    copy.completeUntilKeyHash = completeUntilKeyHash;
-    copy.lastKeyHash = lastKeyHash;
-    copy.undoneKeyHash = undoneKeyHash;
-    copy.unresolvedKeyHashes = new TreeSet<>(unresolvedKeyHashes);
-    copy.gapAfterLast = gapAfterLast;
-    copy.lostUntil = lostUntil;
-    copy.lossAfterLast = lossAfterLast;
-    return copy;
+  void recordGap() {
+    gapAfterLatest = true;
   }
 
-  @Nullable SourcePosition findLastPosition() {
-    return last;
+  boolean hasGapAfterLatest() {
+    return gapAfterLatest;
+  }
+
+  @Nullable Change findLatest() {
+    return latest;
   }
 
   boolean isReplaying() {
-    return previousRelation == Relation.REPEATED;
+    return previousRelation == Relation.EARLIER || previousRelation == Relation.PROBABLY_EARLIER;
   }
 
-  boolean isAtLastPosition(SourcePosition change) {
-    return last != null
-        && change.offset() == last.offset()
-        && change.transaction().equals(last.transaction());
+  boolean startsTransaction(SourcePosition position) {
+    return latest == null || !position.sharesTransaction(latest.position);
   }
 
-  Relation classifyChange(SourcePosition change, long keyHash) {
-    if (last == null) {
+  Relation classifyChange(Change change) {
+    if (latest == null) {
       return Relation.NEW;
     }
-    if (change.database() != last.database()) {
+    if (change.position.database() != latest.position.database()) {
       return Relation.DIVERGED;
     }
-    if (followsInLog(change, last)) {
-      return Relation.NEW;
+    Relation relation;
+    if (change.position.database() == SourcePosition.Database.POSTGRESQL) {
+      relation = classifyInWal(change, latest);
+    } else if (startsTransaction(change.position)) {
+      relation = followsInBinlog(change, latest) ? Relation.NEW : Relation.EARLIER;
+    } else {
+      relation = classifyInBinlogTransaction(change, latest);
     }
-    if (change.timeMicros() > latestTimeMicros) {
-      return Relation.DIVERGED;
-    }
-    return mayBeUndone(change, keyHash) || (mayBeUnread(change) && !isOutsideGaps(change, keyHash))
-        ? Relation.NEW
-        : Relation.REPEATED;
-  }
-
-  private boolean mayBeUndone(SourcePosition change, long keyHash) {
-    return Objects.equals(undoneKeyHash, keyHash)
-        || (unresolvedKeyHashes.contains(keyHash) && (gapAfterLast || mayBeUnread(change)));
-  }
-
-  /** Several changes can share a position, so at either bound the key must match too. */
-  private boolean isOutsideGaps(SourcePosition change, long keyHash) {
-    return precedesFirstGap(change)
-        || (change.equals(completeUntil) && keyHash == completeUntilKeyHash)
-        || (change.equals(incompleteUntil) && Objects.equals(incompleteUntilKeyHash, keyHash));
-  }
-
-  private boolean precedesFirstGap(SourcePosition change) {
-    SourcePosition bound = completeUntil;
-    if (bound == null || !change.isBefore(bound) || change.timeMicros() > bound.timeMicros()) {
-      return false;
-    }
-    if (change.database() == SourcePosition.Database.POSTGRESQL) {
-      return !followsInWal(change, bound);
-    }
-    return change.hasGtid()
-        ? change.parseGtidOrigin().equals(bound.parseGtidOrigin())
-            && change.parseGtidNumber() < bound.parseGtidNumber()
-        : change.segment() != bound.segment() || change.offset() != bound.offset();
-  }
-
-  /** A replay by GTID may come from another server's files. */
-  private boolean mayBeUnread(SourcePosition change) {
-    return incompleteUntil != null
-        && (!incompleteUntil.isBefore(change)
-            || (change.hasGtid() && change.timeMicros() <= incompleteUntil.timeMicros()));
+    return relation == Relation.EARLIER && change.position.timeMicros() > latestTimeMicros
+        ? Relation.DIVERGED
+        : relation;
   }
 
   Relation classifySnapshot(SourcePosition snapshot) {
-    if (last == null || snapshot.computeVersion() >= last.computeVersion()) {
+    if (latest == null || snapshot.computeVersion() >= latest.position.computeVersion()) {
       return Relation.NEW;
     }
     return snapshot.timeMicros() == 0 || snapshot.timeMicros() > latestTimeMicros
         ? Relation.DIVERGED
-        : Relation.REPEATED;
-  }
-
-  private boolean followsInLog(SourcePosition change, SourcePosition last) {
-    return change.database() == SourcePosition.Database.POSTGRESQL
-        ? followsInWal(change, last)
-        : followsInBinlog(change, last);
+        : Relation.EARLIER;
   }
 
   /** After a restart, the first transaction's previous commit may be unknown or out of date. */
-  private boolean followsInWal(SourcePosition change, SourcePosition last) {
-    boolean sameTransaction = change.transaction().equals(last.transaction());
-    if (sameTransaction && (!last.transaction().isEmpty() || change.segment() == last.segment())) {
-      return change.offset() == last.offset()
-          ? change.step() >= last.step()
-          : change.offset() > last.offset();
+  private Relation classifyInWal(Change change, Change latest) {
+    SourcePosition position = change.position;
+    SourcePosition last = latest.position;
+    boolean follows;
+    if (!position.sharesTransaction(last)) {
+      follows =
+          position.computeVersion() > last.computeVersion()
+              || position.segment() > last.segment()
+              || (position.segment() == last.segment()
+                  && (last.segment() > 0 || position.timeMicros() > latestTimeMicros));
+    } else if (position.offset() != last.offset()) {
+      follows = position.offset() > last.offset();
+    } else if (change.fingerprint == latest.fingerprint) {
+      return Relation.LATEST;
+    } else {
+      follows = position.step() >= last.step();
     }
-    return change.computeVersion() > last.computeVersion()
-        || change.segment() > last.segment()
-        || (change.segment() == last.segment()
-            && (last.segment() > 0 || change.timeMicros() > latestTimeMicros));
+    return follows || isBlockedCreate(change, latest) ? Relation.NEW : Relation.EARLIER;
   }
 
   /**
-   * Each server has its own files and offsets, and a replica may log GTIDs out of order, so either
-   * one may show that a change is new.
+   * PostgreSQL logs an insert before it waits for the transaction that deletes its key. No other
+   * change has a lower LSN than an earlier change of its key.
    */
-  private boolean followsInBinlog(SourcePosition change, SourcePosition last) {
-    boolean replaying = isReplaying();
-    // The events of a compressed transaction share one offset, and each counts its rows from 0.
-    boolean sameEvent = change.segment() == last.segment() && change.offset() == last.offset();
-    if (change.transaction().isEmpty()) {
-      return !change.isBefore(last) || (sameEvent && !replaying);
-    }
-    if (change.transaction().equals(last.transaction())) {
-      // Only a replay that passed the transaction's known start is in the same server's files.
-      boolean sameLog =
-          change.equals(transactionStart) ? replaying || !sameEvent : transactionStart == null;
-      return !sameLog || change.segment() != last.segment() || !change.isBefore(last);
-    }
-    return change.parseGtidNumber() > gtidNumbers.getOrDefault(change.parseGtidOrigin(), -1L)
-        || (!replaying && last.isBefore(change) && change.segment() <= last.segment() + 1);
+  private boolean isBlockedCreate(Change change, Change latest) {
+    return !change.position.hasCommitOrder()
+        && change.operation.equals("c")
+        && latest.operation.equals("d")
+        && change.keyHash == latest.keyHash
+        && (change.position.offset() > highestCreateOffset
+            || change.position.parseTransactionNumber() > latest.position.parseTransactionNumber());
   }
 
-  void recordApplied(SourcePosition change, long keyHash) {
-    if (gapAfterLast && incompleteUntil == null) {
-      completeUntil = last;
-      completeUntilKeyHash = lastKeyHash;
+  /** A replica may log GTIDs out of order, so a position may also show that a change is new. */
+  private boolean followsInBinlog(Change change, Change latest) {
+    SourcePosition position = change.position;
+    if (!position.hasGtid()) {
+      return !position.isBefore(latest.position);
     }
-    if (last != null && (!followsInLog(change, last) || precedesFirstGap(change))) {
-      clearGapBounds();
+    return position.parseTransactionNumber()
+            > gtidNumbers.getOrDefault(position.parseGtidOrigin(), -1L)
+        || (continuesRun(change, latest)
+            && latest.position.isBefore(position)
+            && position.segment() <= latest.position.segment() + 1);
+  }
+
+  private boolean continuesRun(Change change, Change latest) {
+    return change.runId.equals(latest.runId)
+        && (previousRelation == Relation.NEW || previousRelation == Relation.LATEST);
+  }
+
+  private Relation classifyInBinlogTransaction(Change change, Change latest) {
+    SourcePosition position = change.position;
+    SourcePosition last = latest.position;
+    int index = fingerprints.indexOf(change.fingerprint);
+    boolean sameFile = position.segment() == last.segment();
+    // The events of a compressed transaction share one offset, and each counts its rows from 0.
+    if (continuesRun(change, latest)
+        && sameFile
+        && (last.isBefore(position)
+            || (position.offset() == last.offset() && (index < 0 || !change.runId.isEmpty())))) {
+      return Relation.NEW;
     }
-    if (last == null
-        || transactionStart == null
-        || change.segment() != last.segment()
-        || !change.transaction().equals(last.transaction())) {
-      transactionStart = change;
-      if (change.hasGtid()) {
-        gtidNumbers.remove(change.parseGtidOrigin());
-        gtidNumbers.put(change.parseGtidOrigin(), change.parseGtidNumber());
+    if (change.fingerprint == latest.fingerprint
+        && (index == fingerprints.size() - 1 || position.equals(last))) {
+      return Relation.LATEST;
+    }
+    if (index >= 0) {
+      // A run may continue with a change that equals an earlier one.
+      return change.runId.equals(latest.runId) ? Relation.EARLIER : Relation.PROBABLY_EARLIER;
+    }
+    if (!gapInTransaction && fingerprints.size() < MAX_FINGERPRINT_COUNT) {
+      return Relation.NEW;
+    }
+    boolean inRange = position.offset() >= transactionStartOffset && position.offset() < last.offset();
+    return (isReplaying() && !gapAfterLatest) || (sameFile && inRange)
+        ? Relation.PROBABLY_EARLIER
+        : Relation.UNKNOWN;
+  }
+
+  /** Records a gap and a row without a position, between which a replay may have ended. */
+  void recordUnknownPosition() {
+    if (isReplaying()) {
+      previousRelation = Relation.UNKNOWN;
+    }
+  }
+
+  void recordChange(Change change, Relation relation) {
+    previousRelation = relation;
+    SourcePosition position = change.position;
+    if (relation == Relation.LATEST && position.database() == SourcePosition.Database.MYSQL) {
+      latest = change;
+    }
+    if (relation != Relation.NEW) {
+      return;
+    }
+    latestTimeMicros = Math.max(latestTimeMicros, position.timeMicros());
+    if (position.database() == SourcePosition.Database.MYSQL) {
+      recordBinlogChange(change);
+    }
+    if (latest == null || !position.isBefore(latest.position) || !isBlockedCreate(change, latest)) {
+      latest = change;
+    }
+    gapAfterLatest = false;
+    if (change.operation.equals("c")) {
+      highestCreateOffset = Math.max(highestCreateOffset, position.offset());
+    }
+  }
+
+  private void recordBinlogChange(Change change) {
+    SourcePosition position = change.position;
+    if (startsTransaction(position)) {
+      fingerprints.clear();
+      gapInTransaction = false;
+      transactionStartOffset = position.offset();
+      if (position.hasGtid()) {
+        Long highest = gtidNumbers.remove(position.parseGtidOrigin());
+        gtidNumbers.put(
+            position.parseGtidOrigin(),
+            Math.max(highest == null ? 0 : highest, position.parseTransactionNumber()));
         if (gtidNumbers.size() > MAX_GTID_ORIGIN_COUNT) {
           gtidNumbers.remove(gtidNumbers.keySet().iterator().next());
         }
       }
+    } else if (fingerprints.size() == MAX_FINGERPRINT_COUNT) {
+      fingerprints.removeFirst();
     }
-    if (gapAfterLast) {
-      incompleteUntil = change;
-      incompleteUntilKeyHash = keyHash;
-      gapAfterLast = false;
-    }
-    if (lossAfterLast) {
-      lostUntil = change;
-      lossAfterLast = false;
-    }
-    last = change;
-    lastKeyHash = keyHash;
-    undoneKeyHash = null;
-    latestTimeMicros = Math.max(latestTimeMicros, change.timeMicros());
-    previousRelation = Relation.NEW;
-  }
-
-  void recordRepeated(SourcePosition change) {
-    previousRelation = Relation.REPEATED;
-    if (change.equals(transactionStart)) {
-      transactionStart = null;
-    }
-  }
-
-  /** Records that the partition lacks some offsets before the next record. */
-  void recordGap() {
-    gapAfterLast = true;
-    if (undoneKeyHash != null) {
-      unresolvedKeyHashes.add(undoneKeyHash);
-    }
-    if (unresolvedKeyHashes.size() > MAX_UNRESOLVED_KEY_COUNT) {
-      unresolvedKeyHashes.clear();
-      expectReplay();
-    }
-  }
-
-  /** Records that the gap before the next record may hold changes that nothing supersedes. */
-  void recordLoss() {
-    lossAfterLast = true;
-  }
-
-  /**
-   * Records that the partition has no further record yet. Compaction keeps each key's latest
-   * record, so the gaps so far hid no current state, unless a replay is unfinished.
-   */
-  void recordPartitionEnd() {
-    boolean expectsReplay = Objects.equals(last, incompleteUntil) && incompleteUntilKeyHash == null;
-    if (isReplaying() || undoneKeyHash != null || expectsReplay || lossAfterLast) {
-      return;
-    }
-    if (!Objects.equals(incompleteUntil, lostUntil)) {
-      incompleteUntil = lostUntil;
-      incompleteUntilKeyHash = null;
-    }
-    if (lostUntil == null) {
-      completeUntil = null;
-    }
-    unresolvedKeyHashes.clear();
-  }
-
-  /** Makes a replay apply from its first change of the key that a tombstone has just deleted. */
-  void expectReplayOfKey(long keyHash) {
-    if (undoneKeyHash != null && undoneKeyHash != keyHash) {
-      recordGap();
-    }
-    undoneKeyHash = keyHash;
-  }
-
-  /** Makes a replay of the changes so far apply again, since a later record may have undone one. */
-  void expectReplay() {
-    incompleteUntil = last;
-    clearGapBounds();
-  }
-
-  private void clearGapBounds() {
-    completeUntil = null;
-    incompleteUntilKeyHash = null;
+    fingerprints.add(change.fingerprint);
+    gapInTransaction |= gapAfterLatest;
   }
 }

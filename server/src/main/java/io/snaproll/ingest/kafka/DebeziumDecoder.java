@@ -1,5 +1,12 @@
 package io.snaproll.ingest.kafka;
 
+import io.snaproll.ingest.kafka.RowSequencer.TimeBound;
+import static java.util.Objects.requireNonNull;
+import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.function.ObjLongConsumer;
+import io.snaproll.ingest.kafka.ChangeOrder.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -7,7 +14,6 @@ import io.snaproll.common.Json;
 import io.snaproll.ingest.kafka.ChangeOrder.Relation;
 import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
 import io.snaproll.ingest.kafka.DebeziumState.DefaultValues;
-import io.snaproll.ingest.kafka.DebeziumState.VersionScale;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Table;
@@ -26,10 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Rewrites one partition's Debezium records as JSON rows, which the event parser then validates.
  *
- * <p>{@link ChangeOrder} drops repeated changes, and every other event wins over all earlier ones
- * of its partition. Its version is also at least that of its source position, which orders the
- * events of a row that moves between partitions. Where that order is in doubt, the partition stops.
- * The consumer's thread owns it.
+ * <p>{@link RowSequencer} orders the rows of the partition. Only their source positions order those
+ * of a row that moves between partitions; where that order is in doubt, the partition stops. The
+ * consumer's thread owns it.
  */
 final class DebeziumDecoder {
   private static final String RUN_ID_HEADER = "__debezium.context.runId";
@@ -40,6 +45,24 @@ final class DebeziumDecoder {
   /** Deletes at one position put the versions this little ahead; a new log puts them far ahead. */
   private static final long MAX_VERSION_LEAD = 1 << 10;
 
+  /** The events to commit, and the rows that were deferred instead, which need validation too. */
+  static final class Output implements ObjLongConsumer<SourceRow> {
+    final List<byte[]> events = new ArrayList<>();
+    final Set<SourceRow> deferredRows = Sets.newIdentityHashSet();
+
+    private SourceRow createRow(Table table, ObjectNode json) {
+      SourceRow row = SourceRow.create(table, json);
+      deferredRows.add(row);
+      return row;
+    }
+
+    @Override
+    public void accept(SourceRow row, long version) {
+      deferredRows.remove(row);
+      events.add(row.encodeEvent(version));
+    }
+  }
+
   private final ConnectJsonReader keyReader = new ConnectJsonReader();
   private final ConnectJsonReader valueReader = new ConnectJsonReader();
   private final int partitionCount;
@@ -49,16 +72,18 @@ final class DebeziumDecoder {
   }
 
   /**
-   * Returns the record's rows and updates {@code state}, which is undefined after an exception.
-   * Throws IllegalArgumentException for an invalid record.
+   * Adds the rows that the record releases to {@code output}, and updates {@code state}, which is
+   * undefined after an exception. Throws IllegalArgumentException for an invalid record.
    */
-  List<byte[]> decodeRecord(
-      Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state) {
+  void decodeRecord(
+      Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
     try {
       Message message = record.value() == null ? null : valueReader.readMessage(record.value());
-      return message == null || message.payload().isNull()
-          ? decodeTombstone(table, record.key(), state)
-          : decodeEnvelope(table, record, message, state);
+      if (message == null || message.payload().isNull()) {
+        decodeTombstone(table, record, state, output);
+      } else {
+        decodeEnvelope(table, record, message, state, output);
+      }
     } catch (JacksonException e) {
       throw new IllegalArgumentException("invalid Debezium JSON: " + e.getOriginalMessage(), e);
     } catch (ArithmeticException e) {
@@ -67,47 +92,66 @@ final class DebeziumDecoder {
   }
 
   /** Updates {@code state} for a skipped or invalid record, whose tombstone must have no effect. */
-  void passRecord(ConsumerRecord<byte[], byte[]> record, DebeziumState state) {
-    SourcePosition position = observeRecord(record, state);
+  void passRecord(ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
+    SourcePosition position = observeRecord(record, state, output);
     if (position != null) {
-      state.recordPassed(position);
+      state.sequencer.recordPassed(position);
     }
   }
 
   /** Updates {@code state} without decoding a row, and returns the position of a new change. */
   @Nullable SourcePosition observeRecord(
-      ConsumerRecord<byte[], byte[]> record, DebeziumState state) {
+      ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
     state.deletedKeyHash = null;
     if (record.value() == null) {
       return null;
     }
+    RowSequencer sequencer = state.sequencer;
     try {
       JsonNode envelope = valueReader.readMessage(record.value()).payload();
-      String operation = envelope.path("op").stringValue("");
       recordEnvelope(record, envelope, state);
-      SourcePosition position = SourcePosition.find(envelope.path("source"), operation.equals("d"));
-      if (position == null) {
+      Change change = findChange(record, envelope);
+      if (change == null) {
         return null;
       }
-      if (operation.equals("r")) {
-        if (state.order.classifySnapshot(position) == Relation.DIVERGED) {
-          state.order = new ChangeOrder();
+      if (change.operation().equals("r")) {
+        if (sequencer.order.classifySnapshot(change.position()) == Relation.DIVERGED) {
+          sequencer.order = new ChangeOrder();
         }
-      } else if (state.order.classifyChange(position, hashKey(record.key())) == Relation.NEW) {
-        state.order.recordApplied(position, hashKey(record.key()));
-        return position;
+      } else if (sequencer.order.classifyChange(change) == Relation.NEW) {
+        sequencer.addNewChange(change, List.of(), output);
+        return change.position();
       }
     } catch (JacksonException | IllegalArgumentException | ArithmeticException _) {
-      state.order.recordLoss();
-      state.recordGap();
+      sequencer.recordUnreadable();
     }
     return null;
   }
 
+  /** Returns null if the envelope has no position. */
+  private static @Nullable Change findChange(
+      ConsumerRecord<byte[], byte[]> record, JsonNode envelope) {
+    String operation = envelope.path("op").stringValue("");
+    SourcePosition position = SourcePosition.find(envelope.path("source"), operation.equals("d"));
+    if (position == null) {
+      return null;
+    }
+    long keyHash = hashKey(record.key());
+    long hash = DebeziumRows.hashImage(keyHash + position.step() % 2, envelope.path("before"), _ -> true);
+    return new Change(
+        position,
+        operation,
+        keyHash,
+        DebeziumRows.hashImage(hash, envelope.path("after"), _ -> true),
+        readHeader(record, RUN_ID_HEADER));
+  }
+
   /** Compaction may have removed the delete, and left only its tombstone. */
-  private List<byte[]> decodeTombstone(Table table, byte @Nullable [] key, DebeziumState state) {
+  private void decodeTombstone(
+      Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
+    byte[] key = record.key();
     if (Objects.equals(state.deletedKeyHash, hashKey(key))) {
-      return List.of();
+      return;
     }
     if (key == null) {
       throw new IllegalArgumentException("the tombstone has no key");
@@ -116,26 +160,26 @@ final class DebeziumDecoder {
       throw createUnorderedStop(table, "compaction has removed the tombstone's delete");
     }
     Message message = keyReader.readMessage(key);
-    ObjectNode row = DebeziumRows.convertKey(table, message.payload(), message);
+    SourceRow row =
+        output.createRow(table, DebeziumRows.convertKey(table, message.payload(), message));
     state.deletedKeyHash = null;
-    if (hasOnlyKeyColumns(table, message)) {
-      state.order.expectReplayOfKey(hashKey(key));
-    } else {
-      state.order.expectReplay();
-    }
-    return List.of(encodeRow(table, row, state.assignVersion(0, true)));
+    state.sequencer.addRowWithoutPosition(row, hashKey(key), readTimeBound(record), output);
   }
 
-  private List<byte[]> decodeEnvelope(
-      Table table, ConsumerRecord<byte[], byte[]> record, Message message, DebeziumState state) {
+  private void decodeEnvelope(
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      Message message,
+      DebeziumState state,
+      Output output) {
     String operation = message.payload().path("op").stringValue("");
     if (operation.equals("r")) {
       checkSnapshotStart(table, record, message.payload().path("source"), state);
     }
     recordEnvelope(record, message.payload(), state);
-    return switch (operation) {
-      case "c", "u", "d" -> decodeChange(table, record.key(), message, operation, state);
-      case "r" -> List.of(decodeRead(table, record.key(), message, state));
+    switch (operation) {
+      case "c", "u", "d" -> decodeChange(table, record, message, state, output);
+      case "r" -> decodeRead(table, record, message, state, output);
       case "t" ->
           throw new PartitionStoppedException(
               "the source table was truncated, and table " + table + " still has its rows");
@@ -169,7 +213,7 @@ final class DebeziumDecoder {
     String runId = readHeader(record, RUN_ID_HEADER);
     SourcePosition position = SourcePosition.find(source, false);
     boolean diverged =
-        position != null && state.order.classifySnapshot(position) == Relation.DIVERGED;
+        position != null && state.sequencer.order.classifySnapshot(position) == Relation.DIVERGED;
     if (state.runId != null
         && !marker.equals("incremental")
         && (runId.isEmpty()
@@ -180,106 +224,120 @@ final class DebeziumDecoder {
                   + " connector was not streaming. A skip applies the snapshot; delete such rows"
                   + " afterwards")
               .formatted(table),
-          accepted -> accepted.runId = null);
+          accepted -> {
+            accepted.runId = null;
+            Change latest = accepted.sequencer.order.findLatest();
+            // GTIDs continue on a server with lower positions.
+            if (diverged && (runId.isEmpty() || !requireNonNull(latest).position().hasGtid())) {
+              accepted.sequencer.order = new ChangeOrder();
+            }
+          });
     }
   }
 
-  private byte[] decodeRead(
-      Table table, byte @Nullable [] key, Message message, DebeziumState state) {
-    ObjectNode row = DebeziumRows.convertAfterImage(table, message, state);
-    JsonNode source = message.payload().path("source");
-    SourcePosition position = SourcePosition.find(source, false);
-    if (position == null || source.path("snapshot").stringValue("").equals("incremental")) {
-      return encodeRow(table, row, state.assignVersion(0, false));
+  private void decodeRead(
+      Table table, ConsumerRecord<byte[], byte[]> record, Message message, DebeziumState state, Output output) {
+    RowSequencer sequencer = state.sequencer;
+    SourceRow row = output.createRow(table, DebeziumRows.convertAfterImage(table, message, state));
+    Change read = findChange(record, message.payload());
+    if (read == null
+        || message.payload().path("source").path("snapshot").stringValue("").equals("incremental")) {
+      sequencer.addRowWithoutPosition(row, hashKey(record.key()), readTimeBound(record), output);
+    } else if (sequencer.order.classifySnapshot(read.position()) == Relation.EARLIER) {
+      output.accept(row, sequencer.versions.findVersionBefore(read.position()));
+    } else if (mayChangePartition(table, record.key())) {
+      // Another partition may have a later change from before the snapshot's position.
+      sequencer.addCurrentRow(row, output);
+    } else {
+      sequencer.addSnapshotRow(row, read, output);
     }
-    Relation relation = state.order.classifySnapshot(position);
-    if (relation == Relation.REPEATED) {
-      return encodeRow(table, row, position.computeVersion() - 1);
-    }
-    if (relation == Relation.DIVERGED) {
-      state.order = new ChangeOrder();
-    }
-    // Changes from before the snapshot's position may follow, and must keep their own versions.
-    long positionVersion = mayChangePartition(table, key) ? 0 : position.computeVersion();
-    return encodeRow(table, row, state.assignVersion(positionVersion, false));
   }
 
-  private List<byte[]> decodeChange(
-      Table table, byte @Nullable [] key, Message message, String operation, DebeziumState state) {
+  private static TimeBound readTimeBound(ConsumerRecord<byte[], byte[]> record) {
+    return new TimeBound(readHeader(record, RUN_ID_HEADER), record.timestamp() * 1000);
+  }
+
+  private void decodeChange(
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      Message message,
+      DebeziumState state,
+      Output output) {
     JsonNode envelope = message.payload();
-    boolean deleted = operation.equals("d");
-    SourcePosition position = SourcePosition.find(envelope.path("source"), deleted);
-    if (position == null) {
+    Change change = findChange(record, envelope);
+    if (change == null) {
       throw new IllegalArgumentException(
           "source has neither PostgreSQL's lsn nor MySQL's file and pos: "
               + ValueText.quote(envelope.path("source").toString()));
     }
-    long keyHash = hashKey(key);
-    Relation relation = state.order.classifyChange(position, keyHash);
-    if (relation == Relation.REPEATED) {
-      state.order.recordRepeated(position);
-      // A corrected dead letter wins over earlier changes only.
-      return state.mayHavePassed(position)
-          ? convertChange(table, message, state, _ -> state.computePositionVersion(position) - 1)
-          : List.of();
-    }
+    RowSequencer sequencer = state.sequencer;
+    Relation relation = sequencer.order.classifyChange(change);
     if (relation == Relation.DIVERGED) {
       throw new PartitionStoppedException(
           ("the source's log went back from %s to %s, as after a restore or a failover without"
                   + " GTIDs, so changes may be lost or undone. A skip continues with this record;"
                   + " take a snapshot afterwards")
-              .formatted(state.order.findLastPosition(), position),
-          accepted -> accepted.order = new ChangeOrder());
+              .formatted(
+                  requireNonNull(sequencer.order.findLatest()).position(), change.position()),
+          accepted -> accepted.sequencer.order = new ChangeOrder());
     }
-    // A replay's last change is at the last position, and a delete must not get a higher version.
-    boolean repeatsLastDelete =
-        deleted
-            && Objects.equals(state.appliedDeleteKeyHash, state.deletedKeyHash)
-            && state.order.isAtLastPosition(position);
-    state.order.recordApplied(position, keyHash);
-    state.appliedDeleteKeyHash = state.deletedKeyHash;
-    if (repeatsLastDelete) {
-      return List.of();
+    if (mayChangePartition(table, record.key())) {
+      sequencer.versions.selectFineScale();
+      checkMove(table, change, relation, envelope, sequencer);
     }
-
-    boolean movable = mayChangePartition(table, key);
-    if (movable) {
-      state.versionScale = VersionScale.FINE;
+    boolean displaced = state.keyMoves.recordChange(table, change, envelope);
+    Supplier<List<SourceRow>> rows =
+        () -> displaced ? List.of() : convertChange(table, message, state, output);
+    if (relation == Relation.NEW) {
+      checkPartitionCount(change.position(), state);
+      sequencer.addNewChange(change, rows.get(), output);
+    } else {
+      sequencer.addRepeatedChange(change, relation, rows, output);
     }
-    long positionVersion = state.computePositionVersion(position);
-    checkPartitionCount(positionVersion, state);
-    // Without the old row, Debezium sends no delete to the partition that the row leaves.
-    boolean mayHaveMoved = operation.equals("u") && !envelope.path("before").isObject();
-    if (movable
-        && (((deleted || mayHaveMoved) && state.nextVersion > positionVersion)
-            || (mayHaveMoved && !position.hasDistinctFineVersion()))) {
-      throw createUnorderedStop(table, position + " does not order the change");
-    }
-    return convertChange(
-        table, message, state, isDelete -> state.assignVersion(positionVersion, isDelete));
   }
 
-  /** {@code versionAssigner} takes whether the row is a delete. */
-  private static List<byte[]> convertChange(
-      Table table, Message message, DebeziumState state, ToLongFunction<Boolean> versionAssigner) {
+  /** A change that takes a row out of a partition needs the version of its position. */
+  private static void checkMove(
+      Table table, Change change, Relation relation, JsonNode envelope, RowSequencer sequencer) {
+    SourcePosition position = change.position();
+    // Without the old row, Debezium sends no delete to the partition that the row leaves.
+    boolean mayHaveMoved = change.operation().equals("u") && !envelope.path("before").isObject();
+    boolean unordered =
+        switch (relation) {
+          case NEW ->
+              sequencer.versions.computeLead(position) > 0
+                  || (mayHaveMoved && !position.hasDistinctFineVersion());
+          case LATEST -> false;
+          case EARLIER -> sequencer.mayBeUnread(position);
+          default -> true;
+        };
+    if (unordered && (mayHaveMoved || change.operation().equals("d"))) {
+      throw createUnorderedStop(table, position + " does not order the change");
+    }
+  }
+
+  private static List<SourceRow> convertChange(
+      Table table, Message message, DebeziumState state, Output output) {
     JsonNode envelope = message.payload();
     boolean deleted = envelope.path("op").stringValue("").equals("d");
-    List<byte[]> rows = new ArrayList<>(2);
+    List<SourceRow> rows = new ArrayList<>(2);
     if (deleted || DebeziumRows.changesPrimaryKey(table, envelope)) {
-      ObjectNode row = DebeziumRows.convertBeforeImage(table, message);
-      rows.add(encodeRow(table, row, versionAssigner.applyAsLong(true)));
+      rows.add(output.createRow(table, DebeziumRows.convertBeforeImage(table, message)));
     }
     if (!deleted) {
-      ObjectNode row = DebeziumRows.convertAfterImage(table, message, state);
-      rows.add(encodeRow(table, row, versionAssigner.applyAsLong(false)));
+      rows.add(output.createRow(table, DebeziumRows.convertAfterImage(table, message, state)));
     }
     return rows;
   }
 
-  private void checkPartitionCount(long positionVersion, DebeziumState state) {
+  private void checkPartitionCount(SourcePosition position, DebeziumState state) {
+    if (state.partitionCount == partitionCount) {
+      return;
+    }
+    state.sequencer.versions.resetGtidRange();
     if (state.partitionCount != 0
         && state.partitionCount < partitionCount
-        && state.nextVersion - positionVersion > MAX_VERSION_LEAD) {
+        && state.sequencer.versions.computeLead(position) > MAX_VERSION_LEAD) {
       throw new PartitionStoppedException(
           ("the topic grew from %d to %d partitions while versions are ahead of source positions,"
                   + " so changes of moved keys may be ignored; consume a new snapshot into a new"
@@ -312,16 +370,6 @@ final class DebeziumDecoder {
         ("%s, and the row may also have changed in another partition, because the record key is"
                 + " not the primary key of table %s; use that key, or one partition")
             .formatted(cause, table));
-  }
-
-  private static byte[] encodeRow(Table table, ObjectNode row, long version) {
-    Column column = table.columns().get(table.versionColumnIndex());
-    if (!column.type().equals(ColumnType.BIGINT)) {
-      throw new PartitionStoppedException(
-          "version column %s of table %s must be a BIGINT to hold source positions"
-              .formatted(column.name(), table));
-    }
-    return Json.MAPPER.writeValueAsBytes(row.put(column.name(), version));
   }
 
   private static Long hashKey(byte @Nullable [] key) {

@@ -1,5 +1,8 @@
 package io.snaproll.ingest.kafka;
 
+import java.util.function.Predicate;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.Json;
 import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
 import io.snaproll.ingest.kafka.DebeziumState.DefaultValues;
@@ -20,6 +23,8 @@ final class DebeziumRows {
   /** Empty text, zero as text or Base64, the nil UUID, and the epoch. */
   private static final Pattern ZERO_TEXT =
       Pattern.compile("[0.-]*|AA==|1970-01-01(T00:00(:00(\\.0+)?)?)?Z?");
+
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private DebeziumRows() {}
 
@@ -133,6 +138,19 @@ final class DebeziumRows {
       }
     }
     return false;
+  }
+
+  /** Extends {@code seed} by the values of the selected columns. */
+  static long hashImage(long seed, JsonNode image, Predicate<String> columnNames) {
+    long hash = seed;
+    for (Map.Entry<String, JsonNode> entry : image.properties()) {
+      if (columnNames.test(entry.getKey())) {
+        JsonNode value = entry.getValue();
+        String text = value.isContainer() ? value.toString() : value.asString();
+        hash = HASHER.hashLongLongToLong(hash, value.isNull() ? 0 : HASHER.hashCharsToLong(text));
+      }
+    }
+    return hash;
   }
 
   static boolean isKeyColumn(Table table, String name) {

@@ -59,7 +59,7 @@ public final class KafkaPosition {
     long highestVersion = json.path("versions").path("highest").longValue(0);
     if (formatVersion == 1 && highestVersion > 0) {
       position.debezium = new DebeziumState();
-      position.debezium.nextVersion = highestVersion + 1;
+      position.debezium.sequencer.versions.inheritVersion(highestVersion);
     }
     return position;
   }

@@ -1,5 +1,7 @@
 package io.snaproll.ingest.kafka;
 
+import java.util.function.BiConsumer;
+import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
 import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.parse.EventFormat;
@@ -90,9 +92,16 @@ final class PartitionReader {
   }
 
   /** Requires that the position is the end offset that the broker sent with the last fetch. */
-  void recordPartitionEnd() {
+  void recordPartitionEnd(Schema schema, Consumer<RowBatch> output) {
     if (position.debezium != null) {
-      position.debezium.order.recordPartitionEnd();
+      decodeRows(schema, output, (state, rows) -> state.sequencer.recordPartitionEnd(rows));
+    }
+  }
+
+  /** Like {@link #recordPartitionEnd}, if the partition has not grown for some seconds. */
+  void recordIdle(Schema schema, Consumer<RowBatch> output) {
+    if (position.debezium != null && position.debezium.sequencer.hasDeferredRows()) {
+      decodeRows(schema, output, (state, rows) -> state.sequencer.recordIdle(rows));
     }
   }
 
@@ -103,8 +112,7 @@ final class PartitionReader {
     position.advance(nextOffset, null);
     updateState(
         state -> {
-          state.order.expectReplay();
-          state.order.recordLoss();
+          state.sequencer.recordLoss();
           state.recordGap();
         });
   }
@@ -125,17 +133,11 @@ final class PartitionReader {
   /** Throws {@link PartitionStoppedException} with the position at the record that stops it. */
   void readRecords(
       List<ConsumerRecord<byte[], byte[]>> records, Schema schema, Consumer<RowBatch> output) {
-    Table table =
-        schema
-            .findTable(source.table())
-            .orElseThrow(
-                () ->
-                    new PartitionStoppedException(
-                        "table " + source.table() + " is not one of " + schema.tables()));
+    Table table = findTable(schema);
     List<ConsumerRecord<byte[], byte[]>> unread = new ArrayList<>(records.size());
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (record.offset() < position.offset) {
-        updateState(state -> debezium.observeRecord(record, state));
+        decodeRows(schema, output, (state, rows) -> debezium.observeRecord(record, state, rows));
       } else {
         unread.add(record);
       }
@@ -164,7 +166,7 @@ final class PartitionReader {
       Consumer<DebeziumState> acceptance = e.findAcceptance();
       consumeSkip(String.valueOf(e.getMessage()), record.offset() + (acceptance == null ? 1 : 0));
       if (acceptance == null) {
-        passRecord(record);
+        passRecord(record, schema, output);
       } else {
         updateState(acceptance);
         readRecord(record, schema, table, output);
@@ -185,12 +187,12 @@ final class PartitionReader {
         throw new PartitionStoppedException(reason);
       }
       deadLetters.send(record, reason);
-      passRecord(record);
+      passRecord(record, schema, output);
     }
   }
 
-  private void passRecord(ConsumerRecord<byte[], byte[]> record) {
-    updateState(state -> debezium.passRecord(record, state));
+  private void passRecord(ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
+    decodeRows(schema, output, (state, rows) -> debezium.passRecord(record, state, rows));
     position.advance(record.offset() + 1, record.leaderEpoch().orElse(null));
   }
 
@@ -211,8 +213,7 @@ final class PartitionReader {
       Table table,
       Consumer<RowBatch> output) {
     if (source.debezium()) {
-      updateState(
-          state -> parseRows(decodeRecords(records, table, state), schema, table).forEach(output));
+      decodeRows(schema, output, (state, rows) -> decodeRecords(records, table, state, rows));
     } else if (records.stream().anyMatch(record -> record.value() == null)) {
       throw new IllegalArgumentException(
           "a tombstone has no version; a delete is a row with \"_deleted\": true");
@@ -222,21 +223,45 @@ final class PartitionReader {
     position.advance(records.getLast().offset() + 1, records.getLast().leaderEpoch().orElse(null));
   }
 
-  private List<byte[]> decodeRecords(
-      List<ConsumerRecord<byte[], byte[]>> records, Table table, DebeziumState state) {
-    List<byte[]> rows = new ArrayList<>(records.size());
+  private void decodeRecords(
+      List<ConsumerRecord<byte[], byte[]>> records, Table table, DebeziumState state, Output rows) {
     long expectedOffset = position.offset;
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (record.offset() > expectedOffset) {
         state.recordGap();
       }
       expectedOffset = record.offset() + 1;
-      rows.addAll(debezium.decodeRecord(table, record, state));
+      debezium.decodeRecord(table, record, state, rows);
     }
-    return rows;
+  }
+
+  /** Like {@link #updateState}, for a step that may release rows. */
+  private void decodeRows(
+      Schema schema, Consumer<RowBatch> output, BiConsumer<DebeziumState, Output> step) {
+    updateState(
+        state -> {
+          Output rows = new Output();
+          step.accept(state, rows);
+          Table table = findTable(schema);
+          parseRows(
+              rows.deferredRows.stream().map(row -> row.encodeEvent(1)).toList(), schema, table);
+          parseRows(rows.events, schema, table).forEach(output);
+        });
+  }
+
+  private Table findTable(Schema schema) {
+    return schema
+        .findTable(source.table())
+        .orElseThrow(
+            () ->
+                new PartitionStoppedException(
+                    "table " + source.table() + " is not one of " + schema.tables()));
   }
 
   private static List<RowBatch> parseRows(List<byte[]> rows, Schema schema, Table table) {
+    if (rows.isEmpty()) {
+      return List.of();
+    }
     List<RowBatch> batches;
     try {
       batches =

@@ -1,5 +1,6 @@
 package io.snaproll.ingest.kafka;
 
+import io.snaproll.schema.Schema;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
@@ -39,6 +40,7 @@ final class Partitions {
   private static final Logger LOG = LoggerFactory.getLogger(Partitions.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final long RETRY_INTERVAL_MILLIS = 3_000;
+  private static final long IDLE_MILLIS = 3_000;
 
   /** The body of {@code POST /v1/kafka/skips}. */
   private record Skip(String table, String topic, int partition, long offset) {}
@@ -54,6 +56,7 @@ final class Partitions {
   private final @Nullable DeadLetters deadLetters;
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
+  private final Map<TopicPartition, Long> idleDeadlinesMillis = new HashMap<>();
 
   /** Each topic as it was when its first current reader was opened. */
   private final Map<String, Topic> topicsByName = new HashMap<>();
@@ -74,6 +77,7 @@ final class Partitions {
   /** Forgets all progress, so that each partition starts again at its cursor. */
   void closeReaders() {
     readers.clear();
+    idleDeadlinesMillis.clear();
     topicsByName.clear();
     consumer.pause(consumer.assignment());
   }
@@ -156,19 +160,30 @@ final class Partitions {
               reader.readRecords(records.records(partition), cluster.lake().schema(), output));
     }
     Set<TopicPartition> paused = consumer.paused();
-    records
-        .nextOffsets()
-        .forEach(
-            (partition, next) -> {
-              if (!paused.contains(partition)) {
-                advance(
-                    partition,
-                    reader -> reader.passGap(next.offset(), next.leaderEpoch().orElse(null)));
-                if (consumer.currentLag(partition).orElse(-1) == 0) {
-                  advance(partition, PartitionReader::recordPartitionEnd);
-                }
-              }
-            });
+    Schema schema = cluster.lake().schema();
+    long nowMillis = cluster.environment().monotonicMillis();
+    for (TopicPartition partition : readers.keySet()) {
+      if (paused.contains(partition)) {
+        continue;
+      }
+      OffsetAndMetadata next = records.nextOffsets().get(partition);
+      if (next != null) {
+        idleDeadlinesMillis.remove(partition);
+        advance(
+            partition, reader -> reader.passGap(next.offset(), next.leaderEpoch().orElse(null)));
+        advanceAtEnd(partition, reader -> reader.recordPartitionEnd(schema, output));
+      } else if (nowMillis
+          >= idleDeadlinesMillis.computeIfAbsent(partition, _ -> nowMillis + IDLE_MILLIS)) {
+        idleDeadlinesMillis.remove(partition);
+        advanceAtEnd(partition, reader -> reader.recordIdle(schema, output));
+      }
+    }
+  }
+
+  private void advanceAtEnd(TopicPartition partition, Consumer<PartitionReader> step) {
+    if (consumer.currentLag(partition).orElse(-1) == 0) {
+      advance(partition, step);
+    }
   }
 
   private void handleMissingOffset(TopicPartition partition, OffsetOutOfRangeException failure) {

@@ -8,7 +8,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * The position of a change in its database's log. The field names are part of the lake format.
  *
- * @param segment the LSN of the commit before the change's transaction, or 0 if that is unknown;
+ * @param segment the LSN of the commit before the change's transaction, 0 if that is unknown, or {@link #NO_SEQUENCE};
  *     for MySQL, the binlog file's number
  * @param offset the change's LSN, or its event's offset in the binlog file
  * @param step twice the row's index in its binlog event, plus 1 unless it is a delete: a change of
@@ -22,6 +22,8 @@ record SourcePosition(
     POSTGRESQL,
     MYSQL
   }
+
+  static final long NO_SEQUENCE = -1;
 
   private static final Comparator<SourcePosition> LOG_ORDER =
       Comparator.comparingLong(SourcePosition::segment)
@@ -66,6 +68,9 @@ record SourcePosition(
 
   /** {@code sequence} is {@code ["previous commit","lsn"]}, whose first element may be null. */
   private static long parsePreviousCommit(String sequence) {
+    if (sequence.isEmpty()) {
+      return NO_SEQUENCE;
+    }
     return sequence.startsWith("[\"")
         ? parseNumber("sequence", sequence, 2, Math.max(2, sequence.indexOf('"', 2)))
         : 0;
@@ -94,8 +99,27 @@ record SourcePosition(
         0, Math.max(transaction.lastIndexOf(':'), transaction.lastIndexOf('-')) + 1);
   }
 
-  long parseGtidNumber() {
-    return parseNumber("gtid", transaction, parseGtidOrigin().length(), transaction.length());
+  /** Returns whether the position shows the order of commits on every server. */
+  boolean hasCommitOrder() {
+    return database == Database.MYSQL ? hasGtid() : segment != NO_SEQUENCE;
+  }
+
+  /** Without GTIDs, only the rows of one binlog event are known to share a transaction. */
+  boolean sharesTransaction(SourcePosition other) {
+    return transaction.equals(other.transaction)
+        && (!transaction.isEmpty()
+            || (segment == other.segment
+                && (database == Database.POSTGRESQL || offset == other.offset)));
+  }
+
+  /** Returns the LSN, or the binlog file's number and the event's offset as one number. */
+  long computeEventOffset() {
+    return database == Database.POSTGRESQL ? offset : computeVersion() - step / 2;
+  }
+
+  /** Returns the transaction's id or the GTID's number, or 0. */
+  long parseTransactionNumber() {
+    return transaction.isEmpty() ? 0 : parseNumber("gtid", transaction, parseGtidOrigin().length(), transaction.length());
   }
 
   /**

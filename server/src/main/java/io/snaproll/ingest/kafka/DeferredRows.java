@@ -1,0 +1,187 @@
+package io.snaproll.ingest.kafka;
+
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import static java.util.Objects.requireNonNull;
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that may be newer or older than those in the lake, the last one of each key. Compaction
+ * keeps each key's last record, and a replay runs to its end. So at the partition's end, a row
+ * whose replay has ended and whose key has no later record is its key's current state, and is
+ * written. The consumer's thread owns it. The field names are part of the lake format.
+ */
+@JsonAutoDetect(fieldVisibility = Visibility.ANY)
+final class DeferredRows {
+  /** Above this size, rows that have a version are written before the partition's end. */
+  private static final int TARGET_SIZE_CHARS = 16 << 10;
+
+  private static final int MAX_SIZE_CHARS = 256 << 10;
+  private static final int ENTRY_OVERHEAD_CHARS = 128;
+
+  enum Kind {
+    /** New, unless the next records show otherwise. */
+    PROBABLY_NEW,
+    /** A repeat of a change that may be unread. */
+    REPEATED,
+    /** Almost certainly in the lake already. */
+    PROBABLY_APPLIED
+  }
+
+  /**
+   * The versions around a row's position; 0 if unknown.
+   *
+   * @param before loses to the later changes of the row's key
+   * @param after wins over the earlier ones
+   */
+  record Bounds(long before, long after) {
+    static final Bounds UNKNOWN = new Bounds(0, 0);
+  }
+
+  /**
+   * @param awaitedKeyHash the key with which the row's replay must end, until it has appeared
+   * @param version reserved when the replay ended
+   */
+  private record Entry(
+      SourceRow row,
+      Kind kind,
+      Bounds bounds,
+      @Nullable Long awaitedKeyHash,
+      @Nullable Long version) {
+    int computeSize() {
+      return ENTRY_OVERHEAD_CHARS + row.prefix().length();
+    }
+
+    /** Returns the lowest version that is known to win over the earlier changes of the key. */
+    long selectVersion(VersionSequence versions, long laterVersion) {
+      return versions.isOrdered(bounds.after) ? Math.min(bounds.after, laterVersion) : laterVersion;
+    }
+  }
+
+  /** From the oldest to the newest, so those with a version come first. */
+  @SuppressWarnings("NonApiType")
+  private LinkedHashMap<String, Entry> entries = new LinkedHashMap<>();
+
+  private int sizeChars;
+
+  boolean hasRows() {
+    return !entries.isEmpty();
+  }
+
+  void addRow(SourceRow row, Kind kind, Bounds bounds, @Nullable Long awaitedKeyHash) {
+    removeKey(row);
+    Entry entry = new Entry(row, kind, bounds, awaitedKeyHash, null);
+    entries.put(row.key(), entry);
+    sizeChars += entry.computeSize();
+  }
+
+  /** Returns whether a row with the key of {@code row} was deferred. */
+  boolean removeKey(SourceRow row) {
+    Entry entry = entries.isEmpty() ? null : entries.remove(row.key());
+    sizeChars -= entry == null ? 0 : entry.computeSize();
+    return entry != null;
+  }
+
+  /** Records a record of the key that is not before the latest change. */
+  void recordKey(long keyHash) {
+    entries.replaceAll(
+        (_, entry) ->
+            Objects.equals(entry.awaitedKeyHash, keyHash)
+                ? new Entry(entry.row, entry.kind, entry.bounds, null, entry.version)
+                : entry);
+  }
+
+  /** Writes the repeats that await the key by their positions, since they were no whole replay. */
+  void abandonReplay(long keyHash, ObjLongConsumer<SourceRow> output) {
+    writeRows(entry -> Objects.equals(entry.awaitedKeyHash, keyHash), entry -> entry.bounds.before, output);
+  }
+
+  /** Records that the changes have passed every row. */
+  void reserveVersion(LongSupplier versionSupplier) {
+    if (hasRows() && requireNonNull(entries.lastEntry()).getValue().version == null) {
+      long version = versionSupplier.getAsLong();
+      entries.replaceAll(
+          (_, entry) ->
+              entry.version == null
+                  ? new Entry(entry.row, entry.kind, entry.bounds, entry.awaitedKeyHash, version)
+                  : entry);
+    }
+  }
+
+  /** Writes the rows of the selected kinds and keeps them, so that a replay can correct them. */
+  void writeProvisionally(
+      Predicate<Kind> kinds, VersionSequence versions, ObjLongConsumer<SourceRow> output) {
+    for (Entry entry : List.copyOf(entries.values())) {
+      if (kinds.test(entry.kind) && entry.awaitedKeyHash == null) {
+        long version = versions.assignHighestVersion(entry.row.deleted());
+        output.accept(entry.row, entry.selectVersion(versions, version));
+        versions.recordUnordered(version);
+        addRow(entry.row, Kind.PROBABLY_APPLIED, entry.bounds, null);
+      }
+    }
+  }
+
+  void recordPartitionEnd(VersionSequence versions, ObjLongConsumer<SourceRow> output) {
+    writeRows(
+        entry -> entry.version != null,
+        entry ->
+            entry.awaitedKeyHash == null
+                ? entry.selectVersion(versions, requireNonNull(entry.version))
+                : entry.bounds.before,
+        output);
+  }
+
+  /**
+   * Writes the oldest rows while there are too many, and returns false if one has no version.
+   *
+   * @param replayVersion wins over the changes that the replay has passed, and loses to the rest; 0
+   *     if there is none
+   * @param forced whether a row without a version wins over all rows so far
+   */
+  boolean limitSize(
+      VersionSequence versions,
+      long replayVersion,
+      boolean forced,
+      ObjLongConsumer<SourceRow> output) {
+    while (sizeChars > TARGET_SIZE_CHARS) {
+      Entry oldest = entries.values().iterator().next();
+      if (oldest.version != null) {
+        writeEarly(oldest, versions, oldest.version, output);
+      } else if (replayVersion > oldest.bounds.before && versions.isOrdered(replayVersion)) {
+        writeEarly(oldest, versions, replayVersion, output);
+      } else if (sizeChars <= MAX_SIZE_CHARS) {
+        break;
+      } else if (oldest.kind != Kind.PROBABLY_APPLIED) {
+        if (!forced) {
+          return false;
+        }
+        writeEarly(oldest, versions, versions.assignHighestVersion(oldest.row.deleted()), output);
+      }
+      removeKey(oldest.row);
+    }
+    return true;
+  }
+
+  /** A second replay must be able to correct the row. */
+  private static void writeEarly(
+      Entry entry, VersionSequence versions, long laterVersion, ObjLongConsumer<SourceRow> output) {
+    long version = entry.selectVersion(versions, laterVersion);
+    versions.recordEarlyWrite(version);
+    output.accept(entry.row, version);
+  }
+
+  private void writeRows(
+      Predicate<Entry> selected, ToLongFunction<Entry> version, ObjLongConsumer<SourceRow> output) {
+    for (Entry entry : entries.values().stream().filter(selected).toList()) {
+      output.accept(entry.row, version.applyAsLong(entry));
+      removeKey(entry.row);
+    }
+  }
+}

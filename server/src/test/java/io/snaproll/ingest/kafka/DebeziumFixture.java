@@ -1,0 +1,187 @@
+package io.snaproll.ingest.kafka;
+
+import java.util.Optional;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Joiner;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each record has a new reader, so whatever a later record depends on must be in the cursor. */
+abstract class DebeziumFixture {
+  private static final SchemaDefinition DEFINITION =
+      SchemaDefinition.capture(
+          """
+          CREATE TABLE t (id INTEGER NOT NULL PRIMARY KEY, v BIGINT NOT NULL, cents BIGINT)
+          WITH (version_column = 'v');
+          CREATE MATERIALIZED VIEW c AS SELECT cents, COUNT(*) AS n FROM t GROUP BY 1;
+          """);
+
+  record Row(long version, boolean deleted, String cents) {}
+
+  final Map<Long, Row> rowsById = new TreeMap<>();
+  final Map<Integer, String> cursorsByPartition = new HashMap<>();
+  final Map<String, String> headers = new HashMap<>();
+  Schema schema = DEFINITION.compile();
+  String keyFormat = "{'id':%d}";
+  int partitionCount = 1;
+  int partition;
+  int gapOffsetCount;
+  long recordTimeMillis;
+
+  static String formatPosition(String shape, int transactionId) {
+    long offset = 100L * transactionId;
+    return switch (shape) {
+      case "lsn" -> "'lsn':" + offset;
+      case "sequence" -> formatWal(transactionId, offset - 50, offset);
+      case "binlog" -> formatBinlog("", 6, offset, transactionId);
+      default -> formatBinlog("a:" + transactionId, 6, offset, transactionId);
+    };
+  }
+
+  /** Transactions commit in the order of their ids. */
+  static String formatWal(int transactionId, long previousCommitLsn, long lsn) {
+    return "'txId':%d,'ts_ms':%1$d,'sequence':'[%s,\\'%d\\']','lsn':%3$d"
+        .formatted(
+            transactionId,
+            previousCommitLsn == 0 ? "null" : "\\'" + previousCommitLsn + "\\'",
+            lsn);
+  }
+
+  static String formatBinlog(String gtid, int fileNumber, long offset, long timeMillis) {
+    return "'gtid':'%s','file':'db.bin.%06d','pos':%d,'ts_ms':%d"
+        .formatted(gtid, fileNumber, offset, timeMillis);
+  }
+
+  void readWithDefault(int id, String cents, String snapshot) {
+    readRecord(
+        id,
+        ("{'schema':{'fields':[{'field':'after','fields':[{'field':'cents','optional':true,'default':250}]}]},"
+             + "'payload':{'op':'c','after':{'id':%d,'cents':%s},'source':{'lsn':%1$d,'snapshot':%s}}}")
+            .formatted(id, cents, snapshot));
+  }
+
+  void readChange(String operation, int id, Number cents, String source) {
+    readRecord(id, formatChange(operation, id, cents, source));
+  }
+
+  static String formatChange(String operation, int id, Number cents, String source) {
+    return "{'op':'%s','%s':{'id':%d,'cents':%s},'source':{%s}}"
+        .formatted(operation, operation.equals("d") ? "before" : "after", id, cents, source);
+  }
+
+  void readRecord(int id, @Nullable String value) {
+    KafkaPosition position = decodeCursor();
+    ConsumerRecord<byte[], byte[]> record =
+        new ConsumerRecord<>(
+            "topic",
+            partition,
+            position.offset + gapOffsetCount,
+            recordTimeMillis,
+            TimestampType.CREATE_TIME,
+            0,
+            0,
+            encodeJson(keyFormat.formatted(id)),
+            encodeJson(value),
+            new RecordHeaders(),
+            Optional.empty());
+    gapOffsetCount = 0;
+    headers.forEach((name, text) -> record.headers().add(name, text.getBytes(UTF_8)));
+    PartitionReader reader = createReader(position);
+    reader.readRecords(List.of(record), schema, this::mergeRows);
+    cursorsByPartition.put(partition, reader.takeUpdate().position());
+  }
+
+  void recordPartitionEnd() {
+    PartitionReader reader = createReader(decodeCursor());
+    reader.recordPartitionEnd(schema, this::mergeRows);
+    cursorsByPartition.put(partition, reader.takeUpdate().position());
+  }
+
+  void passGap() {
+    PartitionReader reader = createReader(decodeCursor());
+    reader.passGap(reader.getPosition().offset + gapOffsetCount, null);
+    gapOffsetCount = 0;
+    cursorsByPartition.put(partition, reader.takeUpdate().position());
+  }
+
+  void recordIdle() {
+    PartitionReader reader = createReader(decodeCursor());
+    reader.recordIdle(schema, this::mergeRows);
+    cursorsByPartition.put(partition, reader.takeUpdate().position());
+  }
+
+  private PartitionReader createReader(KafkaPosition position) {
+    return new PartitionReader(
+        "cursor", new KafkaSettings.Source("t", true), partitionCount, null, null, position);
+  }
+
+  KafkaPosition decodeCursor() {
+    return KafkaPosition.decode(cursorsByPartition.getOrDefault(partition, "{}"));
+  }
+
+  private void mergeRows(RowBatch batch) {
+    for (int i = 0; i < batch.rowCount(); i++) {
+      rowsById.merge(
+          batch.getLong(0, i),
+          new Row(
+              batch.getLong(1, i),
+              batch.isDeleted(i),
+              batch.isNull(2, i) ? "null" : Long.toString(batch.getLong(2, i))),
+          (old, next) ->
+              next.version > old.version || (next.version == old.version && !old.deleted)
+                  ? next
+                  : old);
+    }
+  }
+
+  void assertRows(String expected) {
+    assertThat(formatRows()).isEqualTo(expected);
+  }
+
+  String formatRows() {
+    return rowsById.entrySet().stream()
+        .filter(entry -> !entry.getValue().deleted)
+        .map(entry -> entry.getKey() + "=" + entry.getValue().cents)
+        .collect(Collectors.joining(" "));
+  }
+
+  static void assertStop(String reason, Runnable read) {
+    assertThatThrownBy(read::run)
+        .isInstanceOf(PartitionStoppedException.class)
+        .hasMessageContaining(reason);
+  }
+
+  void assertStopAndSkip(String reason, Runnable read) {
+    assertStop(reason, read);
+    KafkaPosition position = decodeCursor();
+    position.requestSkip();
+    cursorsByPartition.put(partition, position.encode());
+    read.run();
+  }
+
+  private static byte @Nullable [] encodeJson(@Nullable String json) {
+    return json == null ? null : json.replace('\'', '"').getBytes(UTF_8);
+  }
+}
