@@ -69,9 +69,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [name, columns]
+                required: [name, columns, version_column]
                 properties:
                   name: { type: string }
+                  version_column: { type: string }
                   columns:
                     type: array
                     items:

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What a writer needs to know about a table in order to convert values for it. */
-public record TableDescription(String name, List<Field> columns) {
+public record TableDescription(String name, List<Field> columns, String versionColumn) {
   /** {@code scale} is the number of fraction digits of a DECIMAL, and otherwise 0. */
   public record Field(
       String name, ColumnType.Kind type, int scale, boolean nullable, boolean primaryKey) {}
@@ -27,7 +27,8 @@ public record TableDescription(String name, List<Field> columns) {
               column.nullable(),
               primaryKey));
     }
-    return new TableDescription(table.name(), fields);
+    return new TableDescription(
+        table.name(), fields, fields.get(table.versionColumnIndex()).name());
   }
 
   /** Matches {@code columnName} in any case, to a column or to {@code _deleted}. */

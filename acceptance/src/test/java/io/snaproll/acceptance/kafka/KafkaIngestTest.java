@@ -70,6 +70,11 @@ class KafkaIngestTest {
               "cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
       builder.addNodeArguments("--kafka-debezium", topic + "=orders");
     }
+    broker.createTopic("extended", 1, Map.of());
+    builder.addNodeArguments(
+        "--kafka-json=extended=orders",
+        "--kafka-skip-unknown=extended",
+        "--kafka-epoch-unit=extended=milliseconds");
     broker.createTopic("exactly-once", 1, Map.of());
     builder.addNodeArguments("--kafka-debezium", "exactly-once=orders");
     builder.addNodeArguments("--kafka-config", broker.writeClientConfig(SHORT_SESSION));
@@ -112,6 +117,18 @@ class KafkaIngestTest {
       assertThat(faulty.runVerify().exitCode()).isZero();
       assertThat(readMetric(faulty.getClient(0), "snaproll_events_total")).isEqualTo(orderCount);
     }
+  }
+
+  @Test
+  void skipsUnknownFieldsAndReadsEpochTimesOnRequest() {
+    produce(
+        "extended",
+        0,
+        createOrder("a", 1).replace("{", formatJson("{'channel':'web',")),
+        createOrder("b", 10).replace("{", formatJson("{'lines':[{'amount_cents':5}],")),
+        createOrder("c", 100).replaceFirst("\"2027-[^\"]*\"", "1799150400000"));
+    waitForTotal(client, 3, 111);
+    assertThat(querySellerTotal(client, sellerId, "day=2027-01-05").getRows()).contains(",3,111,");
   }
 
   @Test

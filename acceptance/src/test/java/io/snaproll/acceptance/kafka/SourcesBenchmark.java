@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,12 @@ class SourcesBenchmark {
   private static final int REQUEST_ROW_COUNT = 10_000;
   private static final int WRITER_COUNT = 16;
 
+  private static final String NODE_CPUS = System.getProperty("nodeCpus");
+
+  /** {@code smallLoadMillis} is the whole {@code load} command for 1,000 rows, or 0. */
+  private record Measurement(
+      long eventsPerSecond, long nodeCpuNanosPerEvent, long smallLoadMillis) {}
+
   private final Path directory = Launcher.createRunDirectory("sources");
   private final List<Path> bodyFiles = new ArrayList<>();
 
@@ -46,8 +53,13 @@ class SourcesBenchmark {
     try (KafkaBroker broker = new KafkaBroker()) {
       writeInputs(broker);
       for (int round = 0; round < 3; round++) {
+        long httpRate = 0;
         for (String source : SOURCES) {
-          System.out.printf("%s: %d events/s%n", source, measureRate(source, broker, round));
+          Measurement result = measureSource(source, broker, round);
+          httpRate = source.equals("http") ? result.eventsPerSecond : httpRate;
+          System.out.printf(
+              "%s: %s, %.0f%% of HTTP%n",
+              source, result, 100.0 * result.eventsPerSecond / httpRate);
         }
       }
     } finally {
@@ -67,6 +79,9 @@ class SourcesBenchmark {
     for (String extension : List.of("jsonl", "csv", "csv.gz", "parquet")) {
       if (extension.equals("jsonl") || SOURCES.contains(extension)) {
         sql.append("COPY orders TO '%s';".formatted(directory.resolve("orders." + extension)));
+        sql.append(
+            "COPY (FROM orders LIMIT 1000) TO '%s';"
+                .formatted(directory.resolve("small." + extension)));
       }
     }
     queryDuckDb(sql.toString(), "SELECT 1");
@@ -88,7 +103,11 @@ class SourcesBenchmark {
           if (SOURCES.contains("debezium")) {
             var _ =
                 producer.send(
-                    new ProducerRecord<>("debezium", partition, null, formatEnvelope(row, lsn)));
+                    new ProducerRecord<>(
+                        "debezium",
+                        partition,
+                        row.substring(0, row.indexOf(',')) + "}",
+                        formatEnvelope(row, lsn)));
           }
         }
       }
@@ -98,15 +117,21 @@ class SourcesBenchmark {
   private static String formatEnvelope(String row, long lsn) {
     return """
     {"before":null,"after":%s,"source":{"version":"3.7.1.Final","connector":"postgresql","name":"shop","ts_ms":1799144100000,\
-    "snapshot":"false","db":"shop","schema":"public","table":"orders","txId":755,"lsn":%d,"xmin":null},"transaction":null,"op":"c","ts_ms":1799144100020}\
+    "snapshot":"false","db":"shop","schema":"public","table":"orders","sequence":"[\\"%d\\",\\"%<d\\"]","txId":%<d,"lsn":%<d,"xmin":null},"transaction":null,"op":"c","ts_ms":1799144100020}\
     """
-        .formatted(row, lsn);
+        .formatted(row, 200 * lsn);
   }
 
-  private long measureRate(String source, KafkaBroker broker, int round) throws IOException {
+  private Measurement measureSource(String source, KafkaBroker broker, int round)
+      throws IOException {
     Cluster.Builder builder =
         Cluster.builder("sources-" + round)
-            .addNode(Cluster.ALL_ROLES, "-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch");
+            .addNode(
+                Cluster.ALL_ROLES,
+                "-Xms2g",
+                "-Xmx2g",
+                "-XX:+AlwaysPreTouch",
+                "-XX:ActiveProcessorCount=4");
     if (source.equals("kafka") || source.equals("debezium")) {
       builder.addNodeArguments("--kafka-config", broker.writeClientConfig(Map.of()));
       builder.addNodeArguments(
@@ -115,29 +140,41 @@ class SourcesBenchmark {
     Cluster cluster = builder.startCluster();
     try (cluster) {
       ApiClient client = cluster.getClient(0);
-      CompletableFuture<Void> sender = CompletableFuture.runAsync(() -> sendOrders(source, client));
+      ProcessHandle node = ProcessHandle.of(cluster.getNode(0).getProcessId()).orElseThrow();
+      if (NODE_CPUS != null) {
+        Launcher.runToCompletion(new ProcessBuilder("taskset", "-apc", NODE_CPUS, "" + node.pid()));
+      }
+      CompletableFuture<Void> sender =
+          CompletableFuture.runAsync(() -> sendOrders("orders." + source, client));
       Waiting.waitUntil("the first commit", () -> countEvents(client) > 0);
       long startMillis = Waiting.getMonotonicMillis();
-      long startCount = countEvents(client);
+      Duration startCpu = node.info().totalCpuDuration().orElseThrow();
+      long eventCount = ORDER_COUNT - countEvents(client);
       while (countEvents(client) < ORDER_COUNT && !sender.isCompletedExceptionally()) {
-        Waiting.sleepMillis(200);
+        Waiting.sleepMillis(50);
       }
       long elapsedMillis = Waiting.getMonotonicMillis() - startMillis;
+      Duration cpu = node.info().totalCpuDuration().orElseThrow().minus(startCpu);
       sender.join();
       assertThat(countEvents(client)).isEqualTo(ORDER_COUNT);
-      return (ORDER_COUNT - startCount) * 1000 / elapsedMillis;
+      long smallStartMillis = Waiting.getMonotonicMillis();
+      sendOrders("small." + source, client);
+      return new Measurement(
+          eventCount * 1000 / elapsedMillis,
+          cpu.toNanos() / eventCount,
+          Waiting.getMonotonicMillis() - smallStartMillis);
     } finally {
       Directories.deleteDirectory(cluster.getDirectory());
     }
   }
 
-  private void sendOrders(String source, ApiClient client) {
-    Path file = directory.resolve("orders." + source);
+  private void sendOrders(String fileName, ApiClient client) {
+    Path file = directory.resolve(fileName);
     if (Files.exists(file)) {
       Launcher.Result result =
           Launcher.runCommand("load", "--url", client.getUrl(), "--table", "orders", file);
       assertThat(result.exitCode()).as("%s", result).isZero();
-    } else if (source.equals("http")) {
+    } else if (fileName.equals("orders.http")) {
       try (ExecutorService writers = Executors.newFixedThreadPool(WRITER_COUNT)) {
         for (Path body : bodyFiles) {
           var _ =

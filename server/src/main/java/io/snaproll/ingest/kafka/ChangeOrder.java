@@ -180,7 +180,8 @@ final class ChangeOrder {
     if (!gapInTransaction && fingerprints.size() < MAX_FINGERPRINT_COUNT) {
       return Relation.NEW;
     }
-    boolean inRange = position.offset() >= transactionStartOffset && position.offset() < last.offset();
+    boolean inRange =
+        position.offset() >= transactionStartOffset && position.offset() < last.offset();
     return (isReplaying() && !gapAfterLatest) || (sameFile && inRange)
         ? Relation.PROBABLY_EARLIER
         : Relation.UNKNOWN;

@@ -1,27 +1,23 @@
 package io.snaproll.ingest.kafka;
 
-import io.snaproll.ingest.kafka.RowSequencer.TimeBound;
-import static java.util.Objects.requireNonNull;
-import com.google.common.collect.Sets;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.function.ObjLongConsumer;
-import io.snaproll.ingest.kafka.ChangeOrder.Change;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
-import io.snaproll.common.Json;
+import io.snaproll.ingest.kafka.ChangeOrder.Change;
 import io.snaproll.ingest.kafka.ChangeOrder.Relation;
 import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
 import io.snaproll.ingest.kafka.DebeziumState.DefaultValues;
-import io.snaproll.schema.Column;
-import io.snaproll.schema.ColumnType;
+import io.snaproll.ingest.kafka.RowSequencer.TimeBound;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +133,8 @@ final class DebeziumDecoder {
       return null;
     }
     long keyHash = hashKey(record.key());
-    long hash = DebeziumRows.hashImage(keyHash + position.step() % 2, envelope.path("before"), _ -> true);
+    long hash =
+        DebeziumRows.hashImage(keyHash + position.step() % 2, envelope.path("before"), _ -> true);
     return new Change(
         position,
         operation,
@@ -188,7 +185,8 @@ final class DebeziumDecoder {
               "op "
                   + ValueText.quote(operation)
                   + " is not c, u, d or r; expected a Debezium envelope");
-    };
+    }
+    ;
   }
 
   private static void recordEnvelope(
@@ -236,12 +234,21 @@ final class DebeziumDecoder {
   }
 
   private void decodeRead(
-      Table table, ConsumerRecord<byte[], byte[]> record, Message message, DebeziumState state, Output output) {
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      Message message,
+      DebeziumState state,
+      Output output) {
     RowSequencer sequencer = state.sequencer;
     SourceRow row = output.createRow(table, DebeziumRows.convertAfterImage(table, message, state));
     Change read = findChange(record, message.payload());
     if (read == null
-        || message.payload().path("source").path("snapshot").stringValue("").equals("incremental")) {
+        || message
+            .payload()
+            .path("source")
+            .path("snapshot")
+            .stringValue("")
+            .equals("incremental")) {
       sequencer.addRowWithoutPosition(row, hashKey(record.key()), readTimeBound(record), output);
     } else if (sequencer.order.classifySnapshot(read.position()) == Relation.EARLIER) {
       output.accept(row, sequencer.versions.findVersionBefore(read.position()));

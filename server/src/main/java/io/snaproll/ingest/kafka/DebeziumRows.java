@@ -1,6 +1,5 @@
 package io.snaproll.ingest.kafka;
 
-import java.util.function.Predicate;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.Json;
@@ -10,6 +9,7 @@ import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

@@ -1,8 +1,8 @@
 package io.snaproll.ingest.kafka;
 
-import io.snaproll.common.Json;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import io.snaproll.common.Json;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

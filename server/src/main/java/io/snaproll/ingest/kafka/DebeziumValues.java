@@ -86,6 +86,9 @@ final class DebeziumValues {
     if (type.isVarchar() && field.path("type").asString("").equals("bytes")) {
       throw new IllegalArgumentException("the source column is binary or a decimal, not text");
     }
+    if (type.isVarchar() && !value.isString()) {
+      throw new IllegalArgumentException("it may be an encoded date or time, not text");
+    }
     // MySQL's BOOLEAN is a TINYINT.
     if (type.equals(ColumnType.BOOLEAN) && value.isInt() && value.intValue() >>> 1 == 0) {
       return BooleanNode.valueOf(value.intValue() == 1);

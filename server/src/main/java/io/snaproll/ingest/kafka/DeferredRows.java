@@ -1,15 +1,16 @@
 package io.snaproll.ingest.kafka;
 
-import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +101,10 @@ final class DeferredRows {
 
   /** Writes the repeats that await the key by their positions, since they were no whole replay. */
   void abandonReplay(long keyHash, ObjLongConsumer<SourceRow> output) {
-    writeRows(entry -> Objects.equals(entry.awaitedKeyHash, keyHash), entry -> entry.bounds.before, output);
+    writeRows(
+        entry -> Objects.equals(entry.awaitedKeyHash, keyHash),
+        entry -> entry.bounds.before,
+        output);
   }
 
   /** Records that the changes have passed every row. */

@@ -1,5 +1,6 @@
 package io.snaproll.ingest.kafka;
 
+import io.snaproll.ingest.parse.ParseOptions;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ public record KafkaSettings(
     Map<String, Source> sourcesByTopic,
     @Nullable String deadLetterTopic) {
   /** The table of a topic's records, which are Debezium envelopes or plain JSON rows. */
-  public record Source(String table, boolean debezium) {}
+  public record Source(String table, boolean debezium, ParseOptions options) {}
 
   private static final Map<String, String> REQUIRED_PROPERTIES =
       Map.of(

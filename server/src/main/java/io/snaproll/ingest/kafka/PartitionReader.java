@@ -1,12 +1,12 @@
 package io.snaproll.ingest.kafka;
 
-import java.util.function.BiConsumer;
-import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
 import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -191,7 +192,8 @@ final class PartitionReader {
     }
   }
 
-  private void passRecord(ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
+  private void passRecord(
+      ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
     decodeRows(schema, output, (state, rows) -> debezium.passRecord(record, state, rows));
     position.advance(record.offset() + 1, record.leaderEpoch().orElse(null));
   }
@@ -258,17 +260,17 @@ final class PartitionReader {
                     "table " + source.table() + " is not one of " + schema.tables()));
   }
 
-  private static List<RowBatch> parseRows(List<byte[]> rows, Schema schema, Table table) {
+  private List<RowBatch> parseRows(List<byte[]> rows, Schema schema, Table table) {
     if (rows.isEmpty()) {
       return List.of();
     }
     List<RowBatch> batches;
     try {
       batches =
-          new EventParser(schema)
+          new EventParser(schema, WorkLimits.NONE, source.options())
               .parse(new ByteArrayInputStream(joinLines(rows)), EventFormat.JSON_LINES, table);
     } catch (RequestException e) {
-      throw new IllegalArgumentException(e.detail().replaceFirst("^line \\d+: ", ""), e);
+      throw new IllegalArgumentException(describeRowError(e), e);
     } catch (IOException e) {
       throw new IllegalArgumentException("the record is not valid UTF-8", e);
     }
@@ -276,6 +278,16 @@ final class PartitionReader {
       throw new IllegalArgumentException("expected one JSON object in the record");
     }
     return batches;
+  }
+
+  private String describeRowError(RequestException failure) {
+    String reason = failure.detail().replaceFirst("^line \\d+: ", "");
+    if (!source.debezium() && reason.contains("is unknown in table")) {
+      return reason + "; add the column, or start the node with --kafka-skip-unknown";
+    }
+    return !source.debezium() && reason.endsWith("needs a unit")
+        ? reason + "; start the node with --kafka-epoch-unit"
+        : reason;
   }
 
   /** A line break in a row becomes a tab, which JSON allows and forbids in the same positions. */

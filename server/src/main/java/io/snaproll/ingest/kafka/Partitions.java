@@ -1,6 +1,5 @@
 package io.snaproll.ingest.kafka;
 
-import io.snaproll.schema.Schema;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Futures;
@@ -9,6 +8,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.Json;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -1,12 +1,12 @@
 package io.snaproll.ingest.kafka;
 
-import io.snaproll.ingest.kafka.DeferredRows.Bounds;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import io.snaproll.ingest.kafka.ChangeOrder.Change;
 import io.snaproll.ingest.kafka.ChangeOrder.Relation;
+import io.snaproll.ingest.kafka.DeferredRows.Bounds;
 import io.snaproll.ingest.kafka.DeferredRows.Kind;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -121,7 +121,8 @@ final class RowSequencer {
       output.accept(row, versions.assignVersion(version, row.deleted()));
       if (behind && snapshot != null) {
         boolean mayBeMissing =
-            mayPrecedeRows || snapshot.timeMicros() - position.timeMicros() < COMMIT_DURATION_MICROS;
+            mayPrecedeRows
+                || snapshot.timeMicros() - position.timeMicros() < COMMIT_DURATION_MICROS;
         Kind kind = mayBeMissing ? Kind.PROBABLY_NEW : Kind.PROBABLY_APPLIED;
         deferred.addRow(row, kind, Bounds.UNKNOWN, null);
       }
@@ -143,8 +144,14 @@ final class RowSequencer {
     Change latest = order.findLatest();
     return position.segment() > 0
         && position.computeVersion() < snapshot.computeVersion()
-        && position.timeMicros() <= snapshot.timeMicros()
+        && position.timeMicros() <= computeMaxTimeMicros(snapshot)
         && (latest == null || snapshot.timeMicros() > 0 || !position.isBefore(latest.position()));
+  }
+
+  /** MySQL's snapshots have whole seconds. */
+  private static long computeMaxTimeMicros(SourcePosition snapshot) {
+    long micros = snapshot.timeMicros();
+    return micros > 0 && micros % 1_000_000 == 0 ? micros + 999_999 : micros;
   }
 
   /** Adds a change that is neither new nor diverged. */
@@ -154,7 +161,9 @@ final class RowSequencer {
       Supplier<List<SourceRow>> rows,
       ObjLongConsumer<SourceRow> output) {
     SourcePosition position = change.position();
-    if (replayStart == null || !order.isReplaying() || !change.runId().equals(replayStart.runId())) {
+    if (replayStart == null
+        || !order.isReplaying()
+        || !change.runId().equals(replayStart.runId())) {
       replayStart = change;
       versions.recordReplayStart();
     }
@@ -186,11 +195,16 @@ final class RowSequencer {
     boolean mayBeStale =
         position.database() == SourcePosition.Database.POSTGRESQL
             && position.sharesTransaction(replayStart.position());
-    long versionAfter = mayBeStale || relation != Relation.EARLIER ? 0 : versions.findVersionAfter(position);
+    long versionAfter =
+        mayBeStale || relation != Relation.EARLIER ? 0 : versions.findVersionAfter(position);
     for (SourceRow row : rows.get()) {
       long lateVersion = versions.findLateVersion(position, row.deleted());
       if (deferred.removeKey(row) || kind != null) {
-        deferred.addRow(row, kind == null ? Kind.REPEATED : kind, new Bounds(lateVersion, versionAfter), awaitedKeyHash);
+        deferred.addRow(
+            row,
+            kind == null ? Kind.REPEATED : kind,
+            new Bounds(lateVersion, versionAfter),
+            awaitedKeyHash);
       } else if (mayBeLate) {
         output.accept(row, lateVersion);
       }
@@ -224,7 +238,7 @@ final class RowSequencer {
     SourcePosition latestPosition = latest == null ? null : latest.position();
     // A later run may read another server's log, in which the snapshot's position means nothing.
     if (read.position().database() == SourcePosition.Database.MYSQL && !read.runId().isEmpty()) {
-      extendTimeBound(new TimeBound(read.runId(), read.position().timeMicros()));
+      extendTimeBound(new TimeBound(read.runId(), computeMaxTimeMicros(read.position())));
     }
     output.accept(row, versions.assignSnapshotVersion(read.position(), latestPosition));
   }

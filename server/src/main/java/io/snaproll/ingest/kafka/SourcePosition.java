@@ -8,8 +8,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * The position of a change in its database's log. The field names are part of the lake format.
  *
- * @param segment the LSN of the commit before the change's transaction, 0 if that is unknown, or {@link #NO_SEQUENCE};
- *     for MySQL, the binlog file's number
+ * @param segment the LSN of the commit before the change's transaction, 0 if that is unknown, or
+ *     {@link #NO_SEQUENCE}; for MySQL, the binlog file's number
  * @param offset the change's LSN, or its event's offset in the binlog file
  * @param step twice the row's index in its binlog event, plus 1 unless it is a delete: a change of
  *     the record key is a delete and then a create of one row
@@ -119,7 +119,9 @@ record SourcePosition(
 
   /** Returns the transaction's id or the GTID's number, or 0. */
   long parseTransactionNumber() {
-    return transaction.isEmpty() ? 0 : parseNumber("gtid", transaction, parseGtidOrigin().length(), transaction.length());
+    return transaction.isEmpty()
+        ? 0
+        : parseNumber("gtid", transaction, parseGtidOrigin().length(), transaction.length());
   }
 
   /**

@@ -97,7 +97,9 @@ final class VersionSequence {
 
   /** Records that the rows of a new change have their versions. */
   void finishChange(SourcePosition position) {
-    if (scale == Scale.PLAIN ? nextVersion > findVersionAfter(position) : computeLead(position) > 1) {
+    if (scale == Scale.PLAIN
+        ? nextVersion > findVersionAfter(position)
+        : computeLead(position) > 1) {
       recordUnordered(nextVersion);
     }
   }
@@ -180,7 +182,8 @@ final class VersionSequence {
     if (version == 0 || scale == Scale.FINE) {
       return 0;
     }
-    return version + (position.hasGtid() ? VERSIONS_PER_GTID - 1 : position.step() / 2 + MIN_EVENT_BYTES);
+    return version
+        + (position.hasGtid() ? VERSIONS_PER_GTID - 1 : position.step() / 2 + MIN_EVENT_BYTES);
   }
 
   /** Returns the version of a change that arrives after later ones. */

@@ -1,6 +1,7 @@
 package io.snaproll.ingest.parse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -70,8 +71,18 @@ public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
     return header;
   }
 
-  public List<String> listNames() {
-    return splitValues(new String(line, ISO_8859_1).strip(), delimiter);
+  /** Returns a header for {@code text} that has none, as its line 0. It consumes nothing. */
+  public static CsvHeader create(PushbackInputStream text, List<String> names) throws IOException {
+    byte[] prefix = text.readNBytes(MAX_END_OFFSET);
+    text.unread(prefix);
+    String unquoted = new String(prefix, ISO_8859_1).replaceAll("\"[^\"]*+\"", "");
+    String line = unquoted.lines().filter(row -> !row.isEmpty()).findFirst().orElse("");
+    char delimiter =
+        DELIMITERS.stream()
+            .filter(candidate -> CharMatcher.is(candidate).countIn(line) == names.size() - 1)
+            .findFirst()
+            .orElse(selectDelimiter(line));
+    return new CsvHeader(0, (String.join("" + delimiter, names) + "\n").getBytes(UTF_8), delimiter);
   }
 
   private static char selectDelimiter(String line) {

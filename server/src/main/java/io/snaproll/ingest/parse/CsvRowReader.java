@@ -1,35 +1,40 @@
 package io.snaproll.ingest.parse;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import io.snaproll.common.RequestException;
-import io.snaproll.schema.ColumnType;
-import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.PushbackInputStream;
+import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads CSV through FastCSV's callbacks, which tell a quoted empty field (an empty string) from an
  * unquoted one (NULL). It skips rows and unnamed columns that have no value, which spreadsheets
- * add. The parsing thread owns it.
+ * add, and the row numbers of pandas. The parsing thread owns it.
  */
-final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
+public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
+    implements DelimitedReader {
   /** Holds the longest valid field, even if every character is a doubled quote. */
   private static final int MAX_BUFFER_CHARS = 4 * EventParser.MAX_STRING_BYTES;
 
   private static final int UNNAMED = -1;
   private static final int DIGIT_GROUP_LENGTH = 3;
 
-  private final RequestRows rows;
-  private final RowBuilder builder;
+  private static final Pattern ESCAPED = Pattern.compile("[^\\\\]*+(?:\\\\[\\\\tnr'][^\\\\]*+)++");
+
+  private final Sink sink;
+  private final Iterator<Boolean> records;
+  private final char @Nullable [] nullMarker;
   private final CsvHeader header;
   private final UnquotedLines lines;
   private final IntArrayList fieldIndexes = new IntArrayList();
@@ -41,32 +46,35 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   private boolean headerRead;
   private boolean rowBegun;
 
-  private CsvRowReader(RequestRows rows, Table table, CsvHeader header) {
-    this.rows = rows;
-    this.builder = rows.getBuilder(table.name());
+  /**
+   * @param text starts with the header's line; the caller closes it
+   * @param nullMarker an unquoted field that is NULL, besides the empty one
+   */
+  public CsvRowReader(Reader text, CsvHeader header, @Nullable String nullMarker, Sink sink) {
+    this.sink = sink;
     this.header = header;
+    this.nullMarker = nullMarker == null ? null : nullMarker.toCharArray();
     lines = new UnquotedLines(header.delimiter());
-  }
-
-  static void read(InputStream utf8, RequestRows rows, Table table) throws IOException {
-    PushbackInputStream text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET + 1);
-    CsvHeader header;
-    try {
-      header = CsvHeader.read(text);
-    } catch (IllegalArgumentException e) {
-      throw RequestException.invalid(String.valueOf(e.getMessage()));
-    }
-    text.unread(header.line());
-    CsvRowReader handler = new CsvRowReader(rows, table, header);
-    try (CsvReader<RowBuilder> reader =
+    records =
         CsvReader.builder()
             .fieldSeparator(header.delimiter())
             .maxBufferSize(MAX_BUFFER_CHARS)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .allowUnclosedQuote(false)
-            .build(handler, new StrictUtf8Reader(text))) {
-      reader.forEach(_ -> {});
+            .build(this, text)
+            .iterator();
+  }
+
+  @Override
+  public boolean readRow() throws IOException {
+    try {
+      while (records.hasNext()) {
+        if (records.next()) {
+          return true;
+        }
+      }
+      return false;
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (CsvParseException e) {
@@ -74,27 +82,39 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
       if (!(cause instanceof CsvParseException || cause instanceof IllegalArgumentException)) {
         Throwables.throwIfUnchecked(cause);
       }
-      // FastCSV's own line number counts from the header.
-      throw EventParser.createRowError(
-          handler.getStartingLineNumber() + header.lineNumber() - 1,
+      String reason =
           String.valueOf(cause.getMessage())
-              .replaceFirst(" \\(record starting at line \\d+\\)", ""));
+              .replaceFirst(" \\(record starting at line \\d+\\)", "");
+      throw new IllegalArgumentException("line " + getLineNumber() + ": " + reason, e);
     }
+  }
+
+  /** FastCSV's own number counts from the header. */
+  @Override
+  public long getLineNumber() {
+    return getStartingLineNumber() + header.lineNumber() - 1;
   }
 
   @Override
   protected void handleField(int position, char[] text, int offset, int length, boolean quoted) {
     if (!headerRead) {
       String name = new String(text, offset, length).strip();
-      fieldIndexes.add(name.isEmpty() ? UNNAMED : builder.claimFieldIgnoringCase(name));
+      fieldIndexes.add(name.isEmpty() ? UNNAMED : sink.claimField(name));
       return;
     }
     // With commas, RFC 4180 decides what a quote means.
     if (header.delimiter() != ',') {
       lines.addField(position, text, offset, quoted ? length : 0);
     }
-    if (length == 0 && !quoted) {
+    if (!quoted
+        && (length == 0
+            || (nullMarker != null
+                && Arrays.equals(
+                    text, offset, offset + length, nullMarker, 0, nullMarker.length)))) {
       return;
+    }
+    if (!quoted && header.delimiter() == '\t') {
+      checkNotEscaped(position, text, offset, length);
     }
     if (length == 2 && !quoted && text[offset] == '\\' && text[offset + 1] == 'N') {
       throw new IllegalArgumentException(
@@ -114,8 +134,7 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
 
   private void beginRow() {
     rowBegun = true;
-    rows.countRow();
-    builder.beginRow();
+    sink.beginRow();
     for (int i = 0; i < blankPositions.size(); i++) {
       char[] spaces = " ".repeat(blankLengths.getInt(i)).toCharArray();
       setField(blankPositions.getInt(i), spaces, 0, spaces.length);
@@ -128,30 +147,49 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
     }
     int fieldIndex = fieldIndexes.getInt(position);
     if (fieldIndex == UNNAMED) {
-      if (length > 0) {
+      boolean isRowNumber =
+          position == 0
+              && CharMatcher.inRange('0', '9').matchesAllOf(CharBuffer.wrap(text, offset, length));
+      if (length > 0 && !isRowNumber) {
         throw new IllegalArgumentException(
             "field %d has the value %s, but no name in the header"
                 .formatted(position + 1, ValueText.quote(new String(text, offset, length))));
       }
       return;
     }
-    String ambiguity = findAmbiguity(builder.getType(fieldIndex), text, offset, offset + length);
-    if (ambiguity != null) {
-      throw builder.createValueError(fieldIndex, new String(text, offset, length), ambiguity);
+    sink.setField(fieldIndex, text, offset, length);
+  }
+
+  /** PostgreSQL and ClickHouse separate fields by tabs, and escape with a backslash. */
+  private static void checkNotEscaped(int position, char[] text, int offset, int length) {
+    for (int i = offset; i < offset + length; i++) {
+      if (text[i] == '\\') {
+        String value = new String(text, offset, length);
+        if (ESCAPED.matcher(value).matches()) {
+          throw new IllegalArgumentException(
+              "field %d is %s, whose backslash may be an escape; if it is text, put the field in quotes"
+                  .formatted(position + 1, ValueText.quote(value)));
+        }
+        return;
+      }
     }
-    builder.setField(fieldIndex, text, offset, length);
   }
 
   /** Describes a number that is valid, but may not be the one that a spreadsheet held. */
-  private @Nullable String findAmbiguity(ColumnType type, char[] text, int start, int end) {
-    if (!type.isNumeric() || end - start <= DIGIT_GROUP_LENGTH + 1) {
+  public static @Nullable String findAmbiguity(
+      char delimiter, int scale, char[] text, int start, int paddedEnd) {
+    int end = paddedEnd;
+    while (end > start && (text[end - 1] <= ' ' || text[end - 1] > '~')) {
+      end--;
+    }
+    if (end - start <= DIGIT_GROUP_LENGTH + 1) {
       return null;
     }
     char marker = text[end - DIGIT_GROUP_LENGTH - 1];
     if (marker == 'E' && text[end - DIGIT_GROUP_LENGTH] == '+') {
       return "a spreadsheet drops digits in this notation; format the column as a number";
     }
-    if (marker == '.' && header.delimiter() != ',' && type.scale() < DIGIT_GROUP_LENGTH) {
+    if (marker == '.' && delimiter != ',' && scale < DIGIT_GROUP_LENGTH) {
       return "the point may separate thousands; save numbers without digit grouping";
     }
     return null;
@@ -167,7 +205,8 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   }
 
   @Override
-  protected RowBuilder buildRecord() {
+  protected Boolean buildRecord() {
+    boolean isRow = rowBegun;
     if (rowBegun) {
       if (getFieldCount() != fieldIndexes.size()) {
         throw createFieldCountError(getFieldCount() < fieldIndexes.size() ? "fewer" : "more");
@@ -177,13 +216,12 @@ final class CsvRowReader extends AbstractBaseCsvCallbackHandler<RowBuilder> {
             "a quoted field spans lines that are also whole rows if its quotes are text; save the"
                 + " file with commas and quoted fields");
       }
-      builder.endRow();
     }
     headerRead = true;
     rowBegun = false;
     blankPositions.clear();
     blankLengths.clear();
-    return builder;
+    return isRow;
   }
 
   private IllegalArgumentException createFieldCountError(String comparison) {

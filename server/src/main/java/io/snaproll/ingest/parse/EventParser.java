@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * Parses and validates the body of an ingestion request. It returns all the rows or none, and every
@@ -22,6 +23,7 @@ public final class EventParser {
 
   private final Schema schema;
   private final WorkLimits limits;
+  private final ParseOptions options;
 
   /** Creates a parser for input whose size its source bounds. */
   public EventParser(Schema schema) {
@@ -30,6 +32,11 @@ public final class EventParser {
 
   /** Creates a parser that reserves the rows that it returns from {@code limits}. */
   public EventParser(Schema schema, WorkLimits limits) {
+    this(schema, limits, ParseOptions.DEFAULT);
+  }
+
+  public EventParser(Schema schema, WorkLimits limits, ParseOptions options) {
+    this.options = options;
     this.schema = schema;
     this.limits = limits;
   }
@@ -43,8 +50,13 @@ public final class EventParser {
    */
   public List<RowBatch> parse(InputStream body, EventFormat format, @Nullable Table table)
       throws IOException {
-    RequestRows rows = new RequestRows(schema, limits);
-    InputStream text = Utf8Input.open(body);
+    RequestRows rows = new RequestRows(schema, limits, options);
+    InputStream text;
+    try {
+      text = Utf8Input.open(body);
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid(String.valueOf(e.getMessage()));
+    }
     switch (format) {
       case JSON_LINES -> ScanningJsonReader.read(text, rows, table);
       case CSV -> {
@@ -52,10 +64,24 @@ public final class EventParser {
           throw RequestException.invalid(
               "CSV holds the rows of one table; send it to /v1/tables/TABLE/events");
         }
-        CsvRowReader.read(text, rows, table);
+        CsvRowSink.readRequest(text, rows, table);
       }
     }
     return rows.finishBatches();
+  }
+
+  /** Omits Jackson's advice on its features, which a user cannot set. */
+  public static String describeJsonError(JacksonException failure) {
+    return "invalid JSON: "
+        + failure
+            .getOriginalMessage()
+            .replaceFirst(
+                "Non-standard token ('[^']*').*",
+                "$1 is not a number; write null for a missing value")
+            .replaceFirst(
+                "(: enable `| \\(not recognized as one since| \\(consider enabling|, from `Stream|:"
+                    + " not allowed when `).*",
+                "");
   }
 
   static RequestException createRowError(long lineNumber, @Nullable String reason) {

@@ -86,8 +86,7 @@ final class JsonLinesReader {
       throw EventParser.createRowError(
           findLineNumber(),
           (fieldName == null ? "" : "column " + ValueText.quote(fieldName) + ": ")
-              + "invalid JSON: "
-              + e.getOriginalMessage());
+              + EventParser.describeJsonError(e));
     } catch (IllegalArgumentException e) {
       throw EventParser.createRowError(findLineNumber(), e.getMessage());
     }
@@ -116,15 +115,16 @@ final class JsonLinesReader {
       if (fixedBuilder == null && name.equals(TABLE_FIELD)) {
         throw new IllegalArgumentException("column _table is repeated");
       }
+      int fieldIndex = builder.claimField(name);
+      if (fieldIndex == RowBuilder.SKIPPED) {
+        parser.nextToken();
+        parser.skipChildren();
+        continue;
+      }
       JsonToken token = readScalar(name);
       char[] text = parser.getStringCharacters();
       setValue(
-          builder,
-          builder.claimField(name),
-          token,
-          text,
-          parser.getStringOffset(),
-          parser.getStringLength());
+          builder, fieldIndex, token, text, parser.getStringOffset(), parser.getStringLength());
     }
     if (parser.currentLocation().getLineNr() != rowLineNumber) {
       throw new IllegalArgumentException("a JSON object must end on the line on which it starts");
@@ -177,11 +177,11 @@ final class JsonLinesReader {
   /** Returns null if a column of {@code type} accepts {@code token}. */
   static @Nullable String findExpectedJsonType(ColumnType type, JsonToken token) {
     return switch (type.kind()) {
-      case BOOLEAN -> token.isBoolean() ? null : "boolean";
-      case SMALLINT, INTEGER, BIGINT -> token.isNumeric() ? null : "number";
-      case DECIMAL -> token.isBoolean() ? "number or string" : null;
-      case DATE, TIMESTAMPTZ, TIMESTAMP, VARCHAR ->
-          token == JsonToken.VALUE_STRING ? null : "string";
+      case BOOLEAN -> null;
+      case SMALLINT, INTEGER, BIGINT, DECIMAL -> token.isBoolean() ? "number or string" : null;
+      case DATE, TIMESTAMPTZ, TIMESTAMP -> token.isBoolean() ? "string" : null;
+      case VARCHAR ->
+          token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT ? null : "string";
     };
   }
 }

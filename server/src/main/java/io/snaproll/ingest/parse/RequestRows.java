@@ -15,10 +15,12 @@ import java.util.Map;
 final class RequestRows {
   private final Schema schema;
   private final WorkLimits limits;
+  private final ParseOptions options;
   private final Map<String, RowBuilder> buildersByTableName = new LinkedHashMap<>();
   private int rowCount;
 
-  RequestRows(Schema schema, WorkLimits limits) {
+  RequestRows(Schema schema, WorkLimits limits, ParseOptions options) {
+    this.options = options;
     this.limits = limits;
     this.schema = schema;
   }
@@ -39,7 +41,7 @@ final class RequestRows {
                             + ValueText.quote(tableName)
                             + " is not one of "
                             + schema.tables()));
-    return new RowBuilder(schema, table, limits);
+    return new RowBuilder(schema, table, limits, options);
   }
 
   void countRow() {

@@ -24,6 +24,9 @@ import java.util.List;
  * caller adds the line. The parsing thread owns it.
  */
 final class RowBuilder {
+  /** The index of an unknown field that the options allow. */
+  static final int SKIPPED = -1;
+
   private static final int MAX_ASCII_VALUE_LENGTH = 48;
   private static final int MAX_SHARED_STRING_BYTES = 24;
   private static final int RECENT_STRING_COUNT = 64;
@@ -31,6 +34,7 @@ final class RowBuilder {
 
   private final RowBatch batch;
   private final WorkLimits limits;
+  private final ParseOptions options;
   private final RowValidator validator;
   private final Column[] fields;
   private final Object2IntOpenHashMap<String> fieldIndexes = new Object2IntOpenHashMap<>();
@@ -42,12 +46,16 @@ final class RowBuilder {
   /** At {@code i + 1}, the field that last followed field {@code i}; at 0, the last first field. */
   private final int[] successors;
 
+  /** The fields that have had another spelling, and skip the exception of a first attempt. */
+  private final boolean[] normalized;
+
   private int previousFieldIndex = -1;
   private int rowIndex;
   private long sizeBytes;
   private long reservedSizeBytes;
 
-  RowBuilder(Schema schema, Table table, WorkLimits limits) {
+  RowBuilder(Schema schema, Table table, WorkLimits limits, ParseOptions options) {
+    this.options = options;
     this.limits = limits;
     batch = new RowBatch(table);
     validator = new RowValidator(schema, table);
@@ -55,6 +63,7 @@ final class RowBuilder {
     columns.add(new Column("_deleted", ColumnType.BOOLEAN, true));
     fields = columns.toArray(Column[]::new);
     claimed = new boolean[fields.length];
+    normalized = new boolean[fields.length];
     fieldNames = new byte[fields.length][];
     successors = new int[fields.length + 1];
     for (int i = 0; i < fields.length; i++) {
@@ -80,7 +89,8 @@ final class RowBuilder {
 
   /** Returns the index of a field, which may be named once in a row. */
   int claimField(String name) {
-    return claim(findField(name));
+    int fieldIndex = findField(name);
+    return fieldIndex == SKIPPED ? SKIPPED : claim(fieldIndex);
   }
 
   /** Like {@link #claimField(String)}; the names of a table differ in more than their case. */
@@ -99,6 +109,9 @@ final class RowBuilder {
     byte[] expected = fieldNames[fieldIndex];
     if (!Arrays.equals(utf8, start, end, expected, 0, expected.length)) {
       fieldIndex = findField(new String(utf8, start, end - start, UTF_8));
+      if (fieldIndex == SKIPPED) {
+        return SKIPPED;
+      }
       successors[previousFieldIndex + 1] = fieldIndex;
     }
     previousFieldIndex = fieldIndex;
@@ -106,12 +119,21 @@ final class RowBuilder {
   }
 
   private int findField(String name) {
-    int fieldIndex = fieldIndexes.getOrDefault(name, -1);
-    if (fieldIndex < 0) {
+    int fieldIndex = fieldIndexes.getOrDefault(name, SKIPPED);
+    if (fieldIndex == SKIPPED && (!options.skipsUnknownFields() || differsOnlyInCase(name))) {
       throw new IllegalArgumentException(
           "column " + ValueText.quote(name) + " is unknown in table " + batch.table());
     }
     return fieldIndex;
+  }
+
+  private boolean differsOnlyInCase(String name) {
+    for (Column field : fields) {
+      if (Ascii.equalsIgnoreCase(field.name(), name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int claim(int fieldIndex) {
@@ -177,14 +199,38 @@ final class RowBuilder {
     try {
       if (type.isVarchar()) {
         batch.setBytes(fieldIndex, rowIndex, encodeUtf8(text, offset, length));
-      } else if (fieldIndex == fields.length - 1) {
-        batch.setDeleted(rowIndex, ValueText.parse(type, text, offset, length) != 0);
-      } else {
-        batch.setLong(fieldIndex, rowIndex, ValueText.parse(type, text, offset, length));
+      } else if (normalized[fieldIndex] || !trySetValue(fieldIndex, text, offset, length)) {
+        setNormalizedValue(fieldIndex, new String(text, offset, length));
       }
     } catch (IllegalArgumentException e) {
       throw createValueError(
           fieldIndex, new String(text, offset, length), String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean trySetValue(int fieldIndex, char[] text, int offset, int length) {
+    try {
+      setLong(fieldIndex, ValueText.parse(getType(fieldIndex), text, offset, length));
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private void setNormalizedValue(int fieldIndex, String text) {
+    normalized[fieldIndex] = true;
+    ColumnType type = getType(fieldIndex);
+    String value = options.valueFormat().normalizeValue(type.kind(), text);
+    if (value != null) {
+      setLong(fieldIndex, ValueText.parse(type, value));
+    }
+  }
+
+  private void setLong(int fieldIndex, long value) {
+    if (fieldIndex == fields.length - 1) {
+      batch.setDeleted(rowIndex, value != 0);
+    } else {
+      batch.setLong(fieldIndex, rowIndex, value);
     }
   }
 

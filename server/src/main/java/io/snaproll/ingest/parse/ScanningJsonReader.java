@@ -158,7 +158,8 @@ final class ScanningJsonReader {
 
   private void setField(RowBuilder target, Field field) {
     int fieldIndex = target.claimField(buffer, field.nameStart, field.nameEnd);
-    if (field.token == JsonToken.VALUE_NULL
+    if (fieldIndex == RowBuilder.SKIPPED
+        || field.token == JsonToken.VALUE_NULL
         || (field.token == JsonToken.VALUE_NUMBER_INT
             && target.trySetInteger(fieldIndex, field.integer))) {
       return;

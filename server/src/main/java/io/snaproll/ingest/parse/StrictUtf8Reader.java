@@ -15,7 +15,7 @@ import java.nio.charset.CoderResult;
  * throws IllegalArgumentException only on the next read, so the parser is at the line that has the
  * error.
  */
-final class StrictUtf8Reader extends Reader {
+public final class StrictUtf8Reader extends Reader {
   private static final int BUFFER_SIZE = 4096;
 
   private final InputStream input;
@@ -25,7 +25,7 @@ final class StrictUtf8Reader extends Reader {
   private final CharBuffer chars = CharBuffer.allocate(BUFFER_SIZE).flip();
   private boolean atEnd;
 
-  StrictUtf8Reader(InputStream input) {
+  public StrictUtf8Reader(InputStream input) {
     this.input = input;
   }
 

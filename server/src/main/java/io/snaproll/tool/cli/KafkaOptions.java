@@ -2,9 +2,13 @@ package io.snaproll.tool.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.snaproll.ingest.kafka.KafkaSettings;
+import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.ingest.parse.Utf8Input;
+import io.snaproll.ingest.parse.ValueFormat;
+import io.snaproll.ingest.parse.ValueFormat.EpochUnit;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -51,11 +55,33 @@ final class KafkaOptions {
       description = "Takes invalid records, which otherwise stop their partition.")
   private @Nullable String deadLetterTopic;
 
+  @Option(
+      names = "--kafka-skip-unknown",
+      paramLabel = "TOPIC",
+      showDefaultValue = Visibility.NEVER,
+      description = "Ignores the fields of a topic's JSON rows that are not columns.")
+  private List<String> topicsWithUnknownFields = new ArrayList<>();
+
+  @Option(
+      names = "--kafka-epoch-unit",
+      paramLabel = "TOPIC=UNIT",
+      showDefaultValue = Visibility.NEVER,
+      description = "Unit of the times since 1970 in a topic's JSON rows, such as milliseconds.")
+  private Map<String, EpochUnit> epochUnitsByTopic = new HashMap<>();
+
   /** Returns null if no option is given. */
   @Nullable KafkaSettings loadSettings() throws IOException {
     Map<String, KafkaSettings.Source> sources = new HashMap<>();
     jsonMappings.forEach(mapping -> addSource(sources, "--kafka-json", mapping, false));
     debeziumMappings.forEach(mapping -> addSource(sources, "--kafka-debezium", mapping, true));
+    for (String topic : Iterables.concat(topicsWithUnknownFields, epochUnitsByTopic.keySet())) {
+      KafkaSettings.Source source = sources.get(topic);
+      if (source == null || source.debezium()) {
+        throw new IllegalArgumentException(
+            "--kafka-skip-unknown and --kafka-epoch-unit need a topic of --kafka-json, not "
+                + topic);
+      }
+    }
     if (configFile == null && sources.isEmpty() && deadLetterTopic == null) {
       return null;
     }
@@ -70,14 +96,18 @@ final class KafkaOptions {
     return new KafkaSettings(Maps.fromProperties(properties), sources, deadLetterTopic);
   }
 
-  private static void addSource(
+  private void addSource(
       Map<String, KafkaSettings.Source> sources, String option, String mapping, boolean debezium) {
     Matcher matcher = MAPPING.matcher(mapping);
     if (!matcher.matches()) {
       throw new IllegalArgumentException(option + " '" + mapping + "' is not TOPIC=TABLE");
     }
-    if (sources.put(matcher.group(1), new KafkaSettings.Source(matcher.group(2), debezium))
-        != null) {
+    String topic = matcher.group(1);
+    ParseOptions options =
+        new ParseOptions(
+            new ValueFormat(null, null, epochUnitsByTopic.get(topic), null),
+            topicsWithUnknownFields.contains(topic));
+    if (sources.put(topic, new KafkaSettings.Source(matcher.group(2), debezium, options)) != null) {
       throw new IllegalArgumentException(option + " " + mapping + " repeats a topic");
     }
   }

@@ -2,6 +2,7 @@ package io.snaproll.tool.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.io.CountingInputStream;
 import io.snaproll.ingest.parse.Utf8Input;
 import io.snaproll.schema.TableDescription;
@@ -9,9 +10,6 @@ import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,24 +21,40 @@ interface ChunkReader extends Closeable {
   @Nullable Chunk readChunk() throws IOException;
 
   /** Recognizes the compression and the format by the content, whatever the file's name. */
-  static ChunkReader open(Path file, TableDescription table, @Nullable ZoneId timeZone)
+  static ChunkReader open(SourceFile file, TableDescription table, LoadOptions options)
       throws IOException {
-    CountingInputStream stored = new CountingInputStream(Files.newInputStream(file));
+    ColumnMapping mapping = new ColumnMapping(table, options, file.directories());
+    CountingInputStream stored = new CountingInputStream(file.openStream());
     try {
       InputStream content = new BufferedInputStream(stored);
-      boolean compressed = peekText(content, 2).equals("\u001f\u008b");
-      if (compressed) {
+      String signature = peekText(content, 4);
+      if (signature.startsWith("\u001f\u008b")) {
         content = new BufferedInputStream(new GZIPInputStream(content, BUFFER_BYTES));
+      } else if (signature.equals("(\u00b5/\u00fd") || signature.endsWith("*M\u0018")) {
+        content = new BufferedInputStream(new ZstdInputStream(content), BUFFER_BYTES);
       }
       if (peekText(content, 4).equals("PAR1")) {
+        boolean seekable = signature.equals("PAR1") && file.entryName() == null;
         try (InputStream parquet = content) {
-          return ParquetChunkReader.open(file, compressed ? parquet : null, table, timeZone);
+          return new MappedChunkReader(
+              file, ParquetRows.open(file, seekable ? null : parquet, mapping, options), mapping);
         }
       }
       InputStream text = new BufferedInputStream(Utf8Input.open(content));
-      boolean json = peekText(text, BUFFER_BYTES).matches("(?s)\\s*(\\[\\s*)?\\{.*");
-      return new TextChunkReader(
-          file, text, json, PartitionValues.parsePath(file, table), stored::getCount);
+      String prefix = peekText(text, BUFFER_BYTES);
+      boolean json = prefix.matches("(?s)\\s*(\\[\\s*)?\\{.*|\\s*\\[\\s*\\]\\s*");
+      // An array, an indented object, or an object of columns.
+      boolean document =
+          prefix.matches("(?s)\\s*(\\[|\\{ *[\r\n]|\\{\\s*\"[^\"]*\"\\s*:\\s*\\{).*");
+      if (mapping.isIdentity() && !(json && document)) {
+        return new TextChunkReader(file, text, json, stored::getCount);
+      }
+      return new MappedChunkReader(
+          file,
+          json
+              ? new JsonRows(text, prefix, mapping, stored::getCount)
+              : new DelimitedRows(text, mapping, options, stored::getCount),
+          mapping);
     } catch (IOException | RuntimeException e) {
       stored.close();
       throw e;

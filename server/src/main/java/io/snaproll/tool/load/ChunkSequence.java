@@ -8,9 +8,6 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -22,17 +19,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkSequence implements Closeable {
   private final TableDescription table;
-  private final List<Path> files;
-  private final @Nullable ZoneId timeZone;
+  private final List<SourceFile> files;
+  private final LoadOptions options;
   private final HashStream128 hash = Hashing.xxh3_128().hashStream();
   private @Nullable ChunkReader reader;
   private int fileIndex;
   private long finishedFileBytes;
   private long chunkCount;
 
-  ChunkSequence(TableDescription table, List<Path> files, @Nullable ZoneId timeZone) {
+  ChunkSequence(TableDescription table, List<SourceFile> files, LoadOptions options) {
     this.files = files;
-    this.timeZone = timeZone;
+    this.options = options;
     this.table = table;
     hash.putString(table.name());
   }
@@ -40,18 +37,19 @@ final class ChunkSequence implements Closeable {
   /** Returns null after the last chunk. An error names the file. */
   @Nullable Chunk readChunk() throws IOException {
     for (; fileIndex < files.size(); fileIndex++) {
-      Path file = files.get(fileIndex);
+      SourceFile file = files.get(fileIndex);
       Chunk chunk;
       try {
         if (reader == null) {
-          reader = ChunkReader.open(file, table, timeZone);
+          reader = ChunkReader.open(file, table, options);
         }
         chunk = reader.readChunk();
       } catch (IOException
           | IllegalArgumentException
           | ParquetReadException
           | UnsupportedOperationException e) {
-        throw new IOException(file + ": " + describeError(e), e);
+        throw new IOException(
+            file + ": " + Remedies.appendRemedy(String.valueOf(describeError(e))), e);
       }
       if (chunk != null) {
         chunkCount++;
@@ -64,7 +62,7 @@ final class ChunkSequence implements Closeable {
             finishedFileBytes + chunk.fileOffset());
       }
       close();
-      finishedFileBytes += Files.size(file);
+      finishedFileBytes += file.sizeBytes();
     }
     return null;
   }
@@ -91,7 +89,7 @@ final class ChunkSequence implements Closeable {
   private static @Nullable String describeError(Exception failure) {
     return switch (failure) {
       case CharacterCodingException _ -> "the file is not valid UTF-16";
-      case EOFException _ -> "the gzip data is truncated";
+      case EOFException _ -> "the compressed data is truncated";
       default -> failure.getMessage();
     };
   }

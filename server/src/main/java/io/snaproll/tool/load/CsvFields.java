@@ -2,6 +2,7 @@ package io.snaproll.tool.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import io.snaproll.common.ByteWriter;
 import java.nio.ByteBuffer;
 
@@ -10,7 +11,9 @@ final class CsvFields {
   private CsvFields() {}
 
   static void writeQuoted(String text, ByteWriter csv) {
-    writeQuoted(UTF_8.encode(text), csv);
+    // It throws for an unpaired surrogate, which getBytes would replace.
+    var _ = Utf8.encodedLength(text);
+    writeQuoted(ByteBuffer.wrap(text.getBytes(UTF_8)), csv);
   }
 
   static void writeQuoted(ByteBuffer text, ByteWriter csv) {

@@ -4,8 +4,6 @@ import com.google.common.net.UrlEscapers;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.tool.client.NodeClient;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -19,26 +17,25 @@ import org.jspecify.annotations.Nullable;
 public final class FileLoader {
   private final NodeClient client;
   private final String table;
-  private final List<Path> files;
-  private final @Nullable ZoneId timeZone;
+  private final List<SourceFile> files;
+  private final LoadOptions options;
   private final LongConsumer progressListener;
   private @Nullable Chunk lastSkipped;
   private @Nullable Chunk lastCommitted;
 
   /**
-   * @param timeZone the zone of Parquet timestamps that have none
    * @param progressListener gets the number of the files' bytes that are loaded
    */
   public FileLoader(
       NodeClient client,
       String table,
-      List<Path> files,
-      @Nullable ZoneId timeZone,
+      List<SourceFile> files,
+      LoadOptions options,
       LongConsumer progressListener) {
     this.client = client;
     this.table = table;
     this.files = files;
-    this.timeZone = timeZone;
+    this.options = options;
     this.progressListener = progressListener;
   }
 
@@ -47,7 +44,7 @@ public final class FileLoader {
     String tablePath = "/v1/tables/" + UrlEscapers.urlPathSegmentEscaper().escape(table);
     TableDescription description =
         client.callJson("GET", tablePath, Map.of(), TableDescription.class);
-    try (ChunkSequence chunks = new ChunkSequence(description, files, timeZone)) {
+    try (ChunkSequence chunks = new ChunkSequence(description, files, options)) {
       Chunk chunk = chunks.readChunk();
       if (chunk == null) {
         return;

@@ -1,19 +1,24 @@
 package io.snaproll.tool.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.ColumnReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.ingest.parse.TimeSpellings;
+import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.schema.TableDescription.Field;
 import io.snaproll.schema.ValueText;
+import io.snaproll.tool.load.TargetColumn.Notation;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,7 +29,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.JulianFields;
-import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +69,33 @@ final class ParquetColumn {
     }
     if (formatter == null) {
       CsvFields.writeQuoted(getBytes(rowIndex), csv);
-      return;
+    } else {
+      byte[] text = formatValue(formatter, rowIndex).getBytes(US_ASCII);
+      csv.writeRaw(text, 0, text.length);
+    }
+  }
+
+  /** Returns null for NULL. */
+  @Nullable String findText(int rowIndex) {
+    if (reader.getLeafValidity().isNull(rowIndex)) {
+      return null;
     }
     try {
-      byte[] text = formatter.apply(rowIndex).getBytes(US_ASCII);
-      csv.writeRaw(text, 0, text.length);
+      return formatter == null
+          ? UTF_8.newDecoder().decode(getBytes(rowIndex)).toString()
+          : formatValue(formatter, rowIndex);
+    } catch (CharacterCodingException _) {
+      throw createError("the text is not valid UTF-8");
+    }
+  }
+
+  Notation getNotation() {
+    return formatter == null ? Notation.LOCAL : Notation.STANDARD;
+  }
+
+  private String formatValue(IntFunction<String> valueFormatter, int rowIndex) {
+    try {
+      return valueFormatter.apply(rowIndex);
     } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
       throw createError(e.getMessage());
     }
@@ -117,35 +143,39 @@ final class ParquetColumn {
                   + (type.isAdjustedToUTC() ? "+00" : "");
       case LogicalType.TimestampType type ->
           selectTimestampFormatter(
-              row ->
-                  LocalDateTime.ofInstant(
-                      Instant.EPOCH.plus(getDuration(row, type.unit())), ZoneOffset.UTC),
-              type.isAdjustedToUTC() ? ZoneOffset.UTC : localZone);
+              row -> Instant.EPOCH.plus(getDuration(row, type.unit())),
+              // pandas stores a date as a local midnight.
+              type.isAdjustedToUTC() || target.type() == Kind.DATE ? ZoneOffset.UTC : localZone);
       default -> throw createError("no column can hold the type " + logicalType);
     };
   }
 
   private IntFunction<String> selectTimestampFormatter(
-      IntFunction<LocalDateTime> values, @Nullable ZoneId zone) {
+      IntFunction<Instant> values, @Nullable ZoneId zone) {
     checkNotTextKey("a timestamp");
     if (zone == null) {
       throw createError(
           physicalType == PhysicalType.INT96
-              ? "INT96 timestamps may be local or in UTC; pass --parquet-time-zone UTC if they are"
+              ? "INT96 timestamps may be local or in UTC; pass --time-zone UTC if they are"
                   + " in UTC, or save them as INT64"
-              : "its timestamps have no time zone; name one with --parquet-time-zone");
+              : "its timestamps have no time zone; name one with --time-zone or"
+                  + " --parquet-time-zone");
     }
-    return row -> {
-      LocalDateTime local = values.apply(row);
-      List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-      if (offsets.size() != 1) {
-        throw new IllegalArgumentException(
-            "%s occurs %d times in %s, because the clocks change; save the column in UTC"
-                .formatted(local, offsets.size(), zone));
-      }
-      LocalDateTime utc = local.minusSeconds(offsets.getFirst().getTotalSeconds());
-      return utc.toLocalDate() + " " + ISO_LOCAL_TIME.format(utc) + "Z";
-    };
+    boolean utc = zone.normalized().equals(ZoneOffset.UTC);
+    return row ->
+        formatInstant(
+            utc
+                ? values.apply(row)
+                : TimeSpellings.resolveLocalTime(
+                    LocalDateTime.ofInstant(values.apply(row), ZoneOffset.UTC), zone));
+  }
+
+  /** {@link Instant#toString} is much slower, and only needed for what the node will refuse. */
+  private static String formatInstant(Instant instant) {
+    return instant.getNano() % 1000 == 0 && Math.abs(instant.getEpochSecond()) < 1L << 40
+        ? ValueText.format(
+            ColumnType.TIMESTAMPTZ, instant.getEpochSecond() * 1_000_000 + instant.getNano() / 1000)
+        : instant.toString();
   }
 
   /** Another spelling of the same value would be a second row. */
@@ -182,13 +212,14 @@ final class ParquetColumn {
     };
   }
 
-  private LocalDateTime getInt96Timestamp(int row) {
+  private Instant getInt96Timestamp(int row) {
     ByteBuffer bytes = getBytes(row).order(ByteOrder.LITTLE_ENDIAN);
     long nanoOfDay = bytes.getLong();
     return LocalDate.EPOCH
         .with(JulianFields.JULIAN_DAY, bytes.getInt())
         .atStartOfDay()
-        .plusNanos(nanoOfDay);
+        .plusNanos(nanoOfDay)
+        .toInstant(ZoneOffset.UTC);
   }
 
   private String formatUuid(int row) {

@@ -1,48 +1,33 @@
 package io.snaproll.tool.load;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import io.snaproll.common.ByteWriter;
-import io.snaproll.common.Json;
 import io.snaproll.ingest.parse.CsvHeader;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import java.nio.file.Path;
-import java.util.Collection;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /**
  * Splits UTF-8 text between rows, and repeats a CSV header in each chunk. It parses no value: the
  * node does, so a file and a request accept the same input.
  */
 final class TextChunkReader implements ChunkReader {
-  private final Path file;
+  private final SourceFile file;
   private final PushbackInputStream text;
   private final @Nullable CsvHeader header;
   private final LongSupplier storedBytes;
   private final byte[] buffer = new byte[Chunk.MAX_BYTES];
-  private final PartitionValues partition;
-  private final IntArrayList rowEndOffsets = new IntArrayList();
   private boolean started;
   private int size;
   private long lineNumber;
 
-  TextChunkReader(
-      Path file,
-      InputStream utf8,
-      boolean json,
-      PartitionValues partition,
-      LongSupplier storedBytes)
+  TextChunkReader(SourceFile file, InputStream utf8, boolean json, LongSupplier storedBytes)
       throws IOException {
     this.file = file;
     this.storedBytes = storedBytes;
     text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET);
     header = json ? null : CsvHeader.read(text);
-    this.partition = header == null ? partition : partition.excludeColumns(header.listNames());
     lineNumber = header == null ? 1 : header.lineNumber() + 1;
   }
 
@@ -55,11 +40,9 @@ final class TextChunkReader implements ChunkReader {
     }
     started = true;
     long firstLineNumber = lineNumber;
-    rowEndOffsets.clear();
     int end = skipRows();
-    rowEndOffsets.add(end);
     long lineCount = lineNumber - firstLineNumber;
-    byte[] rows = formatRows();
+    byte[] rows = copyRows(end);
     size -= end;
     System.arraycopy(buffer, end, buffer, 0, size);
     long fileOffset = Math.max(0, storedBytes.getAsLong() - size);
@@ -80,44 +63,11 @@ final class TextChunkReader implements ChunkReader {
         fileOffset);
   }
 
-  private byte[] formatRows() {
-    ByteWriter body = new ByteWriter(size + CsvHeader.MAX_END_OFFSET);
-    if (header != null) {
-      partition.writeCsvNames(header.delimiter(), body);
-      body.writeRaw(header.line(), 0, header.line().length);
-    }
-    int start = 0;
-    for (int end : rowEndOffsets) {
-      if (!partition.values().isEmpty()) {
-        start = writePartitionValues(start, end, body);
-      }
-      body.writeRaw(buffer, start, end - start);
-      start = end;
-    }
-    return body.toByteArray();
-  }
-
-  /** Returns the offset of the rest of the row. A blank or invalid row is left to the node. */
-  private int writePartitionValues(int start, int end, ByteWriter body) {
-    String row = new String(buffer, start, end - start, ISO_8859_1);
-    if (header != null) {
-      if (!row.replace(header.delimiter(), ' ').isBlank()) {
-        partition.writeCsvValues(header.delimiter(), body);
-      }
-      return start;
-    }
-    Collection<String> names;
-    try {
-      names = Json.MAPPER.readTree(buffer, start, end - start).propertyNames();
-    } catch (JacksonException _) {
-      return start;
-    }
-    if (names.isEmpty()) {
-      return start;
-    }
-    body.writeByte('{');
-    partition.excludeColumns(names).writeJsonFields(body);
-    return start + row.indexOf('{') + 1;
+  private byte[] copyRows(int end) {
+    byte[] headerLine = header == null ? new byte[0] : header.line();
+    byte[] body = Arrays.copyOf(headerLine, headerLine.length + end);
+    System.arraycopy(buffer, 0, body, headerLine.length, end);
+    return body;
   }
 
   /** Returns the end of the chunk's last row, and advances the line number to the next row. */
@@ -135,7 +85,6 @@ final class TextChunkReader implements ChunkReader {
           lineCount++;
           if (!quoted) {
             end = i + 1;
-            rowEndOffsets.add(end);
             rowCount++;
             lineNumber += lineCount;
             lineCount = 0;

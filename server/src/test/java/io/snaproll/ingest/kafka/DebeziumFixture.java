@@ -1,32 +1,23 @@
 package io.snaproll.ingest.kafka;
 
-import java.util.Optional;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Joiner;
+import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Random;
-import java.util.Set;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each record has a new reader, so whatever a later record depends on must be in the cursor. */
 abstract class DebeziumFixture {
@@ -134,7 +125,12 @@ abstract class DebeziumFixture {
 
   private PartitionReader createReader(KafkaPosition position) {
     return new PartitionReader(
-        "cursor", new KafkaSettings.Source("t", true), partitionCount, null, null, position);
+        "cursor",
+        new KafkaSettings.Source("t", true, ParseOptions.DEFAULT),
+        partitionCount,
+        null,
+        null,
+        position);
   }
 
   KafkaPosition decodeCursor() {

@@ -33,7 +33,8 @@ final class DebeziumModelTest extends DebeziumFixture {
   private record Change(int id, boolean deleted) {}
 
   /** With {@code caughtUp}, the connector has nothing left to repeat, and may send nothing more. */
-  private record Entry(int id, @Nullable String value, int runId, long timeMillis, boolean caughtUp) {}
+  private record Entry(
+      int id, @Nullable String value, int runId, long timeMillis, boolean caughtUp) {}
 
   private final List<Change> changes = new ArrayList<>();
   private final NavigableMap<Long, Entry> topic = new TreeMap<>();
@@ -121,13 +122,19 @@ final class DebeziumModelTest extends DebeziumFixture {
           snapshot =
               source == Source.POSTGRESQL
                   ? "'lsn':%d,'ts_ms':%d".formatted(11_010 + 1000 * last, 400 * last + 1)
-                  : formatBinlog("", fileNumber, fileOffset + 100L * snapshotCount, 400L * last + 1);
+                  : formatBinlog(
+                      "", fileNumber, fileOffset + 100L * snapshotCount, 400L * last + 1);
         }
         for (int id = 1; id <= KEY_COUNT; id++) {
           String state = computeState(id, snapshotCount);
           if (!state.equals(ABSENT)) {
             appendEntry(
-                new Entry(id, formatChange("r", id, Integer.valueOf(state), snapshot), runId, timeMillis, true));
+                new Entry(
+                    id,
+                    formatChange("r", id, Integer.valueOf(state), snapshot),
+                    runId,
+                    timeMillis,
+                    true));
           }
         }
       }
@@ -167,7 +174,8 @@ final class DebeziumModelTest extends DebeziumFixture {
       runStep(next.toString(), () -> readEntry(next.getKey(), next.getValue()));
       if (next.getKey() == lastOffset) {
         runStep("end", this::recordPartitionEnd);
-        if ((next.getValue().caughtUp || stallsInReplays) && (topic.isEmpty() || random.nextBoolean())) {
+        if ((next.getValue().caughtUp || stallsInReplays)
+            && (topic.isEmpty() || random.nextBoolean())) {
           runStep("idle", this::recordIdle);
         }
       }

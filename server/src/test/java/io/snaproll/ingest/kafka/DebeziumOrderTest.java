@@ -1,26 +1,9 @@
 package io.snaproll.ingest.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Joiner;
-import io.snaproll.schema.RowBatch;
-import io.snaproll.schema.Schema;
-import io.snaproll.schema.SchemaDefinition;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Random;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -209,7 +192,6 @@ final class DebeziumOrderTest extends DebeziumFixture {
     recordIdle();
     assertRows("1=11 2=20 3=30");
   }
-
 
   @ParameterizedTest
   @ValueSource(strings = {"lsn", "binlog"})

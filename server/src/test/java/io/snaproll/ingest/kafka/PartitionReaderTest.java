@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
+import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -82,7 +83,7 @@ final class PartitionReaderTest {
   private static PartitionReader createReader(boolean debezium) {
     return new PartitionReader(
         "cursor",
-        new KafkaSettings.Source("t", debezium),
+        new KafkaSettings.Source("t", debezium, ParseOptions.DEFAULT),
         1,
         null,
         null,

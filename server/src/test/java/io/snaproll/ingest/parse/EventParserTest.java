@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.runtime.WorkLimits;
@@ -123,6 +124,61 @@ class EventParserTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          at_time | 2027-01-05 10:15:00 -0500 | 2027-01-05T15:15:00Z
+          at_time | 2027-01-05 10:15:00.25 UTC | 2027-01-05T10:15:00.250Z
+          at_time | 2027-01-05T10:15+01:00[Europe/Berlin] | 2027-01-05T09:15:00Z
+          at_time | 2027-07-05 10:15:00 Europe/Berlin | 2027-07-05T08:15:00Z
+          at_time | 2027-01-05 10:15:00 +0100 CET | 2027-01-05T09:15:00Z
+          at_time | 1900-01-01 00:19:32+00:19:32 | 1900-01-01T00:00:00Z
+          at_time | 20270105T101500,5Z | 2027-01-05T10:15:00.500Z
+          at_time | Tue, 5 Jan 2027 10:15:00 GMT | 2027-01-05T10:15:00Z
+          at_time | January 5, 2027 12:15 AM GMT-5 | 2027-01-05T05:15:00Z
+          at_time | 2027/1/5 1:15:00 pm Z | 2027-01-05T13:15:00Z
+          at_time | 2027-01-05 10:15:00 CST | several offsets
+          at_time | 2027-10-31 02:30:00 Europe/Berlin | occurs 2 times
+          at_time | 13/01/2027 10:15Z | the month may come first
+          at_time | 2027-01-05 10:15:00.0000001 UTC | microsecond precision
+          at_time | 2027-02-30 10:15:00 UTC | does not exist
+          at_time | 2027-01-05 | needs an offset
+          price | ~ 5 ~ | 5.00
+          price | 1,234.50 | 1234.50
+          price | -1.234,5 | -1234.50
+          price | (1 234) | -1234.00
+          price | 1,23,456 | 123456.00
+          price | 1'234.5- | -1234.50
+          price | 0,25 | 0.25
+          price | 1,230 | may separate thousands
+          price | (1.230) | may separate thousands
+          price | 1,2,3 | expected a number
+          price | 0,001 | at most 2 fraction digits
+          price | $5 | expected a number
+          price | ~~ | -
+          paid | t | true
+          paid | No | false
+          paid | 1 | true
+          """)
+  void readsEachSpellingThatHasOneMeaning(String column, String text, String expected) {
+    String json = "{\"id\":\"1\",\"v\":1,\"quantity\":1,\"%s\":\"%s\"}".formatted(column, text);
+    String csv = "id,v,quantity,%s\n1, 1,1,\"%s\"".formatted(column, text);
+    for (EventFormat format : EventFormat.values()) {
+      String result =
+          describeResult(() -> parse(format == CSV ? csv : json, format, ITEMS)).getFirst();
+      if (expected.contains(" ")) {
+        assertThat(result).startsWith("line ").contains(expected);
+      } else {
+        assertThat(Splitter.on('|').splitToList(result))
+            .element(ITEMS.findColumnIndex(column))
+            .isEqualTo(expected);
+      }
+    }
+  }
+
   @Test
   void refusesAmbiguousCsv() {
     assertInvalid("Items\n\nid;v;quantity\n1;1;2.000\n", CSV, ITEMS, "line 4: ", "thousands");
@@ -130,6 +186,9 @@ class EventParserTest {
     assertInvalid("id,v,quantity,\n1,1,1,x\n", CSV, ITEMS, "line 2: ", "no name in the header");
     assertInvalid("1,1,1\nid,v,quantity\n", CSV, ITEMS, "line 1: ", "column '1' is unknown");
     assertInvalid("Items\nItem id,v\nabc,def\n", CSV, ITEMS, "line 2: ", "'Item id' is unknown");
+    assertInvalid("id;v;quantity\n1;1;2.000 \n", CSV, ITEMS, "line 2: ", "thousands");
+    assertInvalid("id\tv\tquantity\tnote\n1\t1\t1\ta\\tb\n", CSV, ITEMS, "line 2: ", "an escape");
+    assertInvalid("PK\3\4\0", CSV, ITEMS, "line 1: ", "zip archive");
     assertInvalid("i\0d\0,\0v\0", CSV, ITEMS, "line 1: ", "UTF-16");
   }
 
@@ -158,17 +217,18 @@ class EventParserTest {
           {"_table":"marks"} | column '_table' is unknown
           {"note":null,"note":"a"} | column note is repeated
           {"_deleted":true,"_deleted":false} | column _deleted is repeated
-          {"_deleted":"true"} | needs a JSON boolean
+          {"_deleted":2} | expected true or false
           {"id":1.5} | column id, value '1.5': INTEGER cannot hold a fraction
           {"id":2147483648} | column id, value '2147483648': out of range
           {"v":9223372036854775808} | out of range for BIGINT
-          {"id":"1"} | needs a JSON number
-          {"note":1} | needs a JSON string
+          {"id":true} | needs a JSON number
+          {"note":1.0} | needs a JSON string
           {"note":["a"]} | column 'note': a JSON array
           {"note":"\\ud83d"} | surrogate
           {"price":0.001} | at most 2 fraction digits
           {"price":1e999999999} | out of range
-          {"price":NaN} | invalid JSON
+          {"price":NaN} | 'NaN' is not a number; write null
+          {"at_time":1799162100000} | needs a unit
           {"at_time":"2027-01-05T10:15:00"} | needs an offset
           {"id":1,"v":1,"quantity":1} {"id":2,"v":1,"quantity":1} | one JSON object on each line
           [{"id":1}] | one JSON object on each line
@@ -191,7 +251,7 @@ class EventParserTest {
           {"_table":"other"} | _table 'other' is not one of [items, marks]
           {"_table":"marks","_table":"items"} | _table is repeated
           {"id":1,"id":1,"_table":"marks"} | column id is repeated
-          {"id":"1","_table":"marks"} | needs a JSON number
+          {"id":true,"_table":"marks"} | needs a JSON number
           {"a":1,"b":1,"c":1,"d":1,"e":1,"f":1,"g":1,"h":1,"i":1,"j":1,"k":1} | more columns
           """)
   void refusesMultiTableRow(String row, String expectedMessage) {
@@ -333,7 +393,7 @@ class EventParserTest {
       List<String> expected =
           describeResult(
               () -> {
-                RequestRows rows = new RequestRows(SCHEMA, WorkLimits.NONE);
+                RequestRows rows = new RequestRows(SCHEMA, WorkLimits.NONE, ParseOptions.DEFAULT);
                 InputStream input = new ByteArrayInputStream(body, 0, length);
                 JsonLinesReader.read(new StrictUtf8Reader(input), rows, null, 0);
                 return rows.finishBatches();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.ingest.parse.ValueFormat;
 import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.schema.TableDescription.Field;
@@ -39,7 +40,8 @@ final class ChunkReaderTest {
                           name.equals("d") ? 2 : 0,
                           true,
                           false))
-              .toList());
+              .toList(),
+          "b");
 
   @TempDir Path directory;
 
@@ -60,7 +62,7 @@ final class ChunkReaderTest {
 
     StringBuilder sent = new StringBuilder();
     int chunkCount = 0;
-    try (ChunkReader reader = ChunkReader.open(file, TABLE, null)) {
+    try (ChunkReader reader = openReader(file, null)) {
       for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
         String body = new String(chunk.body(), UTF_8);
         assertThat(body.startsWith("id;note\nrow;")).isTrue();
@@ -93,10 +95,10 @@ final class ChunkReaderTest {
     Chunk chunk = readFirstChunk(file, "Europe/Berlin");
     String row =
         "9223372036854775807,4294967295,-0.05,19.99,true,2027-01-05,2027-01-05"
-            + " 09:15:00.000001Z,2027-07-05 08:15:00Z,2027-01-05"
-            + " 09:15:00.000000001Z,,\"\",,\"é\"\"\n"
-            + "\",\"ab\",00000000-0000-0000-0000-000000000001\n";
-    assertThat(new String(chunk.body(), UTF_8)).endsWith("\"p\"\n" + row + row);
+            + "T09:15:00.000001Z,2027-07-05T08:15:00Z,2027-01-05"
+            + "T09:15:00.000000001Z,,\"\",,\"é\"\"\n"
+            + "\",\"ab\",00000000-0000-0000-0000-000000000001,,\n";
+    assertThat(new String(chunk.body(), UTF_8)).endsWith("\"_deleted\"\n" + row + row);
     assertThat(chunk.locator().apply(4)).isEqualTo(file + ": row 2");
   }
 
@@ -105,16 +107,25 @@ final class ChunkReaderTest {
     Path local = writeParquet("SELECT TIMESTAMP '2027-01-05 10:15:00' AS placed", "zstd");
     assertThatThrownBy(() -> readFirstChunk(local, null))
         .hasMessageContainingAll("'placed'", "--parquet-time-zone");
-    Path nested = writeParquet("SELECT [1] AS items", "zstd");
-    assertThatThrownBy(() -> readFirstChunk(nested, null))
-        .hasMessageContainingAll("'items'", "nested");
+    Path nested = writeParquet("SELECT [1] AS a", "zstd");
+    assertThatThrownBy(() -> readFirstChunk(nested, null)).hasMessageContainingAll("'a'", "nested");
   }
 
   private static Chunk readFirstChunk(Path file, @Nullable String timeZone) throws IOException {
-    try (ChunkReader reader =
-        ChunkReader.open(file, TABLE, timeZone == null ? null : ZoneId.of(timeZone))) {
+    try (ChunkReader reader = openReader(file, timeZone)) {
       return requireNonNull(reader.readChunk());
     }
+  }
+
+  private static ChunkReader openReader(Path file, @Nullable String timeZone) throws IOException {
+    return ChunkReader.open(
+        new SourceFile(file, null, List.of(), Files.size(file)),
+        TABLE,
+        new LoadOptions(
+            LoadOptions.Columns.UNCHANGED,
+            LoadOptions.Layout.CSV,
+            ValueFormat.UNSPECIFIED,
+            timeZone == null ? null : ZoneId.of(timeZone)));
   }
 
   private Path writeParquet(String query, String codec) throws SQLException {

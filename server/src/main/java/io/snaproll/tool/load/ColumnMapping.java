@@ -1,0 +1,146 @@
+package io.snaproll.tool.load;
+
+import com.google.common.base.Splitter;
+import io.snaproll.ingest.parse.ValueFormat;
+import io.snaproll.schema.ColumnType.Kind;
+import io.snaproll.schema.TableDescription;
+import io.snaproll.schema.TableDescription.Field;
+import io.snaproll.schema.ValueText;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Matches the names of one file to the columns of the table, in any case. One thread uses it. */
+final class ColumnMapping {
+  private static final int MAX_CACHED_NAME_COUNT = 10_000;
+
+  private final TableDescription table;
+  private final LoadOptions options;
+  private final List<TargetColumn> targets = new ArrayList<>();
+  private final Map<String, List<TargetColumn>> targetsByName = new HashMap<>();
+
+  /** Throws IllegalArgumentException if an option names no column. */
+  ColumnMapping(TableDescription table, LoadOptions options, List<String> directories) {
+    this.table = table;
+    this.options = options;
+    List<Field> fields = new ArrayList<>(table.columns());
+    fields.add(table.findColumn("_deleted").orElseThrow());
+    for (Field field : fields) {
+      targets.add(new TargetColumn(targets.size(), field, options.valueFormat()));
+    }
+    LoadOptions.Columns columns = options.columns();
+    for (Map.Entry<String, String> rename : columns.renames()) {
+      TargetColumn target = getTarget("--rename", rename.getValue());
+      target.acceptsTimestamps =
+          target.getField().name().equals(table.versionColumn())
+              && target.getField().type() == Kind.BIGINT;
+    }
+    for (String directory : directories) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(directory);
+      if (parts.size() == 2) {
+        for (TargetColumn target : matchName(parts.getFirst())) {
+          target.defaultText = PartitionValues.decodeText(target.getField(), parts.getLast());
+        }
+      }
+    }
+    columns.constants().forEach((name, text) -> getTarget("--set", name).defaultText = text);
+    columns
+        .replacements()
+        .forEach((name, texts) -> getTarget("--replace", name).replacements = texts);
+    columns.minorUnits().forEach(this::setMinorUnits);
+  }
+
+  private void setMinorUnits(String name, String digits) {
+    TargetColumn target = getTarget("--minor-units", name);
+    if (digits.matches("\\d")) {
+      target.minorDigitCount = Integer.parseInt(digits);
+    } else {
+      target.currencyColumn = getTarget("--minor-units", digits);
+      target.currencyColumn.isCurrency = true;
+    }
+    if (!target.isNumeric()) {
+      throw new IllegalArgumentException("--minor-units needs a numeric column, not " + name);
+    }
+  }
+
+  /** Returns whether the node can read the file's text as it is. */
+  boolean isIdentity() {
+    return options.columns().equals(LoadOptions.Columns.UNCHANGED)
+        && options.layout().equals(LoadOptions.Layout.CSV)
+        && options.valueFormat().equals(ValueFormat.UNSPECIFIED)
+        && targets.stream().allMatch(target -> target.defaultText == null);
+  }
+
+  List<TargetColumn> getTargets() {
+    return targets;
+  }
+
+  Optional<TargetColumn> findRequiredTarget() {
+    return Optional.ofNullable(options.columns().requiredColumn())
+        .map(name -> getTarget("--skip-rows-without", name));
+  }
+
+  /** Returns no column for a skipped name, and throws for an unknown one. */
+  List<TargetColumn> findTargets(String name) {
+    List<TargetColumn> found = targetsByName.get(name);
+    if (found != null) {
+      return found;
+    }
+    found = matchName(name.strip());
+    if (found.isEmpty()
+        && !options.columns().skipsUnknown()
+        && !isSkipped(name.strip())
+        && !name.matches("__index_level_\\d+__")) {
+      throw new IllegalArgumentException(
+          "column " + ValueText.quote(name) + " is unknown in table " + table.name());
+    }
+    if (targetsByName.size() < MAX_CACHED_NAME_COUNT) {
+      targetsByName.put(name, found);
+    }
+    return found;
+  }
+
+  private List<TargetColumn> matchName(String name) {
+    List<TargetColumn> found =
+        options.columns().renames().stream()
+            .filter(rename -> rename.getKey().equalsIgnoreCase(name))
+            .map(rename -> getTarget("--rename", rename.getValue()))
+            .toList();
+    if (found.isEmpty() && !isSkipped(name)) {
+      found = findTarget(name).stream().toList();
+    }
+    for (String constant : options.columns().constants().keySet()) {
+      if (found.contains(getTarget("--set", constant))) {
+        throw new IllegalArgumentException(
+            "--set %s would hide the file's values; add --skip %s if that is intended"
+                .formatted(constant, ValueText.quote(name)));
+      }
+    }
+    return found;
+  }
+
+  private boolean isSkipped(String name) {
+    return options.columns().skippedNames().stream().anyMatch(name::equalsIgnoreCase);
+  }
+
+  private Optional<TargetColumn> findTarget(String name) {
+    return table
+        .findColumn(name)
+        .flatMap(
+            field -> targets.stream().filter(target -> target.getField().equals(field)).findAny());
+  }
+
+  private TargetColumn getTarget(String option, String name) {
+    return findTarget(name)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "%s names %s, which is not one of the columns %s"
+                        .formatted(
+                            option,
+                            ValueText.quote(name),
+                            table.columns().stream().map(Field::name).toList())));
+  }
+}

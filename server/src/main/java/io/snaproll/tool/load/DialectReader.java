@@ -1,0 +1,160 @@
+package io.snaproll.tool.load;
+
+import io.snaproll.ingest.parse.CsvHeader;
+import io.snaproll.ingest.parse.DelimitedReader;
+import io.snaproll.tool.load.LoadOptions.Dialect;
+import io.snaproll.tool.load.LoadOptions.Layout;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.CharBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the dialects that escape with a backslash or not at all. One thread uses it. */
+final class DialectReader implements DelimitedReader {
+  private static final String ESCAPE_LETTERS = "\\'0bfnrtv";
+  private static final String ESCAPED_CHARACTERS = "\\'\0\b\f\n\r\t\u000B";
+  private static final int END = -1;
+
+  private final Reader text;
+  private final Layout layout;
+  private final char delimiter;
+  private final Sink sink;
+  private final CharBuffer buffer = CharBuffer.allocate(4096).flip();
+  private final StringBuilder field = new StringBuilder();
+  private final List<@Nullable String> fields = new ArrayList<>();
+  private final List<Integer> fieldIndexes = new ArrayList<>();
+  private long lineNumber;
+  private long nextLineNumber;
+  private int rowLength;
+
+  /** {@code text} starts with the header's line. */
+  DialectReader(Reader text, CsvHeader header, Layout layout, Sink sink) {
+    this.text = text;
+    this.layout = layout;
+    this.sink = sink;
+    delimiter = header.delimiter();
+    nextLineNumber = header.lineNumber();
+  }
+
+  @Override
+  public boolean readRow() throws IOException {
+    try {
+      for (lineNumber = nextLineNumber; peekCharacter() != END; lineNumber = nextLineNumber) {
+        readFields();
+        if (fieldIndexes.isEmpty()) {
+          fields.forEach(name -> fieldIndexes.add(sink.claimField(name == null ? "" : name)));
+        } else if (fields.size() > 1 || fields.getFirst() != null) {
+          sendRow();
+          return true;
+        }
+      }
+      return false;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("line " + lineNumber + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public long getLineNumber() {
+    return lineNumber;
+  }
+
+  private void sendRow() {
+    if (fields.size() != fieldIndexes.size()) {
+      throw new IllegalArgumentException(
+          "the row has %d fields, not %d".formatted(fields.size(), fieldIndexes.size()));
+    }
+    sink.beginRow();
+    for (int i = 0; i < fields.size(); i++) {
+      String value = fields.get(i);
+      if (value != null) {
+        sink.setField(fieldIndexes.get(i), value.toCharArray(), 0, value.length());
+      }
+    }
+  }
+
+  private void readFields() throws IOException {
+    fields.clear();
+    rowLength = 0;
+    int separator;
+    do {
+      field.setLength(0);
+      boolean quoted = layout.dialect() == Dialect.SPARK && peekCharacter() == '"';
+      fields.add(quoted ? readQuotedField() : readUnquotedField());
+      separator = readCharacter();
+    } while (separator == delimiter);
+    if (separator == '\r' && peekCharacter() == '\n') {
+      readCharacter();
+    }
+  }
+
+  private String readQuotedField() throws IOException {
+    readCharacter();
+    for (int character = readCharacter(); character != '"'; character = readCharacter()) {
+      if (character == END) {
+        throw new IllegalArgumentException("a closing quote is missing");
+      }
+      boolean escapes = character == '\\' && (peekCharacter() == '"' || peekCharacter() == '\\');
+      field.append((char) (escapes ? readCharacter() : character));
+    }
+    if (!isAtFieldEnd()) {
+      throw new IllegalArgumentException("text follows a closing quote");
+    }
+    return field.toString();
+  }
+
+  private @Nullable String readUnquotedField() throws IOException {
+    boolean escaped = layout.dialect() == Dialect.ESCAPED;
+    while (!isAtFieldEnd()) {
+      int character = readCharacter();
+      if (escaped && character == '\\') {
+        int letter = readCharacter();
+        if (letter == 'N' && field.isEmpty() && isAtFieldEnd()) {
+          return null;
+        }
+        int index = ESCAPE_LETTERS.indexOf(letter);
+        if (index < 0) {
+          throw new IllegalArgumentException(
+              "field " + (fields.size() + 1) + " has a backslash that starts no known escape");
+        }
+        character = ESCAPED_CHARACTERS.charAt(index);
+      }
+      field.append((char) character);
+    }
+    String value = field.toString();
+    if (!escaped && layout.nullMarker() == null && value.equals("\\N")) {
+      throw new IllegalArgumentException(
+          "field " + (fields.size() + 1) + " is \\N, which may mean NULL");
+    }
+    return (value.isEmpty() && !escaped) || value.equals(layout.nullMarker()) ? null : value;
+  }
+
+  private boolean isAtFieldEnd() throws IOException {
+    int next = peekCharacter();
+    return next == delimiter || next == '\n' || next == '\r' || next == END;
+  }
+
+  private int readCharacter() throws IOException {
+    if (peekCharacter() == END) {
+      return END;
+    }
+    if (++rowLength > Chunk.MAX_BYTES) {
+      throw new IllegalArgumentException("the row has over " + Chunk.MAX_BYTES + " characters");
+    }
+    char character = buffer.get();
+    if (character == '\n' || (character == '\r' && peekCharacter() != '\n')) {
+      nextLineNumber++;
+    }
+    return character;
+  }
+
+  private int peekCharacter() throws IOException {
+    if (!buffer.hasRemaining()) {
+      text.read(buffer.clear());
+      buffer.flip();
+    }
+    return buffer.hasRemaining() ? buffer.get(buffer.position()) : END;
+  }
+}

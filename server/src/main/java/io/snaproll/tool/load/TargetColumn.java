@@ -1,0 +1,160 @@
+package io.snaproll.tool.load;
+
+import com.google.common.base.Ascii;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.ingest.parse.ValueFormat;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.ColumnType.Kind;
+import io.snaproll.schema.TableDescription.Field;
+import io.snaproll.schema.ValueText;
+import java.math.BigDecimal;
+import java.util.Currency;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of the table, and how the options turn a file's values into its own. It drops no digit,
+ * so the node refuses what the column cannot hold. One thread uses it.
+ */
+final class TargetColumn {
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?\\d{0,40}\\.?\\d{1,40}([eE][+-]?\\d\\d?)?");
+
+  /** No currency has more. */
+  private static final int MAX_MINOR_DIGIT_COUNT = 4;
+
+  enum Notation {
+    /** The file has a typed value, whose text has a decimal point. */
+    STANDARD,
+    /** The file has text, in the user's format. */
+    LOCAL
+  }
+
+  private final int index;
+  private final Field field;
+  private final ValueFormat format;
+
+  /** The value of rows that lack the column. */
+  @Nullable String defaultText;
+
+  Map<String, String> replacements = Map.of();
+
+  /** The digits by which the decimal point moves right, unless a currency decides that. */
+  int minorDigitCount;
+
+  @Nullable TargetColumn currencyColumn;
+
+  /** Whether another column reads {@link #lastText}. */
+  boolean isCurrency;
+
+  /** Whether a timestamp becomes its microseconds since 1970. */
+  boolean acceptsTimestamps;
+
+  private @Nullable String lastText;
+
+  TargetColumn(int index, Field field, ValueFormat format) {
+    this.index = index;
+    this.field = field;
+    this.format = format;
+  }
+
+  int getIndex() {
+    return index;
+  }
+
+  Field getField() {
+    return field;
+  }
+
+  boolean isNumeric() {
+    return switch (field.type()) {
+      case SMALLINT, INTEGER, BIGINT, DECIMAL -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the column with the most fraction digits that a file's value may have. */
+  Field describeSource() {
+    int scale = field.scale() + (currencyColumn == null ? minorDigitCount : MAX_MINOR_DIGIT_COUNT);
+    return new Field(field.name(), field.type(), scale, field.nullable(), field.primaryKey());
+  }
+
+  void checkUnclaimed(boolean claimed) {
+    if (claimed) {
+      throw new IllegalArgumentException("column " + field.name() + " is repeated");
+    }
+  }
+
+  /** Returns false if the node reads the file's values as {@link #writeValue} would. */
+  boolean needsConversion(Notation notation) {
+    boolean usesFormat =
+        isNumeric()
+            ? notation == Notation.LOCAL && format.decimalSeparator() != null
+            : field.type() != Kind.VARCHAR && !format.equals(ValueFormat.UNSPECIFIED);
+    return usesFormat || isScaled() || isCurrency || acceptsTimestamps || !replacements.isEmpty();
+  }
+
+  /** Writes a CSV field. A row's currency must be written before its amounts. */
+  void writeValue(@Nullable String text, Notation notation, ByteWriter csv) {
+    try {
+      lastText = text == null || !needsConversion(notation) ? text : convertValue(text, notation);
+      if (lastText != null && (!lastText.isEmpty() || field.type() == Kind.VARCHAR)) {
+        CsvFields.writeQuoted(lastText, csv);
+      }
+    } catch (IllegalArgumentException e) {
+      throw createValueError(String.valueOf(text), e.getMessage());
+    }
+  }
+
+  IllegalArgumentException createValueError(String text, @Nullable String reason) {
+    return new IllegalArgumentException(
+        "column %s, value %s: %s".formatted(field.name(), ValueText.quote(text), reason));
+  }
+
+  private @Nullable String convertValue(String original, Notation notation) {
+    String text = replacements.getOrDefault(original, original);
+    if (acceptsTimestamps && text.contains(":")) {
+      String timestamp = String.valueOf(format.normalizeValue(Kind.TIMESTAMPTZ, text));
+      return Long.toString(ValueText.parse(ColumnType.TIMESTAMPTZ, timestamp));
+    }
+    String value =
+        isNumeric() && notation == Notation.STANDARD
+            ? text
+            : format.normalizeValue(field.type(), text);
+    if (value == null || !isScaled()) {
+      return value;
+    }
+    if (!NUMBER.matcher(value).matches()) {
+      throw new IllegalArgumentException("expected a number");
+    }
+    int digitCount = currencyColumn == null ? minorDigitCount : currencyColumn.findMinorDigits();
+    BigDecimal minorUnits = new BigDecimal(value).movePointRight(digitCount).stripTrailingZeros();
+    if (minorUnits.scale() > field.scale()) {
+      throw new IllegalArgumentException(
+          "it has more than " + (digitCount + field.scale()) + " fraction digits");
+    }
+    return minorUnits.toPlainString();
+  }
+
+  private boolean isScaled() {
+    return minorDigitCount > 0 || currencyColumn != null;
+  }
+
+  private int findMinorDigits() {
+    int digitCount;
+    try {
+      digitCount =
+          Currency.getInstance(Ascii.toUpperCase(String.valueOf(lastText)))
+              .getDefaultFractionDigits();
+    } catch (IllegalArgumentException _) {
+      digitCount = -1;
+    }
+    if (digitCount < 0) {
+      throw new IllegalArgumentException(
+          "%s %s has no minor unit in ISO 4217"
+              .formatted(field.name(), ValueText.quote(String.valueOf(lastText))));
+    }
+    return digitCount;
+  }
+}
