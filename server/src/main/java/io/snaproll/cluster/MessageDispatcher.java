@@ -1,5 +1,7 @@
 package io.snaproll.cluster;
 
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.snaproll.lake.Member;
@@ -22,6 +24,10 @@ public final class MessageDispatcher {
   private static final CBORMapper MAPPER =
       CBORMapper.builder().disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
 
+  // The mapper itself would resolve a type's annotations again for each message.
+  private static final Map<Class<?>, ObjectWriter> WRITERS = new ConcurrentHashMap<>();
+  private static final Map<Class<?>, ObjectReader> READERS = new ConcurrentHashMap<>();
+
   private record Registration<M extends Message>(
       Class<M> type, Executor executor, BiConsumer<Member, M> handler) {
     void deliver(Member sender, Message message) {
@@ -32,9 +38,10 @@ public final class MessageDispatcher {
   private final Map<String, Registration<?>> registrationsByName = new ConcurrentHashMap<>();
 
   public static void encode(Message message, OutputStream target) {
-    try (JsonGenerator generator = MAPPER.createGenerator(target)) {
+    ObjectWriter writer = WRITERS.computeIfAbsent(message.getClass(), MAPPER::writerFor);
+    try (JsonGenerator generator = writer.createGenerator(target)) {
       generator.writeString(message.getClass().getSimpleName());
-      generator.writePOJO(message);
+      writer.writeValue(generator, message);
     }
   }
 
@@ -67,7 +74,8 @@ public final class MessageDispatcher {
       Registration<?> registration = registrationsByName.get(parser.nextStringValue());
       if (registration != null) {
         parser.nextToken();
-        registration.deliver(sender, parser.readValueAs(registration.type()));
+        ObjectReader reader = READERS.computeIfAbsent(registration.type(), MAPPER::readerFor);
+        registration.deliver(sender, reader.readValue(parser));
       }
     }
   }
