@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import com.google.common.io.ByteStreams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -32,7 +33,7 @@ import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * Sends live requests for whole objects with only the SDK's signer and HTTP client. The rest of its
+ * Sends the frequent requests with only the SDK's signer and HTTP client. The rest of its
  * pipeline takes two thirds of a small request's processor time; see journal/write-path-on-s3.md.
  *
  * <p>The URL and the region are those of a read that succeeded through the SDK. After any failure
@@ -41,7 +42,9 @@ import software.amazon.awssdk.utils.http.SdkHttpUtils;
  */
 final class S3DirectRequests {
   private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
-  private static final Supplier<SdkHttpClient> HTTP_CLIENT =
+  private static final Supplier<SdkHttpClient> LIVE_CLIENT =
+      Suppliers.memoize(() -> S3Clients.createHttpClientBuilder().build());
+  private static final Supplier<SdkHttpClient> BACKGROUND_CLIENT =
       Suppliers.memoize(() -> S3Clients.createHttpClientBuilder().build());
 
   /** Directory buckets and multi-region access points have other signatures, and do not match. */
@@ -92,12 +95,17 @@ final class S3DirectRequests {
 
   /** Returns null if the caller must send the request through the SDK. */
   @Nullable Response tryRead(SdkHttpMethod method, String objectKey, LongConsumer onResponse) {
-    return trySend(
-        current -> {
-          SdkHttpRequest request =
-              signRequest(current, current.createRequest(method, objectKey).build(), null);
-          return sendRequest(prepareRequest(request, null), onResponse);
-        });
+    return trySendWithoutBody(method, objectKey, Map.of(), 200, onResponse);
+  }
+
+  /** Like {@link #tryRead}, with the value of a Range header. */
+  @Nullable Response tryReadRange(String objectKey, String range, LongConsumer onResponse) {
+    return trySendWithoutBody(SdkHttpMethod.GET, objectKey, Map.of("Range", range), 206, onResponse);
+  }
+
+  /** Returns false if the caller must send the request through the SDK. */
+  boolean tryDelete(String objectKey) {
+    return trySendWithoutBody(SdkHttpMethod.DELETE, objectKey, Map.of(), 204, _ -> {}) != null;
   }
 
   /**
@@ -134,7 +142,7 @@ final class S3DirectRequests {
                             }
                           });
               try {
-                return sendRequest(call, _ -> {});
+                return sendRequest(call, 200, _ -> {});
               } finally {
                 completion.complete(true);
               }
@@ -142,9 +150,24 @@ final class S3DirectRequests {
     return response != null && response.headers().isSuccessful();
   }
 
+  private @Nullable Response trySendWithoutBody(
+      SdkHttpMethod method,
+      String objectKey,
+      Map<String, String> headers,
+      int expectedStatus,
+      LongConsumer onResponse) {
+    return trySend(
+        current -> {
+          SdkHttpRequest.Builder request = current.createRequest(method, objectKey);
+          headers.forEach(request::putHeader);
+          SdkHttpRequest signed = signRequest(current, request.build(), null);
+          return sendRequest(prepareRequest(signed, null), expectedStatus, onResponse);
+        });
+  }
+
   private @Nullable Response trySend(Attempt attempt) {
     Endpoint current = endpoint;
-    if (current == null || ThreadPriority.isBackgroundThread()) {
+    if (current == null) {
       return null;
     }
     try {
@@ -179,13 +202,13 @@ final class S3DirectRequests {
 
   private static ExecutableHttpRequest prepareRequest(
       SdkHttpRequest request, @Nullable ContentStreamProvider body) {
-    return HTTP_CLIENT
+    return (ThreadPriority.isBackgroundThread() ? BACKGROUND_CLIENT : LIVE_CLIENT)
         .get()
         .prepareRequest(
             HttpExecuteRequest.builder().request(request).contentStreamProvider(body).build());
   }
 
-  private Response sendRequest(ExecutableHttpRequest request, LongConsumer onResponse)
+  private Response sendRequest(ExecutableHttpRequest request, int expectedStatus, LongConsumer onResponse)
       throws IOException {
     HttpExecuteResponse response = request.call();
     if (delay != null) {
@@ -193,10 +216,10 @@ final class S3DirectRequests {
     }
     SdkHttpResponse headers = response.httpResponse();
     try (InputStream body = response.responseBody().orElse(null)) {
-      onResponse.accept(Long.parseLong(headers.firstMatchingHeader("Content-Length").orElse("0")));
-      // The HTTP client throws if the body ends before its length.
-      byte[] content = body == null ? new byte[0] : body.readAllBytes();
-      if (headers.statusCode() == 200) {
+      int length = Integer.parseInt(headers.firstMatchingHeader("Content-Length").orElse("0"));
+      onResponse.accept(length);
+      byte[] content = body == null ? new byte[0] : readBody(body, length);
+      if (headers.statusCode() == expectedStatus) {
         return new Response(headers, content);
       }
       if (headers.statusCode() == 404
@@ -205,5 +228,15 @@ final class S3DirectRequests {
       }
       throw new IOException("the response has status " + headers.statusCode());
     }
+  }
+
+  /** {@code length} is 0 for a chunked body. Only a known length spares the copy of each byte. */
+  private static byte[] readBody(InputStream body, int length) throws IOException {
+    if (length == 0) {
+      return body.readAllBytes();
+    }
+    byte[] content = new byte[length];
+    ByteStreams.readFully(body, content);
+    return content;
   }
 }

@@ -46,7 +46,7 @@ final class S3Objects {
         .traffic()
         .sendRead(
             length,
-            onResponse -> sendSdkGet(key, S3Transfers.requestRange(offset, length), onResponse));
+            onResponse -> sendRangeGet(key, offset, length, onResponse));
   }
 
   /** Returns the headers of an object, which must exist. */
@@ -78,6 +78,12 @@ final class S3Objects {
         .sendRepeatableWrite(content.length, () -> sendConditionalPut(key, content, writeId));
   }
 
+  void deleteObject(String key) throws IOException {
+    if (!directRequests.tryDelete(bucket.location().toObjectKey(key))) {
+      bucket.deleteObject(key);
+    }
+  }
+
   private boolean sendConditionalPut(String key, byte[] content, String writeId)
       throws IOException {
     var headers = Map.of("If-None-Match", "*", "x-amz-meta-" + WRITE_ID, writeId);
@@ -95,8 +101,7 @@ final class S3Objects {
   private @Nullable StoredObject sendGet(String key, LongConsumer onResponse) throws IOException {
     S3DirectRequests.Response response = tryDirectRead(SdkHttpMethod.GET, key, onResponse);
     if (response != null) {
-      String eTag = response.headers().firstMatchingHeader("ETag").orElse(null);
-      return response.content() == null ? null : new StoredObject(response.content(), eTag);
+      return toStoredObject(response);
     }
     String objectKey = bucket.location().toObjectKey(key);
     return sendSdkGet(
@@ -106,6 +111,21 @@ final class S3Objects {
                 S3Clients.reportSuccess(
                     request -> directRequests.adoptEndpoint(objectKey, request))),
         onResponse);
+  }
+
+  private @Nullable StoredObject sendRangeGet(
+      String key, long offset, int length, LongConsumer onResponse) throws IOException {
+    String range = S3Transfers.formatRange(offset, length);
+    S3DirectRequests.Response response =
+        directRequests.tryReadRange(bucket.location().toObjectKey(key), range, onResponse);
+    return response != null
+        ? toStoredObject(response)
+        : sendSdkGet(key, GetObjectRequest.builder().range(range), onResponse);
+  }
+
+  private static @Nullable StoredObject toStoredObject(S3DirectRequests.Response response) {
+    String eTag = response.headers().firstMatchingHeader("ETag").orElse(null);
+    return response.content() == null ? null : new StoredObject(response.content(), eTag);
   }
 
   private S3DirectRequests.@Nullable Response tryDirectRead(

@@ -41,8 +41,8 @@ final class S3Store implements ObjectStore {
 
   private S3Store(S3Bucket bucket, @Nullable Runnable delay) {
     this.bucket = bucket;
-    transfers = new S3Transfers(bucket);
     objects = new S3Objects(bucket, delay);
+    transfers = new S3Transfers(bucket, objects);
     markers = new S3Markers(bucket, objects, ObjectStore.super::findLastMarker);
   }
 
@@ -175,7 +175,7 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void delete(String key) throws IOException {
-    bucket.deleteObject(key);
+    objects.deleteObject(key);
   }
 
   @Override

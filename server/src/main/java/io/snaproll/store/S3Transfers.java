@@ -17,13 +17,12 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 
 /**
  * Moves objects of any size in parts, several at a time, because S3 limits the throughput of a
  * connection. Thread-safe.
  */
-record S3Transfers(S3Bucket bucket) {
+record S3Transfers(S3Bucket bucket, S3Objects objects) {
   /** S3 requires 5 MiB in every part but the last. */
   static final int PART_BYTES = 8 << 20;
 
@@ -34,8 +33,8 @@ record S3Transfers(S3Bucket bucket) {
   private static final int MAX_CONCURRENT_DOWNLOAD_COUNT = 8;
   private static final int MIN_PARTS_PER_WINDOW = 4;
 
-  static GetObjectRequest.Builder requestRange(long offset, int length) {
-    return GetObjectRequest.builder().range("bytes=" + offset + "-" + (offset + length - 1));
+  static String formatRange(long offset, int length) {
+    return "bytes=" + offset + "-" + (offset + length - 1);
   }
 
   static int getPartBytes(int partNumber) {
@@ -50,7 +49,7 @@ record S3Transfers(S3Bucket bucket) {
           .sendTransfer(
               Kind.UPLOAD,
               firstPart.length,
-              () -> bucket.putObject(key, PutObjectRequest.builder(), firstPart));
+              () -> { objects.writeObject(key, firstPart, () -> {}); return true; });
       return;
     }
     Upload upload = bucket.createUpload(key);
@@ -147,7 +146,7 @@ record S3Transfers(S3Bucket bucket) {
       String key, @Nullable String eTag, long offset, int length, Path target) throws IOException {
     return bucket.getObject(
         key,
-        requestRange(offset, length).ifMatch(eTag),
+        GetObjectRequest.builder().range(formatRange(offset, length)).ifMatch(eTag),
         (response, body) -> {
           try (FileChannel file = FileChannel.open(target, WRITE)) {
             body.transferTo(Channels.newOutputStream(file.position(offset)));
