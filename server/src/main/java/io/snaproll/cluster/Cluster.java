@@ -25,6 +25,7 @@ public final class Cluster {
   private final StableSnapshots stableSnapshots;
   private final Peers peers;
   private final NodeHealth health;
+  private final SmallFileExchange smallFiles;
   private final Sequencer sequencer;
   private final FailoverMonitor failoverMonitor;
   private volatile long unwritableAtSnapshotId = -1;
@@ -52,7 +53,9 @@ public final class Cluster {
     peers = new Peers(environment, transport, follower, relayLinks, self);
     stableSnapshots =
         new StableSnapshots(environment::monotonicMillis, () -> state().getMembership());
-    health = new NodeHealth(self, follower, peers, relayLinks);
+    health = new NodeHealth(self, follower, peers, relayLinks, transport::getReceiveIdleMillis);
+    smallFiles =
+        new SmallFileExchange(transport, lake.smallFileCache(), self, () -> state().getMembership());
     proposer = new Proposer(environment, transport, follower, peers, logExecutor);
     sequencer =
         new Sequencer(environment, transport, commitLog, follower, peers, self, lake, logExecutor);
@@ -100,6 +103,10 @@ public final class Cluster {
 
   public Proposer proposer() {
     return proposer;
+  }
+
+  public SmallFileExchange smallFiles() {
+    return smallFiles;
   }
 
   public Peers peers() {

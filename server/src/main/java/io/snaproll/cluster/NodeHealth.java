@@ -1,5 +1,6 @@
 package io.snaproll.cluster;
 
+import java.util.function.LongSupplier;
 import io.snaproll.cluster.UpstreamSelector.FeedState;
 import io.snaproll.lake.Member;
 import java.util.List;
@@ -20,13 +21,26 @@ public final class NodeHealth {
   private final LogFollower follower;
   private final Peers peers;
   private final RelayLinks links;
+  private final LongSupplier receiveIdleMillis;
   private int bridgeTickCount;
 
-  NodeHealth(Member self, LogFollower follower, Peers peers, RelayLinks links) {
+  NodeHealth(Member self, LogFollower follower, Peers peers, RelayLinks links, LongSupplier receiveIdleMillis) {
+    this.receiveIdleMillis = receiveIdleMillis;
     this.links = links;
     this.self = self;
     this.follower = follower;
     this.peers = peers;
+  }
+
+  /**
+   * Like {@link #isPartitioned}, but late heartbeats do not suffice while other messages arrive,
+   * because overload delays heartbeats too.
+   */
+  public boolean isPartitionConfirmed() {
+    return isPartitioned()
+        && (!peers.getTopology().isCore(self)
+            || receiveIdleMillis.getAsLong() >= Peers.RESPONSE_TIMEOUT_MILLIS
+            || hasLostContact());
   }
 
   /**

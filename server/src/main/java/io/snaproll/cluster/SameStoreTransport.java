@@ -79,6 +79,7 @@ final class SameStoreTransport implements Transport {
       CacheBuilder.newBuilder().maximumSize(MAX_PEER_COUNT).build(CacheLoader.from(Peer::new));
   private @Nullable Long ownNonce;
   private boolean writing;
+  private volatile long lastReceiveMillis = Freshness.NEVER;
 
   SameStoreTransport(Environment environment, Transport network, ObjectStore store, Member self) {
     this.environment = environment;
@@ -110,12 +111,20 @@ final class SameStoreTransport implements Transport {
         Runnable::run,
         (sender, message) -> {
           Runnable delivery = () -> handlerExecutor.execute(() -> handler.accept(sender, message));
-          if (sender.incarnation() == self.incarnation() || getPeer(sender).isAdmitted()) {
+          if (sender.incarnation() == self.incarnation()) {
+            delivery.run();
+          } else if (getPeer(sender).isAdmitted()) {
+            lastReceiveMillis = environment.monotonicMillis();
             delivery.run();
           } else {
             executor.execute(() -> bufferDelivery(sender, delivery));
           }
         });
+  }
+
+  /** Returns the time since the last message of any admitted peer. */
+  long getReceiveIdleMillis() {
+    return environment.monotonicMillis() - lastReceiveMillis;
   }
 
   private Peer getPeer(Member member) {

@@ -79,6 +79,7 @@ final class GroupWriter {
               files[fileIndex] =
                   SmallFiles.write(
                       cluster.lake(), batchesByTable.get(fileIndex), baseSnapshotId, randomId);
+              cluster.smallFiles().pushFile(files[fileIndex].key());
             } catch (IOException e) {
               failureLog.report("write an event file", e);
             }

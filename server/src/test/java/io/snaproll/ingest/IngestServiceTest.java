@@ -1,5 +1,7 @@
 package io.snaproll.ingest;
 
+import io.snaproll.store.ObjectCache;
+import io.snaproll.lake.SchemaCatalog;
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static io.snaproll.lake.datafile.EventFixtures.formatRows;
@@ -95,6 +97,26 @@ class IngestServiceTest {
           .forEach(CompletableFuture::join);
     }
     assertThat(node.state().getLatest().totalRowCount()).isEqualTo(72);
+  }
+
+  @Test
+  void committedFileReachesTheCacheOfAnotherMergeNode() throws Exception {
+    Cluster writer = startNodeWithCache();
+    Cluster merger = startNodeWithCache();
+    LocalCluster.waitUntil(
+        () -> writer.state().getMembership().members().size() == 3 && merger.peers().isLive(writer.self()), LocalCluster.TIMEOUT);
+
+    long snapshotId = new IngestService(writer).submit(List.of(createRows(0, 4)), null, 0).join();
+
+    String key = writer.state().findSnapshot(snapshotId).files().getFirst().file().key();
+    ObjectCache cache = merger.lake().smallFileCache();
+    LocalCluster.waitUntil(() -> cache.findObject(key) != null, LocalCluster.TIMEOUT);
+    assertThat(cache.findObject(key)).isEqualTo(lake.store().get(key));
+  }
+
+  private Cluster startNodeWithCache() throws Exception {
+    SchemaCatalog catalog = new SchemaCatalog(lake.schema());
+    return nodes.startNode(new Lake(lake.store(), lake.config(), catalog, new ObjectCache(1 << 20)));
   }
 
   @Test

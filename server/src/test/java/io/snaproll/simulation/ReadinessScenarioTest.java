@@ -77,6 +77,24 @@ class ReadinessScenarioTest {
   }
 
   @ScriptedTest
+  void nodeWithLateHeartbeatsWaitsForASnapshotWhileMessagesArrive(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 2, ALL_REPLICAS, 60_000)) {
+      for (Machine machine : cluster.simulation.machines) {
+        machine.slowDownExecutor("heartbeat", 30 * MILLISECOND);
+      }
+      Machine follower = cluster.getNode(1);
+      for (int i = 0; i < 30; i++) {
+        long nextId = cluster.commitRequest(follower) + 1;
+        var reply = cluster.sendRead(follower, createRequest("orders_daily", nextId, null));
+        cluster.scheduler.runFor(50 * MILLISECOND);
+        cluster.commitRequest(follower);
+
+        assertThat(cluster.awaitResult(reply).refusal()).isNull();
+      }
+    }
+  }
+
+  @ScriptedTest
   void equallyStaleNodesWithLateHeartbeatsStayReady(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 2, ALL_REPLICAS, 60_000)) {
       List<Machine> machines = cluster.simulation.machines;

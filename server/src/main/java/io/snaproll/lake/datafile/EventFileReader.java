@@ -73,7 +73,9 @@ final class EventFileReader {
   /** Reads the bytes of a small file from the cache or the store, and verifies their checksum. */
   static byte[] fetchFile(Lake lake, EventFile file) throws IOException {
     byte[] cached = lake.smallFileCache().findObject(file.key());
-    return checkContent(lake.store(), file, cached != null ? cached : lake.store().get(file.key()));
+    return cached != null && EventFileWriter.computeChecksum(cached) == file.checksum()
+        ? cached
+        : checkContent(lake.store(), file, lake.store().get(file.key()));
   }
 
   /** Reads the bytes of {@code slice} and verifies their checksum. */

@@ -212,7 +212,7 @@ final class CoordinatedRead {
     return (own.snapshotId() < options.minSnapshot()
             || !QueryPart.collectShardIds(shardSources).stream().allMatch(own::hasShard))
         && !isExecuting()
-        && (cluster.health().isPartitioned()
+        && (cluster.health().isPartitionConfirmed()
             || (attempts.isEmpty() && cluster.health().isLagging()));
   }
 

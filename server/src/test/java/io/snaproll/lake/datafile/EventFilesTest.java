@@ -339,6 +339,18 @@ class EventFilesTest {
         .isEqualTo(EventFixtures.formatRows(List.of(rows)));
   }
 
+  @Test
+  void cachedFileWithAnotherChecksumIsReadFromTheStore() throws IOException {
+    RowBatch rows = EventFixtures.createRows(lake.schema().tables().getFirst(), 100, 0.1, random);
+    EventFile file = writeFile(rows);
+    append(commitFiles(file));
+    lake = new Lake(lake.store(), lake.config(), lake.catalog(), new ObjectCache(1 << 20));
+    lake.smallFileCache().addObject(file.key(), new byte[(int) file.sizeBytes()]);
+
+    assertThat(EventFixtures.formatRows(new EventReader(lake, () -> state).read(1)))
+        .isEqualTo(EventFixtures.formatRows(List.of(rows)));
+  }
+
   private EventFile writeFile(RowBatch rows) throws IOException {
     return SmallFiles.write(lake, List.of(new RequestBatch(0, rows)), 0, random.nextLong());
   }
