@@ -55,7 +55,8 @@ public final class Cluster {
         new StableSnapshots(environment::monotonicMillis, () -> state().getMembership());
     health = new NodeHealth(self, follower, peers, relayLinks, transport::getReceiveIdleMillis);
     smallFiles =
-        new SmallFileExchange(transport, lake.smallFileCache(), self, () -> state().getMembership());
+        new SmallFileExchange(
+            transport, lake.smallFileCache(), self, () -> state().getMembership());
     proposer = new Proposer(environment, transport, follower, peers, logExecutor);
     sequencer =
         new Sequencer(environment, transport, commitLog, follower, peers, self, lake, logExecutor);

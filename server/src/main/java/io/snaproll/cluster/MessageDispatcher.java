@@ -1,7 +1,5 @@
 package io.snaproll.cluster;
 
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.ObjectWriter;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.snaproll.lake.Member;
@@ -14,6 +12,8 @@ import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
 /**

@@ -1,9 +1,9 @@
 package io.snaproll.cluster;
 
-import java.util.function.LongSupplier;
 import io.snaproll.cluster.UpstreamSelector.FeedState;
 import io.snaproll.lake.Member;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Tells a fault of this node, after which clients should use another, from a fault of all nodes,
@@ -24,7 +24,12 @@ public final class NodeHealth {
   private final LongSupplier receiveIdleMillis;
   private int bridgeTickCount;
 
-  NodeHealth(Member self, LogFollower follower, Peers peers, RelayLinks links, LongSupplier receiveIdleMillis) {
+  NodeHealth(
+      Member self,
+      LogFollower follower,
+      Peers peers,
+      RelayLinks links,
+      LongSupplier receiveIdleMillis) {
     this.receiveIdleMillis = receiveIdleMillis;
     this.links = links;
     this.self = self;

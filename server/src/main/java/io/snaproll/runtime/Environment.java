@@ -45,6 +45,14 @@ public interface Environment {
     return createExecutor(name, threadCount);
   }
 
+  /**
+   * Creates a background executor for periodic work that no request waits for. On a busy node, its
+   * tasks pause in {@link Interrupts#checkNotInterrupted}.
+   */
+  default Executor createMaintenanceExecutor(String name, int threadCount) {
+    return createBackgroundExecutor(name, threadCount);
+  }
+
   /** Submits {@code task} to {@code executor} after {@code delayMillis}. */
   void schedule(long delayMillis, Executor executor, Runnable task);
 

@@ -9,7 +9,9 @@ import java.io.InterruptedIOException;
 public final class Interrupts {
   private Interrupts() {}
 
+  /** A maintenance thread may first pause for its budget, so the caller holds no lock. */
   public static void checkNotInterrupted() throws InterruptedIOException {
+    MaintenanceThread.pauseIfOverBudget();
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException(
           "thread=" + Thread.currentThread().getName() + " was interrupted");

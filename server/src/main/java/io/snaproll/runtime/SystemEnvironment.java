@@ -24,6 +24,8 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final List<ExecutorService> executors = new CopyOnWriteArrayList<>();
   private final Consumer<Throwable> failureHandler;
   private final ScheduledExecutorService timer;
+  private final MaintenanceBudget maintenanceBudget =
+      MaintenanceThread.createProcessBudget(processorCount());
   private final @Nullable Path temporaryDirectory;
   private volatile boolean closed;
 
@@ -89,6 +91,17 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
                       ThreadPriority.lowerCurrentThread();
                       worker.run();
                     })));
+  }
+
+  @Override
+  public Executor createMaintenanceExecutor(String name, int threadCount) {
+    Executor executor = createBackgroundExecutor(name, threadCount);
+    return task ->
+        executor.execute(
+            () -> {
+              MaintenanceThread.attachBudget(maintenanceBudget);
+              task.run();
+            });
   }
 
   @Override

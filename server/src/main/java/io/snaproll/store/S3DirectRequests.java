@@ -1,11 +1,11 @@
 package io.snaproll.store;
 
-import com.google.common.io.ByteStreams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import io.snaproll.runtime.ThreadPriority;
 import java.io.ByteArrayInputStream;
@@ -33,8 +33,8 @@ import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * Sends the frequent requests with only the SDK's signer and HTTP client. The rest of its
- * pipeline takes two thirds of a small request's processor time; see journal/write-path-on-s3.md.
+ * Sends the frequent requests with only the SDK's signer and HTTP client. The rest of its pipeline
+ * takes two thirds of a small request's processor time; see journal/write-path-on-s3.md.
  *
  * <p>The URL and the region are those of a read that succeeded through the SDK. After any failure
  * the SDK takes over until it succeeds again, so retries and error messages stay there.
@@ -100,7 +100,8 @@ final class S3DirectRequests {
 
   /** Like {@link #tryRead}, with the value of a Range header. */
   @Nullable Response tryReadRange(String objectKey, String range, LongConsumer onResponse) {
-    return trySendWithoutBody(SdkHttpMethod.GET, objectKey, Map.of("Range", range), 206, onResponse);
+    return trySendWithoutBody(
+        SdkHttpMethod.GET, objectKey, Map.of("Range", range), 206, onResponse);
   }
 
   /** Returns false if the caller must send the request through the SDK. */
@@ -208,7 +209,8 @@ final class S3DirectRequests {
             HttpExecuteRequest.builder().request(request).contentStreamProvider(body).build());
   }
 
-  private Response sendRequest(ExecutableHttpRequest request, int expectedStatus, LongConsumer onResponse)
+  private Response sendRequest(
+      ExecutableHttpRequest request, int expectedStatus, LongConsumer onResponse)
       throws IOException {
     HttpExecuteResponse response = request.call();
     if (delay != null) {

@@ -44,9 +44,7 @@ final class S3Objects {
   @Nullable StoredObject readRange(String key, long offset, int length) throws IOException {
     return bucket
         .traffic()
-        .sendRead(
-            length,
-            onResponse -> sendRangeGet(key, offset, length, onResponse));
+        .sendRead(length, onResponse -> sendRangeGet(key, offset, length, onResponse));
   }
 
   /** Returns the headers of an object, which must exist. */

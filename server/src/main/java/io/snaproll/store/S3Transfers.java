@@ -49,7 +49,10 @@ record S3Transfers(S3Bucket bucket, S3Objects objects) {
           .sendTransfer(
               Kind.UPLOAD,
               firstPart.length,
-              () -> { objects.writeObject(key, firstPart, () -> {}); return true; });
+              () -> {
+                objects.writeObject(key, firstPart, () -> {});
+                return true;
+              });
       return;
     }
     Upload upload = bucket.createUpload(key);

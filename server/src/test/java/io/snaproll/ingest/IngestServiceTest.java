@@ -1,7 +1,5 @@
 package io.snaproll.ingest;
 
-import io.snaproll.store.ObjectCache;
-import io.snaproll.lake.SchemaCatalog;
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static io.snaproll.lake.datafile.EventFixtures.formatRows;
@@ -18,6 +16,7 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.datafile.DataKeys;
 import io.snaproll.lake.datafile.EventFixtures;
 import io.snaproll.lake.datafile.EventReader;
@@ -26,6 +25,7 @@ import io.snaproll.runtime.MemoryPool;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.InterceptedStore;
+import io.snaproll.store.ObjectCache;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,7 +104,10 @@ class IngestServiceTest {
     Cluster writer = startNodeWithCache();
     Cluster merger = startNodeWithCache();
     LocalCluster.waitUntil(
-        () -> writer.state().getMembership().members().size() == 3 && merger.peers().isLive(writer.self()), LocalCluster.TIMEOUT);
+        () ->
+            writer.state().getMembership().members().size() == 3
+                && merger.peers().isLive(writer.self()),
+        LocalCluster.TIMEOUT);
 
     long snapshotId = new IngestService(writer).submit(List.of(createRows(0, 4)), null, 0).join();
 
@@ -116,7 +119,8 @@ class IngestServiceTest {
 
   private Cluster startNodeWithCache() throws Exception {
     SchemaCatalog catalog = new SchemaCatalog(lake.schema());
-    return nodes.startNode(new Lake(lake.store(), lake.config(), catalog, new ObjectCache(1 << 20)));
+    return nodes.startNode(
+        new Lake(lake.store(), lake.config(), catalog, new ObjectCache(1 << 20)));
   }
 
   @Test

@@ -117,7 +117,7 @@ public final class Maintenance {
   }
 
   private Executor createExecutor(String jobName) {
-    return environment.createBackgroundExecutor("maintenance-" + jobName, 1);
+    return environment.createMaintenanceExecutor("maintenance-" + jobName, 1);
   }
 
   private void repeat(String jobName, long delayMillis, Job job) {

@@ -22,7 +22,7 @@ final class StorePool {
   private final Executor executor;
 
   StorePool(Environment environment, String name) {
-    executor = environment.createBackgroundExecutor(name, THREAD_COUNT);
+    executor = environment.createMaintenanceExecutor(name, THREAD_COUNT);
   }
 
   /** Completes when no operation is running. A worker stops at its first failure. */

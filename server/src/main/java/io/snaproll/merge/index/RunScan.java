@@ -3,6 +3,7 @@ package io.snaproll.merge.index;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.runtime.Interrupts;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.foreign.MemorySegment;
@@ -108,7 +109,8 @@ final class RunScan extends EntryCursor {
   }
 
   private void fillBuffer(long fileOffset, int minLength) throws IOException {
-    if (isCancelled.getAsBoolean() || Thread.currentThread().isInterrupted()) {
+    Interrupts.checkNotInterrupted();
+    if (isCancelled.getAsBoolean()) {
       throw new InterruptedIOException("the scan of " + run.file().path + " was cancelled");
     }
     int length =

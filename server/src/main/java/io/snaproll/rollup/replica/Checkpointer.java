@@ -55,7 +55,7 @@ public final class Checkpointer {
         .environment()
         .repeat(
             Math.ceilDiv(intervalMillis, CHECKS_PER_INTERVAL),
-            cluster.environment().createBackgroundExecutor("checkpoint-write", 1),
+            cluster.environment().createMaintenanceExecutor("checkpoint-write", 1),
             this::visitShardsIfDue);
   }
 

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps on the local disk the segments that the served shards map, so that their tiles can run on
  * the event loops, and those of their newest checkpoints, so that a restart downloads little. It
- * deletes the files that nothing uses. State belongs to its executor.
+ * deletes the files that nothing uses. State belongs to its maintenance executor.
  */
 public final class SegmentPrefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPrefetcher.class);
@@ -49,8 +49,11 @@ public final class SegmentPrefetcher {
 
   /** {@code isRefreshDue} decides in each interval whether to fetch the newest checkpoints. */
   public void start(Environment environment, long intervalMillis, BooleanSupplier isRefreshDue) {
-    Executor executor = environment.createBackgroundExecutor("segment-prefetch", 1);
-    environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::fetchBases);
+    environment.repeat(
+        CHECK_INTERVAL_MILLIS,
+        environment.createBackgroundExecutor("segment-prefetch", 1),
+        this::fetchBases);
+    Executor executor = environment.createMaintenanceExecutor("segment-refresh", 1);
     environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::measureDisk);
     environment.repeat(intervalMillis, executor, () -> updateFiles(intervalMillis, isRefreshDue));
   }

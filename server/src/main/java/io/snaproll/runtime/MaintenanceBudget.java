@@ -1,0 +1,74 @@
+package io.snaproll.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.LongSupplier;
+
+/**
+ * The processor time that all maintenance threads of a process share: what other threads leave of a
+ * target utilization, and at least a guaranteed rate. Unpaced, a pack and a checkpoint each take a
+ * core for up to a second, which a busy node's queries then lack. The guarantee grows while
+ * maintenance waits and shrinks while it does not, so it settles at twice the mean demand and no
+ * backlog lasts. See journal/write-path-cost.md. Thread-safe.
+ */
+final class MaintenanceBudget {
+  private static final double TARGET_UTILIZATION = 0.7;
+  private static final double MIN_GUARANTEED_UTILIZATION = 0.04;
+  private static final long GUARANTEE_DOUBLING_NANOS = SECONDS.toNanos(10);
+  private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A long step without a pause is not charged in full, or it would stall the other threads. */
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
+  private final int processorCount;
+  private final LongSupplier clockNanos;
+  private final LongSupplier processCpuNanos;
+  private double guaranteedUtilization = MIN_GUARANTEED_UTILIZATION;
+  private double spareUtilization = TARGET_UTILIZATION;
+  private long resumeNanos;
+  private long sampleStartNanos;
+  private long sampleStartCpuNanos;
+  private long sampleChargedNanos;
+  private long sampleDelayedNanos;
+
+  MaintenanceBudget(int processorCount, LongSupplier clockNanos, LongSupplier processCpuNanos) {
+    this.processorCount = processorCount;
+    this.clockNanos = clockNanos;
+    this.processCpuNanos = processCpuNanos;
+    sampleStartNanos = clockNanos.getAsLong();
+    resumeNanos = sampleStartNanos;
+  }
+
+  /** Charges {@code cpuNanos} that a thread has just used, and returns how long it must pause. */
+  synchronized long chargeCpuTime(long cpuNanos) {
+    long nowNanos = clockNanos.getAsLong();
+    sampleChargedNanos += cpuNanos;
+    if (nowNanos - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
+      finishSample(nowNanos);
+    }
+    double coreCount = processorCount * Math.max(guaranteedUtilization, spareUtilization);
+    long startNanos = Math.max(resumeNanos, nowNanos - cpuNanos);
+    resumeNanos = Math.min(startNanos + (long) (cpuNanos / coreCount), nowNanos + MAX_DELAY_NANOS);
+    if (resumeNanos <= nowNanos) {
+      return 0;
+    }
+    sampleDelayedNanos += resumeNanos - startNanos;
+    return resumeNanos - nowNanos;
+  }
+
+  private void finishSample(long nowNanos) {
+    double elapsedNanos = nowNanos - sampleStartNanos;
+    long cpuNanos = processCpuNanos.getAsLong();
+    long otherCpuNanos = cpuNanos - sampleStartCpuNanos - sampleChargedNanos;
+    spareUtilization = TARGET_UTILIZATION - otherCpuNanos / elapsedNanos / processorCount;
+    double doublingCount = (2 * sampleDelayedNanos - elapsedNanos) / GUARANTEE_DOUBLING_NANOS;
+    guaranteedUtilization =
+        Math.clamp(
+            guaranteedUtilization * Math.pow(2, doublingCount), MIN_GUARANTEED_UTILIZATION, 1);
+    sampleStartNanos = nowNanos;
+    sampleStartCpuNanos = cpuNanos;
+    sampleChargedNanos = 0;
+    sampleDelayedNanos = 0;
+  }
+}

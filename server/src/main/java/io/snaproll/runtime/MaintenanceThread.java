@@ -1,0 +1,47 @@
+package io.snaproll.runtime;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.locks.LockSupport;
+
+/** The state of a thread that a {@link MaintenanceBudget} paces. Only that thread uses it. */
+final class MaintenanceThread {
+  /** Reading a thread's processor time is a system call, and each pause a context switch. */
+  private static final long MIN_CHARGE_INTERVAL_NANOS = 2_000_000;
+
+  private static final ThreadLocal<MaintenanceThread> CURRENT = new ThreadLocal<>();
+
+  private final MaintenanceBudget budget;
+  private long chargeNanos = System.nanoTime();
+  private long chargedCpuNanos;
+
+  private MaintenanceThread(MaintenanceBudget budget) {
+    this.budget = budget;
+  }
+
+  static MaintenanceBudget createProcessBudget(int processorCount) {
+    return new MaintenanceBudget(
+        processorCount,
+        System::nanoTime,
+        () ->
+            ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+                .getProcessCpuTime());
+  }
+
+  static void attachBudget(MaintenanceBudget budget) {
+    if (CURRENT.get() == null) {
+      CURRENT.set(new MaintenanceThread(budget));
+    }
+  }
+
+  /** Does nothing on other threads. An interrupt ends the pause. */
+  static void pauseIfOverBudget() {
+    MaintenanceThread thread = CURRENT.get();
+    if (thread != null && System.nanoTime() - thread.chargeNanos >= MIN_CHARGE_INTERVAL_NANOS) {
+      long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      LockSupport.parkNanos(thread.budget.chargeCpuTime(cpuNanos - thread.chargedCpuNanos));
+      thread.chargedCpuNanos = cpuNanos;
+      thread.chargeNanos = System.nanoTime();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.snaproll.runtime;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Runs one maintenance thread on a simulated clock, beside a constant load on 4 processors. */
+class MaintenanceBudgetTest {
+  private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
+
+  private long nowNanos;
+  private long processCpuNanos;
+  private double otherCoreCount = 3.5;
+  private final MaintenanceBudget budget =
+      new MaintenanceBudget(4, () -> nowNanos, () -> processCpuNanos);
+
+  @Test
+  void nodeWithSpareProcessorsNeverPauses() {
+    otherCoreCount = 1.5;
+
+    assertThat(runTask(1_000)).isEqualTo(1_000);
+  }
+
+  @Test
+  void busyNodeSpreadsATaskOverSeveralTimesItsProcessorTime() {
+    assertThat(runTask(1_000)).isBetween(4_000L, 6_250L);
+  }
+
+  @Test
+  void backlogGetsAWholeProcessorWithinAMinuteAndOnlyWhileItLasts() {
+    assertThat(runTask(20_000)).isLessThan(60_000);
+    assertThat(runTask(1_000)).isLessThan(1_100);
+
+    advanceClock(SECONDS.toNanos(30));
+    assertThat(runTask(1_000)).isGreaterThan(4_000);
+  }
+
+  @Test
+  void longStepDelaysOtherThreadsOnlyBriefly() {
+    runTask(1_000);
+    advanceClock(SECONDS.toNanos(5));
+    processCpuNanos += SECONDS.toNanos(5);
+
+    assertThat(budget.chargeCpuTime(SECONDS.toNanos(5))).isEqualTo(MILLISECONDS.toNanos(200));
+  }
+
+  /** Returns the elapsed milliseconds. */
+  private long runTask(long cpuMillis) {
+    long startNanos = nowNanos;
+    for (long i = 0; i < MILLISECONDS.toNanos(cpuMillis) / STEP_NANOS; i++) {
+      advanceClock(STEP_NANOS);
+      processCpuNanos += STEP_NANOS;
+      advanceClock(budget.chargeCpuTime(STEP_NANOS));
+    }
+    return (nowNanos - startNanos) / 1_000_000;
+  }
+
+  private void advanceClock(long nanos) {
+    nowNanos += nanos;
+    processCpuNanos += (long) (nanos * otherCoreCount);
+  }
+}
