@@ -472,6 +472,11 @@ paths:
       operationId: checkReadiness
       summary: Succeeds while the node should get traffic.
       security: []
+      parameters:
+        - name: scope
+          in: query
+          description: Ignores the node's key buckets, and staleness that all nodes share.
+          schema: { type: string, enum: [requests] }
       responses:
         "200": { $ref: "#/components/responses/Health" }
         default: { $ref: "#/components/responses/Problem" }

@@ -136,12 +136,13 @@ final class EventsCommand implements Callable<Integer> {
       EventStats stats = events.takeStats();
       recording.appendEntry(new Recording.EventSecond(second, eventOptions.eventRate, stats));
       out.printf(
-          "%s  %,9d events/s  acknowledged p99 %7s ms  visible p99 %7s ms  commit gap %4d ms"
-              + "  %,d retries  %,d skipped%n",
+          "%s  %,9d events/s  acknowledged p99 %7s ms  visible p99 %7s ms  longest %7s ms"
+              + "  commit gap %4d ms  %,d retries  %,d skipped%n",
           second,
           stats.acknowledgedEventCount,
           stats.acknowledgement.formatPercentile(99),
           stats.visibility.formatPercentile(99),
+          stats.visibility.formatPercentile(100),
           stats.longestCommitGapNanos / 1_000_000,
           stats.retryCount,
           stats.skippedRequestCount);

@@ -68,6 +68,7 @@ record TailResult(TailDrill drill, Timeline timeline, Findings findings) {
       tiles   %,d answered, %,d refused, %,d failed; worst second at index %d; generator lag p99 %s ms
       events  %,d acknowledged, %,d retries, %,d requests skipped, commit gap %.2f s
       page p99 in ms, by second: %s
+      generator lag p99 in ms, by second: %s
       unanswered tiles, by second: %s
       longest send to visible in ms, by second: %s
       %s
@@ -84,6 +85,7 @@ record TailResult(TailDrill drill, Timeline timeline, Findings findings) {
             events.skippedRequestCount,
             events.longestCommitGapNanos / 1e9,
             timeline.formatSeries(second -> second.queries().pages.formatWholeMillis(99)),
+            timeline.formatSeries(second -> second.queries().generatorLag.formatWholeMillis(99)),
             timeline.formatSeries(second -> second.queries().countUnanswered()),
             timeline.formatSeries(second -> second.events().visibility.formatWholeMillis(100)),
             findings.details)

@@ -93,8 +93,13 @@ final class TilesCommand implements Callable<Integer> {
   @Option(names = "--progress", description = "Prints a line for each second of a step.")
   private boolean printsProgress;
 
-  @Option(names = "--analysts", description = "Adds the load of the analysts drill to each step.")
-  private boolean hasAnalysts;
+  @Option(
+      names = "--analysts",
+      paramLabel = "STEP",
+      split = ",",
+      description = "Adds the load of the analysts drill to these steps, which count from 1.",
+      converter = Main.PositiveInt.class)
+  private List<Integer> analystStepNumbers = new ArrayList<>();
 
   private volatile Recording.@Nullable Step currentStep;
 
@@ -131,9 +136,10 @@ final class TilesCommand implements Callable<Integer> {
           new QueryLoad(settings, generatorCount, connections, new SplittableRandom())) {
         load.awaitConnections();
         Instant stepStart = startTime;
-        for (int queryRate : queryRates) {
+        for (int index = 0; index < queryRates.size(); index++) {
+          int queryRate = queryRates.get(index);
           var step = new Recording.Step(stepStart, stepDuration, queryRate, generatorCount);
-          if (hasAnalysts) {
+          if (analystStepNumbers.contains(index + 1)) {
             monitor.sleepUntil(stepStart.minusSeconds(1));
             try (var analysts =
                 new CompetingLoad(
@@ -170,7 +176,8 @@ final class TilesCommand implements Callable<Integer> {
   }
 
   private ClusterEndpoints createEndpoints() {
-    Main.requireOption(spec, !hasAnalysts || secretFile != null, "--analysts needs --secret-file");
+    Main.requireOption(
+        spec, analystStepNumbers.isEmpty() || secretFile != null, "--analysts needs --secret-file");
     var endpoints = ClusterEndpoints.createForRunningCluster(options.servingUrls, List.of());
     return secretFile == null
         ? endpoints

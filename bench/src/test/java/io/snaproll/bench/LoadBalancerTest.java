@@ -163,7 +163,7 @@ class LoadBalancerTest {
   }
 
   private int chooseStatus(String target, int port) {
-    if (target.equals("/health/ready") && readinessStatus != 200) {
+    if (target.startsWith("/health/ready") && readinessStatus != 200) {
       failedCheckCount.incrementAndGet();
       return readinessStatus;
     }

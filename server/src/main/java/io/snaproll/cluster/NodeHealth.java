@@ -89,6 +89,11 @@ public final class NodeHealth {
         || (isPartitioned() && hasLostContact());
   }
 
+  /** Returns whether no live member of the core reaches the lake. */
+  public boolean isLakeDown() {
+    return peers.listCoreMembers().stream().noneMatch(peers::canLead);
+  }
+
   /** Overload also makes a node stale and its heartbeats late, but it still receives the log. */
   private boolean hasLostContact() {
     List<Member> members = peers.listCoreMembers();

@@ -148,6 +148,10 @@ public final class IngestService {
     }
   }
 
+  public boolean isBacklogged() {
+    return backlogged;
+  }
+
   private void enqueue(IngestRequest request) {
     Outcome.Refused conflict =
         request.cursorUpdates().isEmpty()

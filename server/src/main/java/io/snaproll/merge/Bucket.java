@@ -45,6 +45,7 @@ final class Bucket {
   private boolean mayHaveLocalIndex = true;
   private boolean mustDiscardLocalIndex;
   private boolean openCancelled;
+  private boolean hasCaughtUp;
 
   /** Set by the task that opens the index, so that its download can be cancelled. */
   private volatile @Nullable KeyIndex openingIndex;
@@ -109,7 +110,8 @@ final class Bucket {
   /** Takes the next step toward the placement. */
   void advance() {
     if (replica != null && !replica.isStopped()) {
-      if (isHandedOver()) {
+      hasCaughtUp = hasCaughtUp || context.isCaughtUp(replica.getSnapshotId());
+      if (isUnneeded()) {
         replica.stop();
       } else {
         replica.maintain();
@@ -121,7 +123,7 @@ final class Bucket {
       replica = null;
     }
     KeyIndex opening = openingIndex;
-    if (opening != null && isHandedOver()) {
+    if (opening != null && isUnneeded()) {
       openCancelled = true;
       opening.cancelScans();
     }
@@ -176,6 +178,18 @@ final class Bucket {
     return cluster.state().getMembership().bucketOwners().get(bucketId);
   }
 
+  /**
+   * A substitute that is still restoring when the owner returns would only compete with the owner's
+   * restore and with its own node's queries. Its files stay until the handover.
+   */
+  private boolean isUnneeded() {
+    return isHandedOver()
+        || (!hasCaughtUp
+            && !isAssigned()
+            && cluster.isMember()
+            && context.countRestoredOwners(bucketId) > 0);
+  }
+
   /** A node that is not a member keeps its indexes, because it is about to join. */
   private boolean isHandedOver() {
     return !isAssigned() && cluster.isMember() && context.areOwnersRestored(bucketId);
@@ -198,6 +212,7 @@ final class Bucket {
   /** After a failure, the next attempt continues the download. */
   private void open() {
     openCancelled = false;
+    hasCaughtUp = false;
     mayHaveLocalIndex = true;
     long maxSnapshotId = maxRestoreSnapshotId;
     callFactory(

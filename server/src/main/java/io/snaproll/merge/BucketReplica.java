@@ -91,6 +91,10 @@ final class BucketReplica {
     startCompaction();
   }
 
+  int getBucketId() {
+    return bucketId;
+  }
+
   ChangeTail tail() {
     return tail;
   }

@@ -87,14 +87,17 @@ record MergeContext(
     return owners;
   }
 
-  /** Returns whether each owner of a bucket is live, has its whole index and has caught up. */
   boolean areOwnersRestored(int bucketId) {
-    List<Member> owners = listLiveOwners(cluster, bucketId);
-    return !owners.isEmpty()
-        && owners.size() == cluster.state().getMembership().bucketOwners().get(bucketId).size()
-        && owners.stream()
-            .map(owner -> cluster.peers().getMergeProgress(owner).getRestoredSnapshotId(bucketId))
-            .allMatch(this::isCaughtUp);
+    int ownerCount = cluster.state().getMembership().bucketOwners().get(bucketId).size();
+    return ownerCount > 0 && countRestoredOwners(bucketId) == ownerCount;
+  }
+
+  /** Counts the owners of a bucket that are live, have its whole index and have caught up. */
+  long countRestoredOwners(int bucketId) {
+    return listLiveOwners(cluster, bucketId).stream()
+        .map(owner -> cluster.peers().getMergeProgress(owner).getRestoredSnapshotId(bucketId))
+        .filter(this::isCaughtUp)
+        .count();
   }
 
   long getNowMillis() {

@@ -20,6 +20,9 @@ final class MergePipeline {
   private static final long MIN_JOIN_DISTANCE = 1_024;
   private static final long MAX_START_DELAY_MILLIS = 500;
 
+  /** Under a minute at 100 MB/s. */
+  private static final long MAX_AWAITED_DOWNLOAD_BYTES = 4L << 30;
+
   /** A smaller step costs less than waking other threads and moving its rows to their caches. */
   private static final int MIN_ROWS_PER_TASK = 2_048;
 
@@ -99,6 +102,9 @@ final class MergePipeline {
         && context.getNowMillis() < createMillis + MAX_START_DELAY_MILLIS) {
       return;
     }
+    if (!live && !isNodeStarting && !hasUnfinishedMerge() && shouldAwaitDownloads()) {
+      return;
+    }
     MergeContext.Workers workers =
         live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
     Executor mergeExecutor = isLazy() ? context.lazyMergeExecutor() : workers.mergeExecutor();
@@ -130,6 +136,18 @@ final class MergePipeline {
     return live
         ? other.live && distance == 0
         : distance <= Math.max(MIN_JOIN_DISTANCE, context.getLatestSnapshotId() - snapshotId);
+  }
+
+  /**
+   * A replay's lookups in the lake take processors from this node's queries and slow the download
+   * that ends them, so they are worthwhile only without another replica or for a long download.
+   */
+  private boolean shouldAwaitDownloads() {
+    long missingBytes = replicas.stream().mapToLong(BucketReplica::getMissingBytes).sum();
+    return missingBytes > 0
+        && missingBytes <= MAX_AWAITED_DOWNLOAD_BYTES
+        && replicas.stream()
+            .allMatch(replica -> context.countRestoredOwners(replica.getBucketId()) > 0);
   }
 
   private boolean isLazy() {

@@ -137,6 +137,6 @@ public final class MergeService implements AutoCloseable {
     missingIndexBytes = buckets.stream().mapToLong(Bucket::getMissingBytes).sum();
     cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds, listLazyBucketIds()));
     caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
-    starting &= !caughtUp;
+    starting &= !caughtUp && cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0;
   }
 }

@@ -32,6 +32,7 @@ public final class Node {
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
   private final Readiness readiness;
+  private final Readiness requestReadiness;
   private volatile boolean warmingUp;
   private volatile boolean stopping;
 
@@ -51,8 +52,16 @@ public final class Node {
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
     startupGate = new StartupGate(cluster);
-    readiness = new Readiness(cluster.log(), cluster.health(), serve, this::areRolesRestored);
-
+    readiness =
+        new Readiness(
+            cluster.log(), cluster.health(), serve, this::areRolesRestored, Readiness.Scope.NODE);
+    requestReadiness =
+        new Readiness(
+            cluster.log(),
+            cluster.health(),
+            serve,
+            this::canAnswerRequests,
+            Readiness.Scope.REQUESTS);
     maintenance =
         new Maintenance(
             cluster,
@@ -124,6 +133,14 @@ public final class Node {
   }
 
   /**
+   * Like {@link #isReady}, for a load balancer. The key buckets may lag, because their other
+   * replicas merge, and the answers may be stale if those of the other nodes are too.
+   */
+  public boolean isReadyForRequests() {
+    return requestReadiness.updateState(isActiveMember()) && !warmingUp;
+  }
+
+  /**
    * Returns whether the node has its shards and takes events. All begin together after an outage.
    */
   public boolean isServing() {
@@ -143,7 +160,7 @@ public final class Node {
 
   /** Returns whether the node is ready, apart from its warm-up. */
   public boolean isCurrent() {
-    return readiness.updateState(!stopping && cluster.isActingMember() && !cluster.isDrained());
+    return readiness.updateState(isActiveMember());
   }
 
   /** Refuses new events and lets the other nodes take over. */
@@ -152,10 +169,16 @@ public final class Node {
     cluster.beginShutdown();
   }
 
+  private boolean isActiveMember() {
+    return !stopping && cluster.isActingMember() && !cluster.isDrained();
+  }
+
   private boolean areRolesRestored() {
-    return (ingest == null || !startupGate.isClosed())
-        && (merge == null || merge.isCaughtUp())
-        && (serve == null || serve.isCaughtUp());
+    return canAnswerRequests() && (merge == null || merge.isCaughtUp());
+  }
+
+  private boolean canAnswerRequests() {
+    return (ingest == null || !startupGate.isClosed()) && (serve == null || serve.isCaughtUp());
   }
 
   private boolean hasRole(Role role) {

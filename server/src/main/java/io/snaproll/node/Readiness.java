@@ -16,6 +16,12 @@ final class Readiness {
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
   private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
 
+  enum Scope {
+    NODE,
+    /** Ignores staleness that all nodes share, so that a load balancer keeps its connections. */
+    REQUESTS
+  }
+
   private enum State {
     RESTORING,
     READY,
@@ -26,17 +32,20 @@ final class Readiness {
   private final NodeHealth health;
   private final @Nullable ServeService serve;
   private final BooleanSupplier areRolesRestored;
+  private final Scope scope;
   private volatile State state = State.RESTORING;
 
   Readiness(
       LogFollower log,
       NodeHealth health,
       @Nullable ServeService serve,
-      BooleanSupplier areRolesRestored) {
+      BooleanSupplier areRolesRestored,
+      Scope scope) {
     this.log = log;
     this.health = health;
     this.serve = serve;
     this.areRolesRestored = areRolesRestored;
+    this.scope = scope;
   }
 
   /** Returns whether the node is ready; an active member is neither drained nor shutting down. */
@@ -54,13 +63,20 @@ final class Readiness {
                   && areRolesRestored.getAsBoolean()
               ? State.READY
               : State.RESTORING;
-      case READY ->
-          isFresh(MAX_READY_STALENESS_MILLIS) && !health.isLagging() ? State.READY : State.LAGGING;
+      case READY -> isStalenessAcceptable() && !health.isLagging() ? State.READY : State.LAGGING;
       // A partitioned node is fresh for a moment whenever a change log segment reaches the lake.
       case LAGGING ->
           isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS) && !health.isLagging() && !health.isPartitioned()
               ? State.READY
               : State.LAGGING;
+    };
+  }
+
+  private boolean isStalenessAcceptable() {
+    return switch (scope) {
+      case NODE -> isFresh(MAX_READY_STALENESS_MILLIS);
+      case REQUESTS ->
+          log.getLogStalenessMillis() <= MAX_READY_STALENESS_MILLIS || health.isLakeDown();
     };
   }
 

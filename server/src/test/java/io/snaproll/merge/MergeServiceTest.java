@@ -283,6 +283,24 @@ final class MergeServiceTest {
   }
 
   @Test
+  void stopsALaggingSubstituteWhenTheOwnerReturns() throws IOException {
+    MergeFixture fixture = createHistory("a", "b", "c");
+    List<String> oldKeys = fixture.store.list("data/");
+    fixture.cluster.mergeStoreInterceptor = (_, key) -> failIf(oldKeys.contains(key));
+    fixture.cluster.delayMillisByExecutorName.put("index-checkpoint", 3_600_000L);
+    fixture.deleteAll("index/");
+    Node survivor = getNode(fixture, "a");
+    fixture.cluster.kill("c");
+    fixture.cluster.runFor(15_000);
+    assertThat(countRunningReplicas(survivor)).isEqualTo(3);
+
+    fixture.disks.remove("c");
+    Node owner = fixture.start("c");
+    fixture.cluster.waitUntil(() -> countRunningReplicas(survivor) == 2);
+    assertThat(owner.isCaughtUp()).isFalse();
+  }
+
+  @Test
   void expiresOnlySegmentsThatEndByTheSnapshot() throws IOException {
     MergeFixture fixture = createHistory("a");
     long snapshotId = fixture.getLatestSnapshotId() / 2;
@@ -335,6 +353,10 @@ final class MergeServiceTest {
     Map<String, Integer> counts = new TreeMap<>();
     fixture.disks.forEach((nodeId, disk) -> counts.put(nodeId, disk.listBucketIds().size()));
     return counts;
+  }
+
+  private static long countRunningReplicas(Node node) {
+    return IntStream.range(0, 3).filter(id -> node.getMergedSnapshotId(id) >= 0).count();
   }
 
   private static Node getNode(MergeFixture fixture, String nodeId) {

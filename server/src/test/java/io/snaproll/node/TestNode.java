@@ -29,6 +29,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A node with every role in this process. Closing it fails if any of its tasks threw. */
@@ -132,11 +133,15 @@ public final class TestNode implements AutoCloseable {
 
   /** Commits JSON lines to the first table. */
   public long commitLines(String lines) throws IOException {
+    return submitLines(lines).join();
+  }
+
+  public CompletableFuture<Long> submitLines(String lines) throws IOException {
     Schema schema = node.getCluster().lake().schema();
     InputStream body = new ByteArrayInputStream(lines.getBytes(UTF_8));
     List<RowBatch> batches =
         new EventParser(schema).parse(body, EventFormat.JSON_LINES, schema.tables().getFirst());
-    return node.getIngest().submit(batches, null, 0).join();
+    return node.getIngest().submit(batches, null, 0);
   }
 
   public void waitUntilVisible(long snapshotId) throws Exception {

@@ -83,6 +83,10 @@ final class Machine {
     return ready;
   }
 
+  boolean isReadyForRequests() {
+    return node != null && node.isReadyForRequests();
+  }
+
   Cluster getCluster() {
     return node.getCluster();
   }
@@ -199,6 +203,10 @@ final class Machine {
 
   void slowDownExecutor(String executorName, long delayMicros) {
     process.slowDownExecutor(executorName, delayMicros);
+  }
+
+  void stallExecutor(String executorName) {
+    process.stallExecutor(executorName);
   }
 
   void stallNextWrite(String keyPrefix, long durationMicros) {

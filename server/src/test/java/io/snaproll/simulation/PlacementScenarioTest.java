@@ -1,10 +1,12 @@
 package io.snaproll.simulation;
 
+import static io.snaproll.lake.LakeConfig.ALL_REPLICAS;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member.Role;
@@ -14,11 +16,47 @@ import io.snaproll.simulation.ScriptedCluster.Reply;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Reads of partitioned shards. The simulation compares every answer with a recompute. */
 class PlacementScenarioTest {
   private static final String VIEW_NAME = "orders_daily";
+
+  @ScriptedTest
+  void substituteAwaitsItsDownloadOnlyWhileAnotherReplicaMerges(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
+      for (int i = 0; i < 60; i++) {
+        cluster.commitRequest(cluster.getNode(0));
+      }
+      cluster.scheduler.runFor(35 * SECOND);
+      List<String> ownerIds =
+          cluster.simulation.history.getState().getMembership().bucketOwners().getFirst();
+      Map<Boolean, List<Machine>> machinesByOwnership =
+          cluster.simulation.machines.stream()
+              .collect(
+                  Collectors.partitioningBy(machine -> ownerIds.contains(machine.getNodeId())));
+      Machine substitute = machinesByOwnership.get(false).getFirst();
+      Supplier<Peers.MergeProgress> progress =
+          () -> substitute.getCluster().peers().getMergeProgress(substitute.getCluster().self());
+      substitute.stallExecutor("index-download");
+
+      machinesByOwnership.get(true).getFirst().crash();
+      cluster.waitUntil("bucket 0 is open", () -> progress.get().lazyBucketIds().contains(0));
+      long restoredId = progress.get().getSnapshotId(0);
+      cluster.commitRequest(substitute);
+      cluster.assertInvariant(
+          "bucket 0 waits", 3 * SECOND, () -> progress.get().getSnapshotId(0) == restoredId);
+
+      machinesByOwnership.get(true).getLast().crash();
+      long snapshotId = cluster.commitRequest(substitute);
+      cluster.waitUntil(
+          "the commit is visible", () -> substitute.getServedSnapshotId() >= snapshotId);
+      assertThat(progress.get().lazyBucketIds()).contains(0);
+    }
+  }
 
   @ScriptedTest
   void popularQueriesNeedNoOtherNode(long seed) {

@@ -142,6 +142,59 @@ class ReadinessScenarioTest {
     }
   }
 
+  @ScriptedTest
+  void nodesStayReadyForRequestsUnlessAnotherReachesTheLake(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
+      List<Machine> machines = cluster.simulation.machines;
+      sendWritesForever(cluster);
+      machines.forEach(machine -> machine.cutStore(cluster.scheduler.getNowMicros() + 15 * SECOND));
+      cluster.getNode(2).cutStore(Long.MAX_VALUE);
+
+      cluster.assertInvariant(
+          "every node is ready for requests",
+          14 * SECOND,
+          () -> machines.stream().allMatch(Machine::isReadyForRequests));
+      cluster.scheduler.runFor(4 * SECOND);
+      assertThat(machines)
+          .extracting(Machine::isReadyForRequests)
+          .containsExactly(true, true, false);
+    }
+  }
+
+  @ScriptedTest
+  void nodeWithoutPeersAndLakeIsNotReadyForRequests(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
+      Machine victim = cluster.getNode(0);
+      sendWritesForever(cluster);
+      assertThat(victim.isReadyForRequests()).isTrue();
+      cluster.partitionFromPeers(victim, FAULT_MICROS);
+      victim.cutStore(cluster.scheduler.getNowMicros() + FAULT_MICROS);
+
+      cluster.scheduler.runFor(SECOND);
+      cluster.assertInvariant(
+          "n0 is not ready for requests",
+          FAULT_MICROS - SECOND,
+          () -> !victim.isReadyForRequests());
+      cluster.waitUntil("n0 is ready for requests", victim::isReadyForRequests);
+    }
+  }
+
+  @ScriptedTest
+  void returningNodeIsReadyForRequestsBeforeItHasItsKeyBuckets(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
+      Machine victim = cluster.getNode(2);
+      sendWritesForever(cluster);
+      victim.crash();
+      victim.start();
+      victim.stallExecutor("index-restore");
+
+      cluster.waitUntil("n2 is ready for requests", victim::isReadyForRequests);
+      cluster.readAnswer(
+          victim, createRequest("orders_daily", cluster.commitRequest(victim), null));
+      assertThat(victim.isReady()).isFalse();
+    }
+  }
+
   private static void assertOnlyUnreadyNode(
       ScriptedCluster cluster, Machine victim, long durationMicros) {
     cluster.assertInvariant(

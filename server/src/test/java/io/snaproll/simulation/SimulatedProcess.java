@@ -6,8 +6,10 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import io.snaproll.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
@@ -27,6 +29,7 @@ final class SimulatedProcess implements Environment {
   private final LongSupplier clockErrorMillis;
   private final long monotonicOriginMillis;
   private final Map<String, Long> delayMicrosByExecutorName = new HashMap<>();
+  private final Set<String> stalledExecutorNames = new HashSet<>();
   private Task runningTask;
   private long pauseEndMicros;
   private boolean killed;
@@ -98,6 +101,11 @@ final class SimulatedProcess implements Environment {
     delayMicrosByExecutorName.put(executorName, delayMicros);
   }
 
+  /** Starts no further task of the executor. */
+  void stallExecutor(String executorName) {
+    stalledExecutorNames.add(executorName);
+  }
+
   void kill() {
     killed = true;
   }
@@ -160,7 +168,9 @@ final class SimulatedProcess implements Environment {
     }
 
     private void startNextTask() {
-      if (idleThreadCount > 0 && !queuedTasks.isEmpty()) {
+      if (idleThreadCount > 0
+          && !queuedTasks.isEmpty()
+          && !stalledExecutorNames.contains(executorName)) {
         idleThreadCount--;
         Runnable task = queuedTasks.remove();
         scheduleUnlessStopped(

@@ -98,7 +98,7 @@ public final class ApiRouter {
     PlacementEndpoints placement = new PlacementEndpoints(node.getCluster());
     SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
-    publicPagesByPath.put("/health/ready", _ -> status.getReadiness());
+    publicPagesByPath.put("/health/ready", status::getReadiness);
     publicPagesByPath.put("/health/live", _ -> status.getLiveness());
     if (node.getCluster().self().hasRole(Role.SERVE)) {
       publicPagesByPath.putAll(

@@ -38,6 +38,9 @@ final class EventEndpoints {
   private static final int TYPICAL_GZIP_RATIO = 6;
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
   private static final long MAX_QUEUE_MILLIS = 5_000;
+  private static final long MIN_LAKE_STALL_MILLIS = 2_000;
+  private static final long MAX_LAKE_WAIT_MILLIS = 4_000;
+  private static final long LAKE_POLL_INTERVAL_MILLIS = 100;
 
   record Acknowledgement(long snapshotId, long rowCount) {}
 
@@ -65,7 +68,10 @@ final class EventEndpoints {
   /** Returns the refusal that any event request would get now, or null. */
   @Nullable RequestException findRefusal() {
     try {
-      node.getIngest().checkBacklog();
+      IngestService ingest = node.getIngest();
+      if (!isLakeStalled()) {
+        ingest.checkBacklog();
+      }
       return null;
     } catch (RequestException e) {
       return e;
@@ -88,7 +94,8 @@ final class EventEndpoints {
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
             () -> parse(request, context, schema, table, ingest, deadlineMillis),
-            selectExecutor(request))
+            task ->
+                executeAfterLakeStall(task, selectExecutor(request), ingest, MAX_LAKE_WAIT_MILLIS))
         .thenCompose(
             body -> {
               long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
@@ -96,6 +103,28 @@ final class EventEndpoints {
                   .thenApply(snapshotId -> new Acknowledgement(snapshotId, rowCount));
             })
         .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));
+  }
+
+  /**
+   * Delays the refusal of a backlog that cannot shrink. Producers would otherwise upload all of
+   * their open requests several times a second, through the event loops that also answer tiles.
+   */
+  private void executeAfterLakeStall(
+      Runnable task, Executor executor, IngestService ingest, long timeoutMillis) {
+    if (timeoutMillis > 0 && ingest.isBacklogged() && isLakeStalled()) {
+      environment.schedule(
+          LAKE_POLL_INTERVAL_MILLIS,
+          parseExecutor,
+          () ->
+              executeAfterLakeStall(
+                  task, executor, ingest, timeoutMillis - LAKE_POLL_INTERVAL_MILLIS));
+    } else {
+      executor.execute(task);
+    }
+  }
+
+  private boolean isLakeStalled() {
+    return node.getCluster().log().getLogStalenessMillis() > MIN_LAKE_STALL_MILLIS;
   }
 
   private CompletableFuture<Long> commit(ApiRequest request, ParsedBody body) {

@@ -1,6 +1,8 @@
 package io.snaproll.api.http;
 
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers.ServeProgress;
 import io.snaproll.common.RequestException;
@@ -8,6 +10,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
 import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.schema.ValueText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,8 +97,14 @@ final class StatusEndpoints {
             shards));
   }
 
-  ApiResponse getReadiness() {
-    if (!node.isReady()) {
+  ApiResponse getReadiness(HttpRequest head) {
+    String query = new QueryStringDecoder(head.uri()).rawQuery();
+    boolean isForRequests = query.equals("scope=requests");
+    if (!isForRequests && query.contains("scope=")) {
+      throw RequestException.invalid(
+          "the query string " + ValueText.quote(query) + " must be scope=requests");
+    }
+    if (!(isForRequests ? node.isReadyForRequests() : node.isReady())) {
       throw RequestException.unavailable(
           "node "
               + cluster.self().nodeId()

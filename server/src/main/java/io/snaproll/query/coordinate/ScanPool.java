@@ -1,13 +1,18 @@
 package io.snaproll.query.coordinate;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FairExecutor;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -22,6 +27,11 @@ public final class ScanPool {
   private static final long MAX_SHORT_CPU_MILLIS = 50;
   private static final int LONG_THREADS_PER_PROCESSOR = 4;
 
+  // An owner is heavy for a while after a scan of this length, and its scans are abandoned sooner.
+  private static final long MIN_HEAVY_CPU_MILLIS = 250;
+  private static final long MAX_HEAVY_OWNER_SHORT_CPU_MILLIS = 5;
+  private static final Duration HEAVY_OWNER_LIFETIME = Duration.ofSeconds(10);
+
   /** Unwinds a scan that is too long for the threads of short scans. */
   private static final class PreemptedException extends RuntimeException {
     PreemptedException() {
@@ -33,6 +43,7 @@ public final class ScanPool {
   private final FairExecutor shortScans;
   private final FairExecutor longScans;
   private final FairExecutor longSellerScans;
+  private final Set<String> heavyOwners;
 
   ScanPool(Environment environment) {
     this.environment = environment;
@@ -43,6 +54,14 @@ public final class ScanPool {
         FairExecutor.createInBackground(
             environment, "long-scan", LONG_THREADS_PER_PROCESSOR * threadCount);
     longSellerScans = FairExecutor.createInBackground(environment, "seller-scan", threadCount);
+    heavyOwners =
+        Collections.newSetFromMap(
+            Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .ticker(() -> TimeUnit.MILLISECONDS.toNanos(environment.monotonicMillis()))
+                .expireAfterWrite(HEAVY_OWNER_LIFETIME)
+                .<String, Boolean>build()
+                .asMap());
   }
 
   /** Judges by the texts, for a read whose shards may be on other nodes. */
@@ -76,7 +95,14 @@ public final class ScanPool {
             context,
             () -> {
               context.checkActive();
-              return work.apply(context);
+              long startCpuMillis = environment.threadCpuMillis();
+              try {
+                return work.apply(context);
+              } finally {
+                if (environment.threadCpuMillis() - startCpuMillis >= MIN_HEAVY_CPU_MILLIS) {
+                  heavyOwners.add(context.getOwner());
+                }
+              }
             });
   }
 
@@ -86,7 +112,11 @@ public final class ScanPool {
       throw FairExecutor.refuseOverload();
     }
     RequestContext attempt = context.createChild();
-    preemptAt(attempt, environment.threadCpuMillis() + MAX_SHORT_CPU_MILLIS);
+    long maxCpuMillis =
+        heavyOwners.contains(context.getOwner())
+            ? MAX_HEAVY_OWNER_SHORT_CPU_MILLIS
+            : MAX_SHORT_CPU_MILLIS;
+    preemptAt(attempt, environment.threadCpuMillis() + maxCpuMillis);
     try {
       T result = work.apply(attempt);
       attempt.clearTimeout();

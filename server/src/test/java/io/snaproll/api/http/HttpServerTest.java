@@ -30,6 +30,7 @@ import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -276,6 +277,38 @@ class HttpServerTest {
     gate.open();
     waitUntil(this::isIdle, TIMEOUT);
     assertThat(node.getNode().getCluster().state().getLatest().totalRowCount()).isEqualTo(10);
+  }
+
+  @Test
+  void delaysTheRefusalOfABacklogWhileTheLakeHangs() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    CompletableFuture<?> recovery = new CompletableFuture<>();
+    node.setInterceptor((_, _) -> recovery.join());
+    try {
+      waitUntil(() -> node.getNode().getCluster().log().getLogStalenessMillis() > 2_000, TIMEOUT);
+      while (!node.getNode().getIngest().isBacklogged()) {
+        var _ = node.submitLines(node.formatRows(20_000, 1));
+      }
+      long startNanos = System.nanoTime();
+
+      assertThat(send(formatPost(EVENTS, node.formatRows(1, 1))).readResponse().status())
+          .isIn(429, 503);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(3));
+    } finally {
+      recovery.complete(null);
+    }
+  }
+
+  @Test
+  void refusesAnUnknownScopeOfReadiness() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+
+    assertThat(send(formatGet("/health/ready?scope=request")).readResponse().body())
+        .contains("must be scope=requests");
+    waitUntil(
+        () -> send(formatGet("/health/ready?scope=requests")).readResponse().status() == 200,
+        TIMEOUT);
   }
 
   @Test

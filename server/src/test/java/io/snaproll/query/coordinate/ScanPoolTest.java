@@ -96,6 +96,34 @@ class ScanPoolTest {
     assertThat(startCount).hasValue(0);
   }
 
+  @Test
+  void abandonsScansSoonerForAWhileAfterALongOneOfTheirOwner() {
+    assertThat(countStarts("analyst", 20)).isEqualTo(1);
+    assertThat(countStarts("analyst", 300)).isEqualTo(2);
+
+    assertThat(countStarts("analyst", 20)).isEqualTo(2);
+    assertThat(countStarts("analyst", 2)).isEqualTo(1);
+    assertThat(countStarts("seller", 20)).isEqualTo(1);
+    environment.advance(10_000);
+    assertThat(countStarts("analyst", 20)).isEqualTo(1);
+  }
+
+  private int countStarts(String owner, long durationMillis) {
+    AtomicInteger startCount = new AtomicInteger();
+    CompletableFuture<Integer> result =
+        pool.run(
+            true,
+            createContext(owner),
+            limits -> {
+              startCount.incrementAndGet();
+              environment.advance(durationMillis);
+              limits.checkActive();
+              return startCount.get();
+            });
+    environment.runTasks();
+    return result.resultNow();
+  }
+
   private RequestContext createContext(String owner) {
     return new RequestContext(environment, memory, MemoryPool.QUERIES, owner);
   }
