@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.concurrent.ForkJoinPool;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,25 @@ final class PartitionReaderTest {
   }
 
   @Test
+  void readsALongBatchInOrderUpToItsInvalidRecord() {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    List<String> expected = new ArrayList<>();
+    for (int id = 1; id <= 1_000; id++) {
+      String value = "{'op':'d','before':{'id':%d},'source':{'lsn':%1$d}}".formatted(id);
+      records.add(
+          new ConsumerRecord<>(
+              "topic", 0, id - 1, null, encode(id == 901 ? "{" : value.replace('\'', '"'))));
+      expected.add("deleted " + id);
+    }
+    PartitionReader reader = createReader(true);
+    reader.readRecords(records.subList(0, 600), SCHEMA, this::addRows);
+
+    assertThatThrownBy(() -> reader.readRecords(records.subList(600, 1_000), SCHEMA, this::addRows))
+        .hasMessageContaining("invalid Debezium JSON");
+    assertThat(rows).isEqualTo(expected.subList(0, 900));
+  }
+
+  @Test
   void validatesEachRecordByItself() {
     String row = "{\"v\":1,\"id\":1,\"price\":1}";
     for (List<String> values :
@@ -85,6 +105,7 @@ final class PartitionReaderTest {
         "cursor",
         new KafkaSettings.Source("t", debezium, ParseOptions.DEFAULT),
         1,
+        ForkJoinPool.commonPool(),
         null,
         null,
         KafkaPosition.createInitial("id", 0));
