@@ -30,6 +30,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private static final int UNNAMED = -1;
   private static final int DIGIT_GROUP_LENGTH = 3;
 
+  private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)(grand )?totals?:?");
   private static final Pattern ESCAPED = Pattern.compile("[^\\\\]*+(?:\\\\[\\\\tnr'][^\\\\]*+)++");
 
   private final Sink sink;
@@ -45,6 +46,11 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private final IntArrayList blankLengths = new IntArrayList();
   private boolean headerRead;
   private boolean rowBegun;
+  private boolean hasTotalsLabel;
+  private int valueCount;
+
+  /** Of the last row, if it has that label and an empty field; otherwise 0. */
+  private long totalsLineNumber;
 
   /**
    * @param text starts with the header's line; the caller closes it
@@ -73,6 +79,11 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
         if (records.next()) {
           return true;
         }
+      }
+      if (totalsLineNumber > 0) {
+        throw new IllegalArgumentException(
+            "line %d: the last row may hold totals; remove it, or put its first field in quotes"
+                .formatted(totalsLineNumber));
       }
       return false;
     } catch (UncheckedIOException e) {
@@ -128,8 +139,16 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
         return;
       }
       beginRow();
+      hasTotalsLabel = !quoted && isTotalsLabel(text, offset, length);
+      valueCount = 0;
     }
+    valueCount++;
     setField(position, text, offset, length);
+  }
+
+  private static boolean isTotalsLabel(char[] text, int offset, int length) {
+    return (text[offset] == 'T' || text[offset] == 'G')
+        && TOTALS_LABEL.matcher(CharBuffer.wrap(text, offset, length)).matches();
   }
 
   private void beginRow() {
@@ -208,6 +227,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   protected Boolean buildRecord() {
     boolean isRow = rowBegun;
     if (rowBegun) {
+      totalsLineNumber = hasTotalsLabel && valueCount < getFieldCount() ? getLineNumber() : 0;
       if (getFieldCount() != fieldIndexes.size()) {
         throw createFieldCountError(getFieldCount() < fieldIndexes.size() ? "fewer" : "more");
       }

@@ -41,6 +41,8 @@ public final class TimeSpellings {
           .toList();
   private static final Pattern EPOCH = Pattern.compile("-?\\d{1,19}(\\.\\d{1,9})?");
 
+  private static final int SPREADSHEET_DAY_DIGIT_COUNT = 5;
+
   private TimeSpellings() {}
 
   /** Throws IllegalArgumentException if the clocks of {@code zone} skip or repeat the time. */
@@ -80,7 +82,10 @@ public final class TimeSpellings {
 
   private static String normalizeEpoch(ValueFormat format, Kind kind, BigDecimal count) {
     if (format.epochUnit() == null) {
-      throw new IllegalArgumentException("a time since 1970 needs a unit");
+      throw new IllegalArgumentException(
+          count.precision() - count.scale() == SPREADSHEET_DAY_DIGIT_COUNT
+              ? "it may be a spreadsheet's day number; format the column as a date"
+              : "a time since 1970 needs a unit");
     }
     BigDecimal seconds = count.movePointLeft(format.epochUnit().digitCount);
     BigDecimal wholeSeconds = seconds.setScale(0, RoundingMode.FLOOR);

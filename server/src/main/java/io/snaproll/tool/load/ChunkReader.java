@@ -42,7 +42,9 @@ interface ChunkReader extends Closeable {
       }
       InputStream text = new BufferedInputStream(Utf8Input.open(content));
       String prefix = peekText(text, BUFFER_BYTES);
-      boolean json = prefix.matches("(?s)\\s*(\\[\\s*)?\\{.*|\\s*\\[\\s*\\]\\s*");
+      // After a comment or a Markdown fence, the JSON parser has the clearer error.
+      boolean json =
+          prefix.matches("(?s)((//|#|```)[^\n,]*\n)?\\s*(\\[\\s*)?\\{.*|\\s*\\[\\s*\\]\\s*");
       // An array, an indented object, or an object of columns.
       boolean document =
           prefix.matches("(?s)\\s*(\\[|\\{ *[\r\n]|\\{\\s*\"[^\"]*\"\\s*:\\s*\\{).*");

@@ -188,6 +188,8 @@ class EventParserTest {
     assertInvalid("Items\nItem id,v\nabc,def\n", CSV, ITEMS, "line 2: ", "'Item id' is unknown");
     assertInvalid("id;v;quantity\n1;1;2.000 \n", CSV, ITEMS, "line 2: ", "thousands");
     assertInvalid("id\tv\tquantity\tnote\n1\t1\t1\ta\\tb\n", CSV, ITEMS, "line 2: ", "an escape");
+    assertInvalid("note,id,v,quantity,code\nTotal,3,2,2,\n", CSV, ITEMS, "line 2: ", "totals");
+    assertInvalid("id,v,quantity,at_time\n1,1,1,46419.5\n", CSV, ITEMS, "line 2: ", "day number");
     assertInvalid("PK\3\4\0", CSV, ITEMS, "line 1: ", "zip archive");
     assertInvalid("i\0d\0,\0v\0", CSV, ITEMS, "line 1: ", "UTF-16");
   }
