@@ -89,6 +89,18 @@ public final class NodeHealth {
         || (isPartitioned() && hasLostContact());
   }
 
+  /** Returns whether the other serving nodes that are fresh are a majority of all. */
+  public boolean areOtherServersFresh() {
+    List<Member> servers = follower.getState().getMembership().listMembers(Member.Role.SERVE);
+    long freshCount =
+        servers.stream()
+            .filter(member -> !member.equals(self))
+            .map(peers::getServeProgress)
+            .filter(peer -> follower.wasNewestWithin(peer.snapshotId(), MAX_STALENESS_MILLIS))
+            .count();
+    return 2 * freshCount > servers.size();
+  }
+
   /** Returns whether no live member of the core reaches the lake. */
   public boolean isLakeDown() {
     return peers.listCoreMembers().stream().noneMatch(peers::canLead);

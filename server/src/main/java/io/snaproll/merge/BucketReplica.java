@@ -229,7 +229,10 @@ final class BucketReplica {
         writeSegment(range, () -> writeIndex(range.end().snapshotId() - 1));
       }
     }
-    if (missingBytes > 0 && !downloading && nowMillis >= nextDownloadMillis) {
+    if (missingBytes > 0
+        && !downloading
+        && nowMillis >= nextDownloadMillis
+        && !context.shouldYieldToShards(bucketId)) {
       startDownload();
     }
     if (!checkpointing && nowMillis >= nextCheckpointMillis) {

@@ -100,6 +100,13 @@ record MergeContext(
         .count();
   }
 
+  /** The shards get the link and the processors first, unless they need this replica's changes. */
+  boolean shouldYieldToShards(int bucketId) {
+    return cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0
+        && !cluster.state().getMembership().getShardIds(cluster.self().nodeId()).isEmpty()
+        && countRestoredOwners(bucketId) > 0;
+  }
+
   long getNowMillis() {
     return cluster.environment().monotonicMillis();
   }

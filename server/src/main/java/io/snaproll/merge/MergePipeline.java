@@ -1,6 +1,7 @@
 package io.snaproll.merge;
 
 import io.snaproll.lake.Backfill;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,7 +103,8 @@ final class MergePipeline {
         && context.getNowMillis() < createMillis + MAX_START_DELAY_MILLIS) {
       return;
     }
-    if (!live && !isNodeStarting && !hasUnfinishedMerge() && shouldAwaitDownloads()) {
+    boolean hasOtherWork = !isNodeStarting || context.cluster().self().hasRole(Member.Role.SERVE);
+    if (!live && hasOtherWork && !hasUnfinishedMerge() && shouldAwaitDownloads()) {
       return;
     }
     MergeContext.Workers workers =

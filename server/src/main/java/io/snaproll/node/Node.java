@@ -54,9 +54,15 @@ public final class Node {
     startupGate = new StartupGate(cluster);
     readiness =
         new Readiness(
-            cluster.log(), cluster.health(), serve, this::areRolesRestored, Readiness.Scope.NODE);
+            cluster.environment(),
+            cluster.log(),
+            cluster.health(),
+            serve,
+            this::areRolesRestored,
+            Readiness.Scope.NODE);
     requestReadiness =
         new Readiness(
+            cluster.environment(),
             cluster.log(),
             cluster.health(),
             serve,

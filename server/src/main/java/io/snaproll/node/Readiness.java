@@ -3,6 +3,7 @@ package io.snaproll.node;
 import io.snaproll.cluster.LogFollower;
 import io.snaproll.cluster.NodeHealth;
 import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.runtime.Environment;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Readiness {
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
   private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
+  private static final long HOLD_DOWN_MILLIS = 5_000;
 
   enum Scope {
     NODE,
@@ -28,19 +30,24 @@ final class Readiness {
     LAGGING
   }
 
+  private final Environment environment;
   private final LogFollower log;
   private final NodeHealth health;
   private final @Nullable ServeService serve;
   private final BooleanSupplier areRolesRestored;
   private final Scope scope;
   private volatile State state = State.RESTORING;
+  private volatile long probationEndMillis = Long.MIN_VALUE;
+  private volatile long holdDownEndMillis = Long.MIN_VALUE;
 
   Readiness(
+      Environment environment,
       LogFollower log,
       NodeHealth health,
       @Nullable ServeService serve,
       BooleanSupplier areRolesRestored,
       Scope scope) {
+    this.environment = environment;
     this.log = log;
     this.health = health;
     this.serve = serve;
@@ -51,8 +58,25 @@ final class Readiness {
   /** Returns whether the node is ready; an active member is neither drained nor shutting down. */
   boolean updateState(boolean isActiveMember) {
     State next = isActiveMember ? computeNextState() : State.RESTORING;
+    if (scope == Scope.REQUESTS && state != next) {
+      dampFlapping(next);
+    }
     state = next;
-    return next == State.READY;
+    return next == State.READY
+        && (environment.monotonicMillis() >= holdDownEndMillis || !health.areOtherServersFresh());
+  }
+
+  /**
+   * A slow node catches up without requests and lags with them, and the load balancer aborts its
+   * writes each time. So one that lags again soon stays out for a while, if the others can serve.
+   */
+  private void dampFlapping(State next) {
+    long nowMillis = environment.monotonicMillis();
+    if (next == State.LAGGING && nowMillis < probationEndMillis) {
+      holdDownEndMillis = nowMillis + HOLD_DOWN_MILLIS;
+    } else if (state == State.LAGGING) {
+      probationEndMillis = Math.max(nowMillis, holdDownEndMillis) + HOLD_DOWN_MILLIS;
+    }
   }
 
   private State computeNextState() {

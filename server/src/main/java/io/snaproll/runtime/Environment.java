@@ -53,6 +53,14 @@ public interface Environment {
     return createBackgroundExecutor(name, threadCount);
   }
 
+  /**
+   * Creates a background executor whose tasks pause in {@link RequestContext#checkActive} on a busy
+   * node.
+   */
+  default Executor createScanExecutor(String name, int threadCount) {
+    return createBackgroundExecutor(name, threadCount);
+  }
+
   /** Submits {@code task} to {@code executor} after {@code delayMillis}. */
   void schedule(long delayMillis, Executor executor, Runnable task);
 

@@ -57,7 +57,7 @@ public final class FairExecutor {
   public static FairExecutor createInBackground(
       Environment environment, String name, int threadCount) {
     return new FairExecutor(
-        environment, environment.createBackgroundExecutor(name, threadCount), threadCount);
+        environment, environment.createScanExecutor(name, threadCount), threadCount);
   }
 
   /** The result fails as soon as {@code context} ends, or with OVERLOADED if the queue is full. */

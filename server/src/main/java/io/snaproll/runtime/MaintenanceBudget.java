@@ -10,29 +10,43 @@ import java.util.function.LongSupplier;
  * target utilization, and at least a guaranteed rate. Unpaced, a pack and a checkpoint each take a
  * core for up to a second, which a busy node's queries then lack. The guarantee grows while
  * maintenance waits and shrinks while it does not, so it settles at twice the mean demand and no
- * backlog lasts. See journal/write-path-cost.md. Thread-safe.
+ * backlog lasts. See journal/write-path-cost.md. Long scans share a second budget. Thread-safe.
  */
 final class MaintenanceBudget {
-  private static final double TARGET_UTILIZATION = 0.7;
-  private static final double MIN_GUARANTEED_UTILIZATION = 0.04;
   private static final long GUARANTEE_DOUBLING_NANOS = SECONDS.toNanos(10);
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** A long step without a pause is not charged in full, or it would stall the other threads. */
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** All but {@code otherWeight}, which multiplies other threads' time, are utilizations. */
+  record Policy(double target, double otherWeight, double minGuarantee, double maxGuarantee) {
+    static final Policy MAINTENANCE = new Policy(0.7, 1, 0.04, 1);
+
+    /** Scans get all of an idle node. Their demand has no bound, so their guarantee is fixed. */
+    static Policy createForScans(int processorCount) {
+      double guarantee = Math.max(0.125, 0.5 / processorCount);
+      return new Policy(1, 2, guarantee, guarantee);
+    }
+  }
+
+  private final Policy policy;
   private final int processorCount;
   private final LongSupplier clockNanos;
   private final LongSupplier processCpuNanos;
-  private double guaranteedUtilization = MIN_GUARANTEED_UTILIZATION;
-  private double spareUtilization = TARGET_UTILIZATION;
+  private double guaranteedUtilization;
+  private double spareUtilization;
   private long resumeNanos;
   private long sampleStartNanos;
   private long sampleStartCpuNanos;
   private long sampleChargedNanos;
   private long sampleDelayedNanos;
 
-  MaintenanceBudget(int processorCount, LongSupplier clockNanos, LongSupplier processCpuNanos) {
+  MaintenanceBudget(
+      Policy policy, int processorCount, LongSupplier clockNanos, LongSupplier processCpuNanos) {
+    this.policy = policy;
+    guaranteedUtilization = policy.minGuarantee();
+    spareUtilization = policy.target();
     this.processorCount = processorCount;
     this.clockNanos = clockNanos;
     this.processCpuNanos = processCpuNanos;
@@ -61,11 +75,14 @@ final class MaintenanceBudget {
     double elapsedNanos = nowNanos - sampleStartNanos;
     long cpuNanos = processCpuNanos.getAsLong();
     long otherCpuNanos = cpuNanos - sampleStartCpuNanos - sampleChargedNanos;
-    spareUtilization = TARGET_UTILIZATION - otherCpuNanos / elapsedNanos / processorCount;
+    spareUtilization =
+        policy.target() - policy.otherWeight() * otherCpuNanos / elapsedNanos / processorCount;
     double doublingCount = (2 * sampleDelayedNanos - elapsedNanos) / GUARANTEE_DOUBLING_NANOS;
     guaranteedUtilization =
         Math.clamp(
-            guaranteedUtilization * Math.pow(2, doublingCount), MIN_GUARANTEED_UTILIZATION, 1);
+            guaranteedUtilization * Math.pow(2, doublingCount),
+            policy.minGuarantee(),
+            policy.maxGuarantee());
     sampleStartNanos = nowNanos;
     sampleStartCpuNanos = cpuNanos;
     sampleChargedNanos = 0;

@@ -19,8 +19,10 @@ final class MaintenanceThread {
     this.budget = budget;
   }
 
-  static MaintenanceBudget createProcessBudget(int processorCount) {
+  static MaintenanceBudget createProcessBudget(
+      MaintenanceBudget.Policy policy, int processorCount) {
     return new MaintenanceBudget(
+        policy,
         processorCount,
         System::nanoTime,
         () ->

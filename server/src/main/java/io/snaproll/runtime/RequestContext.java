@@ -90,6 +90,8 @@ public final class RequestContext implements WorkLimits, AutoCloseable {
     checkNotCancelled();
     if (parent != null) {
       parent.checkActive();
+    } else {
+      MaintenanceThread.pauseIfOverBudget();
     }
     if (deadlineMillis != Long.MAX_VALUE && environment.monotonicMillis() > deadlineMillis) {
       deadlineHandler.run();

@@ -1,5 +1,6 @@
 package io.snaproll.runtime;
 
+import io.snaproll.runtime.MaintenanceBudget.Policy;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -25,7 +26,10 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
   private final Consumer<Throwable> failureHandler;
   private final ScheduledExecutorService timer;
   private final MaintenanceBudget maintenanceBudget =
-      MaintenanceThread.createProcessBudget(processorCount());
+      MaintenanceThread.createProcessBudget(Policy.MAINTENANCE, processorCount());
+  private final MaintenanceBudget scanBudget =
+      MaintenanceThread.createProcessBudget(
+          Policy.createForScans(processorCount()), processorCount());
   private final @Nullable Path temporaryDirectory;
   private volatile boolean closed;
 
@@ -95,11 +99,20 @@ public final class SystemEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Executor createMaintenanceExecutor(String name, int threadCount) {
+    return createPacedExecutor(name, threadCount, maintenanceBudget);
+  }
+
+  @Override
+  public Executor createScanExecutor(String name, int threadCount) {
+    return createPacedExecutor(name, threadCount, scanBudget);
+  }
+
+  private Executor createPacedExecutor(String name, int threadCount, MaintenanceBudget budget) {
     Executor executor = createBackgroundExecutor(name, threadCount);
     return task ->
         executor.execute(
             () -> {
-              MaintenanceThread.attachBudget(maintenanceBudget);
+              MaintenanceThread.attachBudget(budget);
               task.run();
             });
   }

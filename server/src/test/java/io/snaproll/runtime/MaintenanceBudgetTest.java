@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.runtime.MaintenanceBudget.Policy;
 import org.junit.jupiter.api.Test;
 
 /** Runs one maintenance thread on a simulated clock, beside a constant load on 4 processors. */
@@ -13,8 +14,8 @@ class MaintenanceBudgetTest {
   private long nowNanos;
   private long processCpuNanos;
   private double otherCoreCount = 3.5;
-  private final MaintenanceBudget budget =
-      new MaintenanceBudget(4, () -> nowNanos, () -> processCpuNanos);
+  private MaintenanceBudget budget =
+      new MaintenanceBudget(Policy.MAINTENANCE, 4, () -> nowNanos, () -> processCpuNanos);
 
   @Test
   void nodeWithSpareProcessorsNeverPauses() {
@@ -44,6 +45,17 @@ class MaintenanceBudgetTest {
     processCpuNanos += SECONDS.toNanos(5);
 
     assertThat(budget.chargeCpuTime(SECONDS.toNanos(5))).isEqualTo(MILLISECONDS.toNanos(200));
+  }
+
+  @Test
+  void scansGetAnIdleNodeButOnlyHalfACoreOfABusyOne() {
+    budget =
+        new MaintenanceBudget(Policy.createForScans(4), 4, () -> nowNanos, () -> processCpuNanos);
+    otherCoreCount = 1;
+    assertThat(runTask(1_000)).isEqualTo(1_000);
+
+    otherCoreCount = 2;
+    assertThat(runTask(60_000)).isBetween(119_000L, 120_000L);
   }
 
   /** Returns the elapsed milliseconds. */

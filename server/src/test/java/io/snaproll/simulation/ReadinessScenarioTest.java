@@ -195,6 +195,29 @@ class ReadinessScenarioTest {
     }
   }
 
+  @ScriptedTest
+  void nodeThatLagsRepeatedlyGetsNoRequestsUntilItIsNeeded(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000)) {
+      Machine victim = cluster.getNode(2);
+      sendWritesForever(cluster);
+      for (int i = 0; i < 2; i++) {
+        assertThat(victim.isReadyForRequests()).isTrue();
+        cluster.partitionFromPeers(victim, 2 * SECOND);
+        cluster.scheduler.runFor(1_500 * MILLISECOND);
+        assertThat(victim.isReady() || victim.isReadyForRequests()).isFalse();
+        cluster.waitUntilReady();
+      }
+
+      cluster.waitUntil(
+          "n2 has its peers' heartbeats", victim.getCluster().health()::areOtherServersFresh);
+      cluster.assertInvariant(
+          "n2 gets no requests", 2 * SECOND, () -> !victim.isReadyForRequests());
+      cluster.getNode(1).crash();
+      cluster.scheduler.runFor(SECOND);
+      assertThat(victim.isReadyForRequests()).isTrue();
+    }
+  }
+
   private static void assertOnlyUnreadyNode(
       ScriptedCluster cluster, Machine victim, long durationMicros) {
     cluster.assertInvariant(

@@ -53,6 +53,7 @@ final class EventEndpoints {
 
   private final Executor parseExecutor;
   private final Executor largeParseExecutor;
+  private volatile long lakeStallEndMillis = Long.MIN_VALUE;
 
   EventEndpoints(Node node) {
     this.node = node;
@@ -123,8 +124,13 @@ final class EventEndpoints {
     }
   }
 
+  /** A stall includes the time in which the producers' backlog arrives. */
   private boolean isLakeStalled() {
-    return node.getCluster().log().getLogStalenessMillis() > MIN_LAKE_STALL_MILLIS;
+    long nowMillis = environment.monotonicMillis();
+    if (node.getCluster().log().getLogStalenessMillis() > MIN_LAKE_STALL_MILLIS) {
+      lakeStallEndMillis = nowMillis + MAX_LAKE_WAIT_MILLIS;
+    }
+    return nowMillis < lakeStallEndMillis;
   }
 
   private CompletableFuture<Long> commit(ApiRequest request, ParsedBody body) {

@@ -2,12 +2,14 @@ package io.snaproll.lake.maintenance;
 
 import com.google.common.base.Throwables;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Peers;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.runtime.Environment;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +28,7 @@ public final class Maintenance {
   public static final long DEFAULT_INTERVAL_MILLIS = 10_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
+  private static final long MAX_RESTORED_LAG_MILLIS = 10_000;
   private static final int PACK_CHECKS_PER_INTERVAL = 10;
   private static final int INTERVALS_PER_DISCARD = 60;
 
@@ -135,9 +138,19 @@ public final class Maintenance {
     return membership.listMembers(Member.Role.MERGE).stream()
         .filter(member -> !member.equals(state.getLeader()) && !membership.isDrained(member))
         .filter(cluster.peers()::canLead)
-        .findFirst()
+        .min(Comparator.comparing(this::isRestoring))
         .map(cluster.self()::equals)
         .orElseGet(cluster::isLeader);
+  }
+
+  private boolean isRestoring(Member member) {
+    Peers.MergeProgress progress = cluster.peers().getMergeProgress(member);
+    return !cluster.state().getMembership().getBucketIds(member.nodeId()).stream()
+        .allMatch(
+            id ->
+                cluster
+                    .log()
+                    .wasNewestWithin(progress.getRestoredSnapshotId(id), MAX_RESTORED_LAG_MILLIS));
   }
 
   private void repeat(String jobName, Executor executor, long delayMillis, Job job) {

@@ -71,13 +71,15 @@ final class ShardRouter {
     if (stalenessMillis <= FRESH_MILLIS) {
       return true;
     }
-    if (stalenessMillis > MAX_PREFERRED_STALENESS_MILLIS
-        || snapshotId < cluster.state().getOldestRetainedSnapshotId()) {
+    if (snapshotId < cluster.state().getOldestRetainedSnapshotId()) {
       return false;
     }
     for (Member member : cluster.state().getMembership().members()) {
-      long peerSnapshotId = cluster.peers().getServeProgress(member).snapshotId();
-      if (cluster.log().wasNewestWithin(peerSnapshotId, stalenessMillis / 2)) {
+      long peerSnapshotId =
+          cluster.peers().getServeProgress(cluster.peers().resolveProcess(member)).snapshotId();
+      if (stalenessMillis > MAX_PREFERRED_STALENESS_MILLIS
+          ? peerSnapshotId > snapshotId
+          : cluster.log().wasNewestWithin(peerSnapshotId, stalenessMillis / 2)) {
         return false;
       }
     }
