@@ -26,6 +26,11 @@ final class LayeredRanking {
   /** Scanning this many blocks costs less than reading one more candidate in all layers. */
   private static final int MAX_CHEAP_SCAN_COST = 512;
 
+  /** With more candidates the series are too similar for bounds to tell them apart. */
+  private static final int MAX_CANDIDATE_COUNT = 64;
+
+  private static final int SHARE_COUNT = 256;
+
   private final LayeredReader reader;
   private final SeriesFilter filter;
   private final List<RankedTerms> sources = new ArrayList<>();
@@ -70,7 +75,9 @@ final class LayeredRanking {
     return candidates != null
         ? new Leaders(candidates, Long.MIN_VALUE)
         : new Leaders(
-            selectSeries(sumMargins(floors, new long[floors.length]), threshold, MAX_LEADER_COUNT),
+            selectMatches(
+                sortSeries(sumMargins(floors, new long[floors.length]), threshold),
+                MAX_LEADER_COUNT),
             Long.MAX_VALUE);
   }
 
@@ -96,8 +103,8 @@ final class LayeredRanking {
       return null;
     }
     raiseCutoffs(cutoffs, (threshold - sumBounds(cutoffs)) / 2);
-    return selectSeries(
-        sumMargins(cutoffs, cutoffs), threshold - sumBounds(cutoffs), Integer.MAX_VALUE);
+    IntArrayList series = sortSeries(sumMargins(cutoffs, cutoffs), threshold - sumBounds(cutoffs));
+    return series.size() > MAX_CANDIDATE_COUNT ? null : selectMatches(series, series.size());
   }
 
   private long[] findFloors() {
@@ -115,16 +122,18 @@ final class LayeredRanking {
     if (sum <= threshold / 2 || sum == Long.MAX_VALUE) {
       return sum < threshold;
     }
-    double[] gains = new double[cutoffs.length];
-    Arrays.setAll(gains, i -> cutoffs[i] / (sources.get(i).estimateScanCost() + 1.0));
+    int[] gains = new int[cutoffs.length];
+    Arrays.setAll(gains, i -> computeLogRatio(cutoffs[i], sources.get(i).estimateScanCost()));
     int[] order = new int[cutoffs.length];
     Arrays.setAll(order, i -> i);
-    IntArrays.quickSort(order, (left, right) -> Double.compare(gains[right], gains[left]));
+    IntArrays.quickSort(order, (left, right) -> Integer.compare(gains[right], gains[left]));
     long remainingCost = maxScanCost;
     for (int index : order) {
       int cost = sources.get(index).estimateScanCost();
       boolean cheap = cost <= MAX_CHEAP_SCAN_COST;
-      if (cheap ? sum > threshold / 2 : sum >= threshold - threshold / 8 && cost <= remainingCost) {
+      boolean scans =
+          cheap ? sum > threshold / 2 : sum >= threshold - threshold / 8 && cost <= remainingCost;
+      if (scans && cutoffs[index] > 0) {
         remainingCost -= cheap ? 0 : cost;
         sum -= cutoffs[index];
         cutoffs[index] = 0;
@@ -133,16 +142,16 @@ final class LayeredRanking {
     return sum < threshold - threshold / 8;
   }
 
-  /** Divides about {@code increase} among the cutoffs, so that fewer leaders are read. */
+  /** Divides up to {@code increase} among the cutoffs, so that fewer leaders are read. */
   private void raiseCutoffs(long[] cutoffs, long increase) {
     long[] ranges = new long[cutoffs.length];
-    double rangeSum = 1;
+    long unit = 1;
     for (int i = 0; i < ranges.length; i++) {
       ranges[i] = Math.max(0, sources.get(i).findMaxBound() - cutoffs[i]);
-      rangeSum += (double) ranges[i];
+      unit = saturatedAdd(unit, Math.ceilDiv(ranges[i], SHARE_COUNT));
     }
     for (int i = 0; i < ranges.length; i++) {
-      cutoffs[i] += (long) (increase * (ranges[i] / rangeSum));
+      cutoffs[i] += increase / SHARE_COUNT * (unit == Long.MAX_VALUE ? 0 : ranges[i] / unit);
     }
   }
 
@@ -168,12 +177,16 @@ final class LayeredRanking {
     return margins;
   }
 
-  /** Returns up to {@code maxCount} matching series with the highest margins from a minimum on. */
-  private int[] selectSeries(Int2LongMap margins, long minMargin, int maxCount) {
+  /** Returns the series with at least {@code minMargin}, in descending order of margin. */
+  private static IntArrayList sortSeries(Int2LongMap margins, long minMargin) {
     IntArrayList series = new IntArrayList(margins.keySet());
     series.removeIf(index -> margins.get(index) < minMargin);
     series.unstableSort(
         (int left, int right) -> Long.compare(margins.get(right), margins.get(left)));
+    return series;
+  }
+
+  private int[] selectMatches(IntArrayList series, int maxCount) {
     IntArrayList selected = new IntArrayList();
     for (int i = 0; i < series.size() && selected.size() < maxCount; i++) {
       if (reader.registerIfMatching(series.getInt(i), filter)) {
@@ -181,6 +194,10 @@ final class LayeredRanking {
       }
     }
     return selected.toIntArray();
+  }
+
+  private static int computeLogRatio(long numerator, long denominator) {
+    return Long.numberOfLeadingZeros(denominator) - Long.numberOfLeadingZeros(numerator);
   }
 
   private static long sumBounds(long[] bounds) {

@@ -29,6 +29,9 @@ public final class LeaderSelector {
 
   private static final int MAX_USEFUL_SHARE_DIVISOR = 10;
 
+  /** Shards are alike, so a ranking stops trying what has mostly failed. */
+  private static final int MAX_LAYERED_FAILURE_EXCESS = 4;
+
   private final SeriesFilter filter;
   private final int accumulatorIndex;
   private final SeriesPruner pruner;
@@ -40,6 +43,9 @@ public final class LeaderSelector {
   private long[] floors = LongArrays.EMPTY_ARRAY;
   private long[] margins = LongArrays.EMPTY_ARRAY;
   private long[] marginSums = LongArrays.EMPTY_ARRAY;
+
+  /** The failures of {@link LayeredRanking#findCandidates}, less its successes. */
+  private int layeredFailureExcess;
 
   /** {@code reader} is one of the query's readers, all of which are open. */
   public LeaderSelector(
@@ -76,11 +82,16 @@ public final class LeaderSelector {
 
   /** Returns all matching series that can reach {@code threshold}, and possibly others. */
   public int[] findCandidates(TableReader reader, long threshold) {
-    int[] series =
-        reader instanceof LayeredReader layered && filter.allowsRankingIndexes(reader)
-            ? createRanking(layered).findCandidates(threshold)
-            : null;
-    return series == null ? pruner.findCandidates(reader, threshold) : series;
+    if (reader instanceof LayeredReader layered
+        && filter.allowsRankingIndexes(reader)
+        && layeredFailureExcess < MAX_LAYERED_FAILURE_EXCESS) {
+      int[] series = createRanking(layered).findCandidates(threshold);
+      layeredFailureExcess += series == null ? 1 : -1;
+      if (series != null) {
+        return series;
+      }
+    }
+    return pruner.findCandidates(reader, threshold);
   }
 
   private LayeredRanking createRanking(LayeredReader reader) {

@@ -11,8 +11,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates shards from chains of segments. A view that they lack was created after their snapshot,
@@ -21,7 +23,8 @@ import java.util.function.ToLongFunction;
 public final class ShardLoader {
   private static final int PAGE_HEAP_BYTES = 500;
   private static final int BLOCK_HEAP_BYTES = 24;
-  private static final int DIMENSION_HEAP_BYTES = 80;
+  private static final int DIMENSION_HEAP_BYTES = 48;
+  private static final int MEASURED_SERIES_INTERVAL = 256;
 
   private final Table table;
   private final long snapshotId;
@@ -75,29 +78,29 @@ public final class ShardLoader {
       throws IOException {
     BitSet copiedTableIds = selectCopiedTables(schema, segments, maxHeapBytes);
     fetchTables(segments, copiedTableIds);
+    Map<Integer, Table> tablesById = new HashMap<>();
+    long remainingBytes = maxHeapBytes;
+    for (TableLayout layout : sortBySize(schema, segments)) {
+      List<SegmentTable> layers = Segment.findTables(segments, layout.tableId());
+      Table copy =
+          layers.isEmpty() || !copiedTableIds.get(layout.tableId())
+              ? null
+              : new ShardLoader(layout, snapshotId).tryCopyLayers(layers, remainingBytes);
+      remainingBytes -= copy == null ? 0 : copy.estimateSizeBytes();
+      tablesById.put(
+          layout.tableId(), copy == null ? Table.createOverlay(layout, snapshotId, layers) : copy);
+    }
     return new Shard(
-        schema,
-        shardId,
-        snapshotId,
-        snapshotId,
-        layout -> {
-          List<SegmentTable> layers = Segment.findTables(segments, layout.tableId());
-          return layers.isEmpty() || !copiedTableIds.get(layout.tableId())
-              ? Table.createOverlay(layout, snapshotId, layers)
-              : new ShardLoader(layout, snapshotId).copyLayers(layers);
-        });
+        schema, shardId, snapshotId, snapshotId, layout -> tablesById.get(layout.tableId()));
   }
 
-  /** Returns the ids of the tables that {@link #loadShard} copies. */
+  /** Returns the ids of the tables that {@link #loadShard} tries to copy. */
   public static BitSet selectCopiedTables(
       Schema schema, List<Segment> segments, long maxHeapBytes) {
-    ToLongFunction<TableLayout> sizes =
-        layout -> estimateHeapBytes(layout, Segment.findTables(segments, layout.tableId()));
     BitSet tableIds = new BitSet();
     long heapBytes = 0;
-    for (TableLayout layout :
-        TableLayout.listLayouts(schema).stream().sorted(Comparator.comparingLong(sizes)).toList()) {
-      heapBytes += sizes.applyAsLong(layout);
+    for (TableLayout layout : sortBySize(schema, segments)) {
+      heapBytes += estimateTableBytes(layout, segments);
       tableIds.set(layout.tableId(), heapBytes <= maxHeapBytes);
     }
     return tableIds;
@@ -112,25 +115,46 @@ public final class ShardLoader {
     }
   }
 
-  /** A series or cell counts once in each layer, so the estimate errs on the high side. */
+  /**
+   * Later layers mostly repeat the series of the largest, and its recent blocks, so they count for
+   * a quarter. A copy that turns out too large is abandoned.
+   */
   static long estimateHeapBytes(TableLayout layout, List<SegmentTable> layers) {
-    long sizeBytes = 0;
+    long totalBytes = 0;
+    long largestBytes = 0;
     for (SegmentTable layer : layers) {
-      sizeBytes +=
+      long sizeBytes =
           (long) layer.countPages(false) * PAGE_HEAP_BYTES
               + layer.blockCount() * BLOCK_HEAP_BYTES
-              + layer.getPagesRange().sizeBytes()
+              + layer.cellCount() * layout.accumulatorCount() * Integer.BYTES * 9 / 8
               + (long) layer.seriesCount() * layout.seriesDimensions().length * DIMENSION_HEAP_BYTES
               + 2 * layer.keysBytes();
+      totalBytes += sizeBytes;
+      largestBytes = Math.max(largestBytes, sizeBytes);
     }
-    return sizeBytes;
+    return largestBytes + (totalBytes - largestBytes) / 4;
   }
 
-  private Table copyLayers(List<SegmentTable> layers) {
+  private static long estimateTableBytes(TableLayout layout, List<Segment> segments) {
+    return estimateHeapBytes(layout, Segment.findTables(segments, layout.tableId()));
+  }
+
+  private static List<TableLayout> sortBySize(Schema schema, List<Segment> segments) {
+    return TableLayout.listLayouts(schema).stream()
+        .sorted(Comparator.comparingLong(layout -> estimateTableBytes(layout, segments)))
+        .toList();
+  }
+
+  /** Returns null as soon as the copy exceeds {@code maxHeapBytes}. */
+  private @Nullable Table tryCopyLayers(List<SegmentTable> layers, long maxHeapBytes) {
     TableSource source = new MergedSource(ShardEncoder.openSources(layers, snapshotId));
     for (int i = 0; i < source.seriesCount(); i++) {
       table.dictionary().intern(StoredKeys.toDictionaryKey(table.layout(), source.getKey(i)));
+      if (i % MEASURED_SERIES_INTERVAL == 0 && table.estimateSizeBytes() > maxHeapBytes) {
+        return null;
+      }
     }
+    long sizeBytes = table.estimateSizeBytes();
     for (boolean excess : new boolean[] {false, true}) {
       TableSource.Cursor cursor = source.openCursor(excess);
       for (boolean hasBlock = cursor.nextBlock(); hasBlock; ) {
@@ -139,7 +163,12 @@ public final class ShardLoader {
           collectBlock(cursor);
         }
         if (!pageSeries.isEmpty()) {
-          (excess ? table.excess() : table.cells()).addPage(buildPage(startTime, excess));
+          Page page = buildPage(startTime, excess);
+          (excess ? table.excess() : table.cells()).addPage(page);
+          sizeBytes += page.estimateSizeBytes();
+        }
+        if (sizeBytes > maxHeapBytes) {
+          return null;
         }
       }
     }

@@ -17,6 +17,7 @@ import io.snaproll.rollup.replica.ArchivedShards;
 import io.snaproll.rollup.replica.ServedShards;
 import io.snaproll.rollup.replica.ShardReplicator;
 import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.rollup.segment.PageFaultException;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
 import java.util.ArrayList;
@@ -125,8 +126,14 @@ final class LocalReader {
       if (ranking != null) {
         return CompletableFuture.completedFuture(List.of(new QueryPart.Partial(ranking)));
       }
-      return scanPool.run(
-          plans == null, context, limits -> execute(parts, sets, plans, snapshotId, limits));
+      return scanPool
+          .run(plans == null, context, limits -> execute(parts, sets, plans, snapshotId, limits))
+          .exceptionallyCompose(
+              failure ->
+                  failure.getCause() instanceof PageFaultException
+                      ? scanPool.run(
+                          true, context, limits -> execute(parts, sets, null, snapshotId, limits))
+                      : CompletableFuture.failedFuture(failure));
     }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
     for (Shard shard : shards) {
@@ -212,6 +219,8 @@ final class LocalReader {
                   .formatted(results.size(), MAX_PAGE_ROW_COUNT));
         }
       }
+    } catch (PageFaultException e) {
+      throw e;
     } catch (SnapshotUnavailableException | MissingExtentException e) {
       throw refuse(snapshotId);
     }

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentPrefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentPrefetcher.class);
+  private static final long RESIDENCY_LIFETIME_MILLIS = 20_000;
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
 
   /** Covers the time between the write of a segment and its upload. */
@@ -55,7 +56,14 @@ public final class SegmentPrefetcher {
         this::fetchBases);
     Executor executor = environment.createMaintenanceExecutor("segment-refresh", 1);
     environment.repeat(CHECK_INTERVAL_MILLIS, executor, this::measureDisk);
+    environment.repeat(RESIDENCY_LIFETIME_MILLIS, executor, this::expireResidency);
     environment.repeat(intervalMillis, executor, () -> updateFiles(intervalMillis, isRefreshDue));
+  }
+
+  private void expireResidency() {
+    for (Shard shard : replicator.getServed().listShards()) {
+      shard.listSegments().forEach(Segment::expireResidency);
+    }
   }
 
   private void measureDisk() {

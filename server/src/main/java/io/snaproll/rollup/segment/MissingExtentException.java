@@ -3,7 +3,7 @@ package io.snaproll.rollup.segment;
 import java.io.IOException;
 
 /** A read met bytes that are not on the local disk, or are corrupt there. */
-public final class MissingExtentException extends RuntimeException {
+public sealed class MissingExtentException extends RuntimeException permits PageFaultException {
   private final transient ByteRange range;
 
   MissingExtentException(String message, ByteRange range) {

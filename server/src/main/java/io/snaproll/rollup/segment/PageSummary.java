@@ -22,9 +22,9 @@ import java.util.PriorityQueue;
 final class PageSummary {
   static final int LEADER_COUNT = 16;
 
-  private static final int NODE_COUNT = 2 * SLOT_COUNT;
+  private static final int TREE_LENGTH = 2 * SLOT_COUNT;
   private static final int NODES_PER_WORD = Long.SIZE / Short.SIZE;
-  private static final int TREE_WORD_COUNT = NODE_COUNT / NODES_PER_WORD;
+  private static final int TREE_WORD_COUNT = TREE_LENGTH / NODES_PER_WORD;
 
   static final int MAXIMA_FIELD = 0;
   static final int FLOORS_FIELD = TREE_WORD_COUNT * Long.BYTES;
@@ -64,11 +64,11 @@ final class PageSummary {
     private final int accumulatorIndex;
     private final PriorityQueue<Leader> leaders =
         new PriorityQueue<>(Comparator.comparingLong(Leader::bound));
-    private final long[] nodes = new long[NODE_COUNT];
+    private final long[] nodes = new long[TREE_LENGTH];
     private final long[] cellBounds = new long[SLOT_COUNT];
 
     /** All zeros between calls. */
-    private final long[] nodeSums = new long[NODE_COUNT];
+    private final long[] nodeSums = new long[TREE_LENGTH];
 
     private long maxBound;
 
@@ -152,7 +152,7 @@ final class PageSummary {
     }
 
     private static void writeTree(long[] bounds, SegmentOutput output) throws IOException {
-      for (int first = 0; first < NODE_COUNT; first += NODES_PER_WORD) {
+      for (int first = 0; first < TREE_LENGTH; first += NODES_PER_WORD) {
         long word = 0;
         for (int i = 0; i < NODES_PER_WORD; i++) {
           word |= RoundedBounds.encodeBound(bounds[first + i]) << (i * Short.SIZE);

@@ -93,6 +93,11 @@ public final class Segment {
     return reference;
   }
 
+  /** Makes event loops check again what is in the page cache, from which pages may be evicted. */
+  public void expireResidency() {
+    file.expireResidency();
+  }
+
   /** Checks or fetches all of the file. */
   public void loadAll() throws IOException {
     file.loadRange(0, file.contentBytes());

@@ -5,13 +5,17 @@ import static io.snaproll.rollup.segment.Lines.STORED_BYTES;
 import static io.snaproll.rollup.segment.Lines.WORD_COUNT;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.snaproll.common.CorruptDataException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -19,7 +23,11 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * The {@link Lines} of a segment, mapped from a sparse local file. Every read checks the lines that
  * it returns, so the file needs no sync and no trust. A read never waits for the store: it throws
  * {@link MissingExtentException} for a hole or a corrupt line, and only {@link #loadRange} fetches
- * <em>extents</em>, which are runs of lines. Thread-safe.
+ * <em>extents</em>, which are runs of lines.
+ *
+ * <p>An event loop does not wait for the disk either: it gets a {@link PageFaultException} for a
+ * line outside the page cache. That check is a system call, so its result is kept until {@link
+ * #expireResidency}. Thread-safe.
  */
 final class SegmentFile {
   private static final int EXTENT_LINE_COUNT = 1024;
@@ -27,6 +35,9 @@ final class SegmentFile {
   private static final int MAX_FETCHED_EXTENT_COUNT = 32;
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+  private static final VarHandle BYTES_AS_WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
 
   private final Path path;
   private final MemorySegment memory;
@@ -38,12 +49,16 @@ final class SegmentFile {
 
   private final AtomicInteger loadedCount = new AtomicInteger();
 
+  /** By extent, whether it was wholly in the page cache. A hint, without synchronization. */
+  private final boolean[] residentFlags;
+
   SegmentFile(String key, Path path, MemorySegment memory, SegmentOrigin origin) {
     this.path = path;
     this.memory = memory;
     this.origin = origin;
     keyHash = Lines.hashKey(key);
     loadedFlags = new AtomicIntegerArray((int) Math.ceilDiv(contentBytes(), EXTENT_CONTENT_BYTES));
+    residentFlags = new boolean[loadedFlags.length()];
   }
 
   long contentBytes() {
@@ -58,6 +73,7 @@ final class SegmentFile {
   /** {@code offset} is a multiple of 8. It selects the word without a branch. */
   long getLong(long offset) {
     long line = offset / CONTENT_BYTES;
+    checkResident(line, line);
     int index = (int) (offset - line * CONTENT_BYTES) / Long.BYTES;
     long checksum = Lines.computeSeed(keyHash, line);
     long result = 0;
@@ -75,6 +91,7 @@ final class SegmentFile {
   /** Copies {@code count} words from {@code offset}, a multiple of 8, to {@code words}. */
   void copyWords(long offset, long[] words, int count) {
     long line = offset / CONTENT_BYTES;
+    checkResident(line, (offset + (long) count * Long.BYTES - 1) / CONTENT_BYTES);
     for (int first = (int) (line * CONTENT_BYTES - offset) / Long.BYTES;
         first < count;
         first += WORD_COUNT, line++) {
@@ -96,11 +113,15 @@ final class SegmentFile {
     int skippedBytes = (int) (offset % Long.BYTES);
     long[] words = new long[Math.ceilDiv(skippedBytes + length, Long.BYTES)];
     copyWords(offset - skippedBytes, words, words.length);
-    byte[] bytes = new byte[length];
-    for (int i = 0, source = skippedBytes; i < length; i++, source++) {
-      bytes[i] = (byte) (words[source / Long.BYTES] >>> (source * Byte.SIZE));
+    byte[] bytes = new byte[words.length * Long.BYTES];
+    for (int i = 0; i < words.length; i++) {
+      BYTES_AS_WORDS.set(bytes, i * Long.BYTES, words[i]);
     }
-    return bytes;
+    return Arrays.copyOfRange(bytes, skippedBytes, skippedBytes + length);
+  }
+
+  void expireResidency() {
+    Arrays.fill(residentFlags, false);
   }
 
   boolean isComplete() {
@@ -129,6 +150,28 @@ final class SegmentFile {
       }
       from = Math.max(to, from + 1);
     }
+  }
+
+  private void checkResident(long firstLine, long lastLine) {
+    if (Thread.currentThread() instanceof FastThreadLocalThread) {
+      for (int i = (int) (firstLine / EXTENT_LINE_COUNT); i <= lastLine / EXTENT_LINE_COUNT; i++) {
+        if (!residentFlags[i]) {
+          probeExtent(i, firstLine, lastLine);
+        }
+      }
+    }
+  }
+
+  private void probeExtent(int index, long firstLine, long lastLine) {
+    residentFlags[index] = isResident(getFirstLine(index), getFirstLine(index + 1));
+    if (!residentFlags[index] && !isResident(firstLine, lastLine + 1)) {
+      throw new PageFaultException(
+          new ByteRange(this, firstLine * CONTENT_BYTES, (lastLine + 1) * CONTENT_BYTES));
+    }
+  }
+
+  private boolean isResident(long fromLine, long toLine) {
+    return memory.asSlice(fromLine * STORED_BYTES, (toLine - fromLine) * STORED_BYTES).isLoaded();
   }
 
   private void fetchExtents(int from, int to) throws IOException {

@@ -106,7 +106,6 @@ public final class SegmentPage {
     // The fewer series a page lacks, the fewer blocks can be this one's.
     int low = Math.max(0, seriesIndex - (seriesCount - blockCount));
     int high = Math.min(blockCount - 1, seriesIndex);
-    double density = (double) blockCount / seriesCount;
     for (int probeCount = 0; low <= high; probeCount++) {
       long distance = seriesIndex - (entryIndex < 0 ? -1L : (int) directoryEntry[0]);
       if (distance == 0) {
@@ -118,7 +117,7 @@ public final class SegmentPage {
         var _ =
             readEntry(
                 probeCount < MAX_INTERPOLATION_COUNT
-                    ? Math.clamp(entryIndex + (long) (distance * density), low, high)
+                    ? Math.clamp(entryIndex + distance * blockCount / seriesCount, low, high)
                     : (low + high) >>> 1);
       }
     }

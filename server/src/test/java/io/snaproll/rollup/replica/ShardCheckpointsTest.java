@@ -4,8 +4,10 @@ import static io.snaproll.rollup.replica.CheckpointFixture.createRetention;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.common.io.MoreFiles;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
@@ -15,6 +17,7 @@ import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.segment.MissingExtentException;
+import io.snaproll.rollup.segment.PageFaultException;
 import io.snaproll.store.InterceptedStore;
 import io.snaproll.tool.verify.LakeBuilder;
 import java.io.IOException;
@@ -24,6 +27,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -79,6 +85,52 @@ class ShardCheckpointsTest {
     CheckpointFixture.Traffic traffic = fixture.takeTraffic();
     assertThat(traffic.readBytes()).isLessThan(fullBytes / 6);
     assertThat(traffic.requestCount()).isLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void restoreCopiesATableThatFitsHoweverManyLayersRepeatItsSeries() throws IOException {
+    long id = 0;
+    for (int i = 1; i <= 70; i++) {
+      for (int seller = 0; seller < 2_000; seller++) {
+        rollups.addRow(seller, 0, "USD", 100);
+      }
+      id = rollups.commitSnapshot();
+      if (i % 10 == 0) {
+        fixture.writeCheckpoints(id, 0);
+      }
+    }
+    fixture.restoreShards(id, Long.MAX_VALUE);
+    long heapBytes = rollups.estimateSizeBytes();
+
+    fixture.restoreShards(id, heapBytes * 11 / 10);
+    assertThat(rollups.shards[0].listSegments()).isEmpty();
+    fixture.restoreShards(id, heapBytes * 9 / 10);
+    assertThat(rollups.estimateSizeBytes()).isLessThan(heapBytes / 2);
+  }
+
+  @Test
+  void eventLoopDoesNotReadOutsideThePageCache() throws Exception {
+    long id = commitHistory();
+    fixture.writeCheckpoints(id, id);
+    String text = "daily?seller_id=7";
+    RollupFixture archived = fixture.openArchived(id);
+    Callable<String> read = () -> archived.readRows(text, id);
+    assumeThat(Files.getFileStore(directory).type()).isNotEqualTo("tmpfs");
+    try (Stream<Path> paths = Files.list(fixture.localDirectory)) {
+      for (Path path : paths.toList()) {
+        String[] command = {
+          "dd", "of=" + path, "oflag=nocache", "conv=notrunc,fdatasync", "count=0"
+        };
+        assumeThat(new ProcessBuilder(command).start().waitFor()).isZero();
+      }
+    }
+
+    try (ExecutorService eventLoop =
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory("event-loop"))) {
+      assertThatThrownBy(eventLoop.submit(read)::get).hasCauseInstanceOf(PageFaultException.class);
+      assertThat(read.call()).isEqualTo(rollups.readRows(text, id));
+      assertThat(eventLoop.submit(read).get()).isEqualTo(rollups.readRows(text, id));
+    }
   }
 
   @Test
