@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -86,11 +87,19 @@ final class ApiClient implements AutoCloseable {
 
   /** Whether one attempt on exactly this node gets 200. */
   boolean isAnswered(int nodeIndex, String target) {
+    return tryGet(nodeIndex, target) != null;
+  }
+
+  /** Returns the body of one attempt on exactly this node, or null unless it gets 200. */
+  @Nullable String tryGet(int nodeIndex, String target) {
     HttpRequest request = createRequest().uri(nodeUrls.get(nodeIndex).resolve(target)).build();
     return httpClient
-        .sendAsync(request, HttpResponse.BodyHandlers.discarding())
-        .handle((response, error) -> error == null && response.statusCode() == 200)
-        .join();
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .handle((response, _) -> Optional.ofNullable(response))
+        .join()
+        .filter(response -> response.statusCode() == 200)
+        .map(HttpResponse::body)
+        .orElse(null);
   }
 
   /** Sends a JSON {@code body}, which may be empty, and parses the reply. */

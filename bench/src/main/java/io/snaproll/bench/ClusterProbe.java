@@ -52,8 +52,19 @@ final class ClusterProbe {
   /** Waits until each node, ready or not, answers at the newest acknowledged snapshot. */
   void awaitCurrentAnswers(List<LocalNode> awaitedNodes) throws InterruptedException {
     for (LocalNode node : awaitedNodes) {
-      measureWait(node.nodeId + " answers", () -> isCurrent(node));
+      measureWait(node.nodeId + " answers", () -> isCurrent(node) && hasShards(node));
     }
+  }
+
+  /** A node that has not joined yet forwards reads, and then refuses them until it has shards. */
+  private boolean hasShards(LocalNode node) {
+    String status = client.tryGet(node.index, "/v1/status");
+    return status != null
+        && ApiClient.JSON
+            .readTree(status)
+            .path("shards")
+            .valueStream()
+            .anyMatch(shard -> shard.path("node_id").asString().equals(node.nodeId));
   }
 
   private boolean isServing(LocalNode node) {

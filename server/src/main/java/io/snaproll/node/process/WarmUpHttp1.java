@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
 final class WarmUpHttp1 extends WarmUpConnection {
   private static final String LENGTH_PREFIX = "content-length: ";
   private static final String HEAD_END = "\r\n\r\n";
+  private static final String LAST_CHUNK = "\r\n0\r\n\r\n";
   private static final int MAX_HEAD_BYTES = 1_024;
 
   @Override
@@ -39,8 +41,11 @@ final class WarmUpHttp1 extends WarmUpConnection {
     }
     int lengthIndex = head.indexOf(LENGTH_PREFIX);
     if (lengthIndex < 0) {
-      // Only an answer that is too large for a tile is streamed.
-      var _ = context.close();
+      int tailIndex = input.writerIndex() - LAST_CHUNK.length();
+      if (input.toString(tailIndex, LAST_CHUNK.length(), ISO_8859_1).equals(LAST_CHUNK)) {
+        input.skipBytes(input.readableBytes());
+        finishResponse(head.startsWith("HTTP/1.1 200") ? Unpooled.EMPTY_BUFFER : null);
+      }
       return;
     }
     int bodyLength =

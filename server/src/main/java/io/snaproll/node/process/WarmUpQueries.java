@@ -40,6 +40,7 @@ final class WarmUpQueries {
   private static final int LIST_LENGTH = 10;
   private static final int PAGE_TILE_COUNT = 6;
   private static final int REQUESTS_PER_PAGE = 16;
+  private static final int REQUESTS_PER_EXPORT = 64;
   private static final int REQUESTS_PER_NEW_TOKEN = 32;
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TOKEN_LIFETIME = Duration.ofMinutes(1);
@@ -92,6 +93,14 @@ final class WarmUpQueries {
           "/v1/queries",
           findToken(null),
           body.add(drawAnalystTile(source, hasRankings)).toString());
+    }
+    // Otherwise the first export invalidates the compiled code that it shares with tiles.
+    if (random.nextInt(REQUESTS_PER_EXPORT) == 0) {
+      String firstTime = source.times.get(Math.min(SERIES_LENGTH, source.times.size()) - 1);
+      String export =
+          "%s?format=csv&%s=%s&%s.gte=%s"
+              .formatted(source.view.name(), source.key, escapeValue(key), source.time, firstTime);
+      return new Request(ApiRouter.ROLLUPS_PREFIX + export, findToken(null), null);
     }
     boolean isSeller = random.nextInt(5) > 0;
     String tile = isSeller ? drawSingleKeyTile(source, key) : drawAnalystTile(source, hasRankings);
