@@ -105,6 +105,12 @@ public final class CommitLog {
     }
   }
 
+  /** Makes {@code manifest} the first state of a log that has no entries. */
+  void startAt(Manifest manifest) throws IOException {
+    writeManifest(manifest);
+    store.putMarker(BOUNDARY_PREFIX + SnapshotKeys.format(manifest.snapshotId()));
+  }
+
   public void writeManifest(Manifest manifest) throws IOException {
     store.put(
         MANIFEST_PREFIX + SnapshotKeys.format(manifest.snapshotId()),

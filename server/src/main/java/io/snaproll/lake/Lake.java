@@ -37,12 +37,41 @@ public record Lake(
 
   /** Creates a lake in {@code store}, which must not hold one. */
   public static Lake create(ObjectStore store, LakeConfig config) throws IOException {
-    Schema schema = config.schema().compile();
-    if (!store.list(CommitLog.ENTRY_PREFIX).isEmpty()
-        || !store.putIfAbsent(CONFIG_KEY, FeatureLevel.encode(CONFIG_FORMAT, config))) {
+    Lake lake = new Lake(store, config, config.schema().compile());
+    checkAbsent(store);
+    if (!store.list(ObjectStore.WRITE_ONCE_PREFIX + "_index/").isEmpty()) {
+      throw new IOException(store.locate("") + " holds the event files of a lake");
+    }
+    lake.writeConfig();
+    return lake;
+  }
+
+  /** Completes a restored lake, whose store has the files of {@code state}. */
+  public void publish(Manifest state) throws IOException {
+    checkAbsent(store);
+    new CommitLog(this).startAt(state);
+    writeConfig();
+  }
+
+  public static void checkAbsent(ObjectStore store) throws IOException {
+    if (exists(store) || !store.list(CommitLog.ENTRY_PREFIX).isEmpty()) {
       throw new IOException(store.locate("") + " already holds a lake");
     }
-    return new Lake(store, config, schema);
+    checkNoBackup(store);
+  }
+
+  private static void checkNoBackup(ObjectStore store) throws IOException {
+    if (!SnapshotKeys.list(store, Backup.PREFIX).isEmpty()) {
+      throw new IOException(
+          store.locate("")
+              + " holds a backup; `snaproll restore` creates a lake from it elsewhere");
+    }
+  }
+
+  private void writeConfig() throws IOException {
+    if (!store.putIfAbsent(CONFIG_KEY, FeatureLevel.encode(CONFIG_FORMAT, config))) {
+      throw new IOException(store.locate("") + " already holds a lake");
+    }
   }
 
   public static boolean exists(ObjectStore store) throws IOException {
@@ -52,6 +81,7 @@ public record Lake(
   public static Lake open(ObjectStore store) throws IOException {
     byte[] object = store.getDurable(CONFIG_KEY);
     if (object == null) {
+      checkNoBackup(store);
       throw new IOException(store.locate("") + " holds no lake; create one with `snaproll init`");
     }
     LakeConfig config = FeatureLevel.decode(CONFIG_FORMAT, CONFIG_KEY, object, LakeConfig.class);

@@ -2,6 +2,9 @@ package io.snaproll.lake;
 
 import com.google.common.primitives.Ints;
 import io.snaproll.schema.SchemaDefinition;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaCount copies of each rollup shard, until a {@link Command.SetReplicas}; {@link
  *     #ALL_REPLICAS} puts one on every node
  * @param replacedFileGraceMillis how long an event file outlives the pack that replaced it
+ * @param restorations those that led to this lake, oldest first; absent at feature level 1
  */
 public record LakeConfig(
     String lakeId,
@@ -21,8 +25,74 @@ public record LakeConfig(
     long snapshotRetentionMillis,
     long replacedFileGraceMillis,
     String dailyTagZone,
-    int dailyTagCount) {
+    int dailyTagCount,
+    List<Restoration> restorations) {
   public static final int ALL_REPLICAS = Integer.MAX_VALUE;
+
+  public LakeConfig {
+    restorations = Objects.requireNonNullElse(restorations, List.of());
+  }
+
+  public LakeConfig(
+      String lakeId,
+      long createTimeMillis,
+      SchemaDefinition schema,
+      int shardCount,
+      int replicaCount,
+      int bucketCount,
+      long snapshotRetentionMillis,
+      long replacedFileGraceMillis,
+      String dailyTagZone,
+      int dailyTagCount) {
+    this(
+        lakeId,
+        createTimeMillis,
+        schema,
+        shardCount,
+        replicaCount,
+        bucketCount,
+        snapshotRetentionMillis,
+        replacedFileGraceMillis,
+        dailyTagZone,
+        dailyTagCount,
+        List.of());
+  }
+
+  public LakeConfig addRestoration(String newLakeId, Restoration restoration) {
+    return new LakeConfig(
+        newLakeId,
+        createTimeMillis,
+        schema,
+        shardCount,
+        replicaCount,
+        bucketCount,
+        snapshotRetentionMillis,
+        replacedFileGraceMillis,
+        dailyTagZone,
+        dailyTagCount,
+        Stream.concat(restorations.stream(), Stream.of(restoration)).toList());
+  }
+
+  /** Returns the id that {@code init} chose. Derived files carry it, so a restore can keep them. */
+  public String findOriginId() {
+    return restorations.isEmpty() ? lakeId : restorations.getFirst().sourceLakeId();
+  }
+
+  /** Returns the restoration that lost {@code snapshotId}, if any. */
+  public @Nullable Restoration findLoss(long snapshotId) {
+    for (int i = 0; i < restorations.size(); i++) {
+      if (restorations.get(i).isLost(snapshotId)) {
+        return restorations.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the next id of a replay, in which the first lost id stands for all of its range. */
+  public long findSuccessorId(long snapshotId) {
+    Restoration loss = findLoss(snapshotId);
+    return loss == null ? snapshotId + 1 : loss.firstSnapshotId();
+  }
 
   /** Returns null unless {@code text} is a positive integer or "all". */
   public static @Nullable Integer tryParseReplicas(String text) {

@@ -184,6 +184,10 @@ public final class LakeState {
 
   /** Returns the error detail for a snapshot that is no longer queryable. */
   public String describeExpiry(long snapshotId) {
+    Restoration loss = config.findLoss(snapshotId);
+    if (loss != null) {
+      return loss.describeLoss(snapshotId);
+    }
     return "snapshot=%d expired; the oldest is %d. Pin a snapshot to keep it."
         .formatted(snapshotId, oldestRetainedSnapshotId);
   }

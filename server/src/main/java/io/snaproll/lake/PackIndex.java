@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * methods block on the store, and fail if an index is missing.
  */
 public record PackIndex(List<Pack> children, List<Segment> segments) {
-  private static final StoredFormat FORMAT = new StoredFormat("pack-index", 1);
+  public static final StoredFormat FORMAT = new StoredFormat("pack-index", 1);
 
   /**
    * The content of one pack of level 0, which merges copy unchanged.

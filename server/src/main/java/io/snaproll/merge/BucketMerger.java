@@ -73,7 +73,9 @@ final class BucketMerger {
           KeyRange keys = getKeyRange(snapshot);
           ViewProjector views =
               prepareProjector(catalog.getVersions(), snapshot.snapshotId(), keys);
-          context.chunks().beginSnapshot(keys);
+          context
+              .chunks()
+              .beginSnapshot(keys, lake.config().findSuccessorId(snapshot.snapshotId()));
           current = new SnapshotMerge(context, views, snapshot.listEvents(keys.activeBucketId()));
         }
         if (!current.resume()) {

@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Command;
@@ -164,7 +165,7 @@ final class BucketReplica {
    * Prepares {@link #resumeMerges} for consecutive {@code snapshots}, which include the next one.
    */
   void beginMerge(List<SnapshotEvents> snapshots) {
-    int firstIndex = Math.toIntExact(getSnapshotId() + 1 - snapshots.getFirst().snapshotId());
+    int firstIndex = Iterables.indexOf(snapshots, next -> next.snapshotId() > getSnapshotId());
     unfinishedMerge = merger.beginMerge(snapshots.subList(firstIndex, snapshots.size()));
   }
 

@@ -132,7 +132,7 @@ public final class ChangeLog {
   }
 
   private byte[] encodeIdentity(String key) {
-    return (lake.config().lakeId() + "/" + key).getBytes(StandardCharsets.UTF_8);
+    return (lake.config().findOriginId() + "/" + key).getBytes(StandardCharsets.UTF_8);
   }
 
   private static List<Segment> listSegments(Lake lake, String prefix) throws IOException {

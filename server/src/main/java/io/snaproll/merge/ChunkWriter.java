@@ -33,6 +33,7 @@ final class ChunkWriter {
   private ChangePosition start;
   private ChangePosition position;
   private long maxSumBytes = MAX_SUM_BYTES;
+  private long successorId;
   private boolean publishing;
   private long inputBytes;
   private long outputBytes;
@@ -44,7 +45,8 @@ final class ChunkWriter {
     position = start;
   }
 
-  void beginSnapshot(KeyRange keys) {
+  void beginSnapshot(KeyRange keys, long successorId) {
+    this.successorId = successorId;
     maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / keys.activeBucketCount());
     publishing = keys.activeBucketId() == bucketId;
   }
@@ -95,6 +97,6 @@ final class ChunkWriter {
       chunks.add(chunk);
       outputBytes += chunk.estimateSizeBytes();
     }
-    position = position.advance(endsSnapshot);
+    position = endsSnapshot ? ChangePosition.startOf(successorId) : position.advance(false);
   }
 }

@@ -95,7 +95,7 @@ final class EventPrefetcher {
       SnapshotEvents events = buffered.remove(nextTakeSnapshotId);
       taken.add(events);
       takenBytes += events.sizeBytes();
-      nextTakeSnapshotId++;
+      nextTakeSnapshotId = findSuccessorId(nextTakeSnapshotId);
     }
     bufferedBytes -= takenBytes;
     mergingBytes = takenBytes;
@@ -169,13 +169,13 @@ final class EventPrefetcher {
           long batchBytes = 0;
           for (long id = firstSnapshotId;
               id <= lastSnapshotId && batchBytes < targetBatchBytes;
-              id++) {
+              id = findSuccessorId(id)) {
             batch.add(read(reader, id));
             batchBytes += batch.getLast().sizeBytes();
           }
           return () -> {
             readingPack = false;
-            nextReadSnapshotId += batch.size();
+            nextReadSnapshotId = findSuccessorId(batch.getLast().snapshotId());
             batch.forEach(this::add);
             if (nextReadSnapshotId > lastSnapshotId) {
               // A reader keeps its last pack in memory.
@@ -187,6 +187,10 @@ final class EventPrefetcher {
           packReader = createReader();
           retry(firstSnapshotId, failure, () -> readingPack = false);
         });
+  }
+
+  private long findSuccessorId(long snapshotId) {
+    return cluster.lake().config().findSuccessorId(snapshotId);
   }
 
   private void retry(long snapshotId, IOException failure, Runnable retry) {

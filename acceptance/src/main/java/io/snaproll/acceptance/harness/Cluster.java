@@ -155,6 +155,7 @@ public final class Cluster implements Deployment {
     private String replicas = "all";
     private Duration retention = Duration.ofSeconds(60);
     private boolean isProxied;
+    private boolean lakeExists;
     private @Nullable String lakeUri;
     private @Nullable Path secretFile;
     private @Nullable Path archiveFile;
@@ -183,6 +184,12 @@ public final class Cluster implements Deployment {
     public Builder setLake(String lakeUri) {
       this.lakeUri = lakeUri.contains(":") ? lakeUri : Path.of(lakeUri).toAbsolutePath().toString();
       return this;
+    }
+
+    /** Skips {@code init}. */
+    public Builder useExistingLake(String lakeUri) {
+      lakeExists = true;
+      return setLake(lakeUri);
     }
 
     /** Replaces {@code init}: extracts a ZIP file that has {@code lake/} into the run directory. */
@@ -255,10 +262,10 @@ public final class Cluster implements Deployment {
         initArguments.addAll(List.of("--lake", cluster.lakeUri, "--schema", schemaFile));
         initArguments.addAll(
             List.of("--replicas", replicas, "--snapshot-retention", retention.toSeconds() + "s"));
-        if (archiveFile == null) {
-          Launcher.runCommandWithJavaOptions(javaOptions, initArguments).requireSuccess("init");
-        } else {
+        if (archiveFile != null) {
           Directories.extractArchive(archiveFile, directory);
+        } else if (!lakeExists) {
+          Launcher.runCommandWithJavaOptions(javaOptions, initArguments).requireSuccess("init");
         }
         if (clockOffset != null) {
           for (Node node : cluster.nodes) {

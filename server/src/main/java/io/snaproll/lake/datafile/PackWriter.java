@@ -70,6 +70,21 @@ public final class PackWriter {
             snapshots.getFirst().commitTimeMillis(),
             SnapshotTimeline.encodeIntervals(snapshots),
             files.stream().map(file -> new Slice(0, file)).toList());
+    return writeIndex(lake, segment, baseSnapshotId, randomId);
+  }
+
+  /** Writes the empty pack of the ids between {@code last} and {@code nextSnapshotId}. */
+  public static Pack writeLostRange(Lake lake, Snapshot last, long nextSnapshotId, long randomId)
+      throws IOException {
+    Segment segment =
+        new Segment(
+            last.id() + 1, nextSnapshotId - 1, last.commitTimeMillis(), new byte[0], List.of());
+    return writeIndex(lake, segment, nextSnapshotId, randomId);
+  }
+
+  private static Pack writeIndex(Lake lake, Segment segment, long baseSnapshotId, long randomId)
+      throws IOException {
+    List<EventFile> files = segment.slices().stream().map(Slice::file).toList();
     String indexKey = DataKeys.formatPackIndex(0, baseSnapshotId, randomId);
     new PackIndex(List.of(), List.of(segment)).write(lake.store(), indexKey);
     return new Pack(

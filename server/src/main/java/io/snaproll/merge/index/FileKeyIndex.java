@@ -378,7 +378,7 @@ final class FileKeyIndex implements KeyIndex {
   /** Up to a split, the runs of both buckets are interchangeable, and so have the parent's id. */
   private Identity getIdentity(Range range) {
     int activeId = lake.getBucketLayout().findActiveBucketId(bucketId, range.lastSnapshotId());
-    return new Identity(lake.config().lakeId(), activeId, range);
+    return new Identity(lake.config().findOriginId(), activeId, range);
   }
 
   private int computeDepth(Run run) {

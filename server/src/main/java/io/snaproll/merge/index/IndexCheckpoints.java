@@ -59,7 +59,7 @@ public final class IndexCheckpoints {
     this.bucketId = bucketId;
     this.lake = lake;
     store = lake.store();
-    lakeId = lake.config().lakeId();
+    lakeId = lake.config().findOriginId();
     manifestPrefix = "index/" + bucketId + "/manifests/";
     uploadPrefix = "index/" + bucketId + "/uploads/";
     filePrefix = "index/" + bucketId + "/files/";

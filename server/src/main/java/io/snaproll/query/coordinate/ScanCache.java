@@ -113,6 +113,7 @@ final class ScanCache {
   private @Nullable Key findKey(Query query, ReadOptions options) {
     if (options.csv()
         || options.maxStalenessMillis().isPresent()
+        || cluster.lake().config().findLoss(options.minSnapshot()) != null
         || options.minSnapshot() > cluster.state().getLatest().id()) {
       return null;
     }

@@ -8,6 +8,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Restoration;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.rollup.replica.ServedShards;
 import java.util.OptionalLong;
@@ -30,6 +31,7 @@ final class SnapshotSelector {
    *     SNAPSHOT_EXPIRED, which is final
    */
   static Selection select(Cluster cluster, ReadOptions options, long appliedSnapshotId) {
+    checkSessionToken(cluster, options);
     LakeState state = cluster.state();
     long latestId = state.getLatest().id();
     long requiredId = Math.max(options.minSnapshot(), options.snapshot().orElse(0));
@@ -69,10 +71,19 @@ final class SnapshotSelector {
 
   /** Selects without the lock of the lake's state, for a read that fixes no snapshot. */
   static Selection selectServed(Cluster cluster, ReadOptions options, ServedShards served) {
+    checkSessionToken(cluster, options);
     Publication stable = findStable(cluster, options);
     return stable != null && stable.snapshotId() < served.snapshotId()
         ? new Selection(stable.snapshotId(), stable.commitTimeMillis())
         : new Selection(served.snapshotId(), served.commitTimeMillis());
+  }
+
+  private static void checkSessionToken(Cluster cluster, ReadOptions options) {
+    Restoration loss = cluster.lake().config().findLoss(options.minSnapshot());
+    if (loss != null) {
+      throw new RequestException(
+          ErrorCode.SNAPSHOT_EXPIRED, loss.describeLoss(options.minSnapshot()));
+    }
   }
 
   private static @Nullable Publication findStable(Cluster cluster, ReadOptions options) {

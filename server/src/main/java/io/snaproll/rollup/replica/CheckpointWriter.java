@@ -119,7 +119,7 @@ final class CheckpointWriter {
   Checkpoint writeSuccessor(
       Shard shard, long snapshotId, List<SegmentReference> changes, Retention retention)
       throws IOException {
-    Checkpoint parent = writeChanges(shard, snapshotId - 1, retention);
+    Checkpoint parent = writeChanges(shard, shard.snapshotId(), retention);
     Draft draft = new Draft(shard.shardId(), snapshotId, parent.segments());
     if (draft.chain.addAll(changes)) {
       draft.compactInherited(parent.snapshotId());

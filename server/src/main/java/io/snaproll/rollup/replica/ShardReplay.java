@@ -1,6 +1,7 @@
 package io.snaproll.rollup.replica;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Restoration;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.CombinedTotals;
 import io.snaproll.rollup.Shard;
@@ -163,7 +164,9 @@ public final class ShardReplay {
       return;
     }
     List<ChangeFeed.Chunks> batch =
-        pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
+        cluster.lake().config().findLoss(snapshotId + 1) != null
+            ? skipLostIds()
+            : pollBatch(parallelApplier == null ? 1 : MAX_PARALLEL_BATCH_SIZE);
     updateSchema();
     if (batch.isEmpty()) {
       finishBatch(batch);
@@ -210,11 +213,22 @@ public final class ShardReplay {
     return schema;
   }
 
+  /** A shard's versions cannot span so many ids, so it continues from a checkpoint of the last. */
+  private List<ChangeFeed.Chunks> skipLostIds() {
+    startSpill();
+    return List.of(new ChangeFeed.Chunks(List.of(), true));
+  }
+
   private List<ChangeFeed.Chunks> pollBatch(int maxSize) {
     List<ChangeFeed.Chunks> batch = new ArrayList<>();
     hasChanges = subscription.canPoll();
     // The local log tells which snapshots are held, so the shards never run ahead of it.
     long snapshotCount = cluster.state().getLatest().id() - snapshotId;
+    for (Restoration restoration : cluster.lake().config().restorations()) {
+      if (restoration.backupSnapshotId() > snapshotId) {
+        snapshotCount = Math.min(snapshotCount, restoration.backupSnapshotId() - snapshotId);
+      }
+    }
     long byteCount = 0;
     while (!evictor.isFull()
         && snapshotCount > 0
@@ -259,9 +273,13 @@ public final class ShardReplay {
   private void startSpill() {
     hasStagedChanges = false;
     snapshotId = shards.stream().mapToLong(Shard::snapshotId).min().orElseThrow();
+    long targetId = cluster.lake().config().findSuccessorId(snapshotId + 1) - 1;
     LOG.atInfo()
-        .addKeyValue("snapshot_id", snapshotId + 1)
-        .log("Applying a snapshot through the local disk, because it does not fit the heap");
+        .addKeyValue("snapshot_id", targetId)
+        .log(
+            targetId > snapshotId + 1
+                ? "Skipping the snapshot ids that a restore lost"
+                : "Applying a snapshot through the local disk, because it does not fit the heap");
     List<List<Shard>> groups =
         context
             .memory()
@@ -271,7 +289,7 @@ public final class ShardReplay {
     long groupBytes = context.memory().getSnapshotBytes() / groups.size();
     spills =
         groups.stream()
-            .map(group -> new SnapshotSpill(context, group, snapshotId + 1, groupBytes))
+            .map(group -> new SnapshotSpill(context, group, targetId, groupBytes))
             .toList();
     subscription.close();
     subscription = subscribeToChanges();

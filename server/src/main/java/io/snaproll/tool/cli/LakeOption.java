@@ -16,9 +16,13 @@ final class LakeOption {
   private String uri;
 
   String getUri() {
+    return checkUri("--lake", uri);
+  }
+
+  static String checkUri(String option, String uri) {
     // An unset shell variable must not select the working directory.
     if (uri.isBlank()) {
-      throw new IllegalArgumentException("--lake must not be empty");
+      throw new IllegalArgumentException(option + " must not be empty");
     }
     return uri;
   }

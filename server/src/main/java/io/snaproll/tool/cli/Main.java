@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       ReplicasCommand.class,
       VerifyCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       DuckDbViewCommand.class
     },
     footer = {

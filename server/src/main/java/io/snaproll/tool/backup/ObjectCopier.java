@@ -1,0 +1,145 @@
+package io.snaproll.tool.backup;
+
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.EventFile;
+import io.snaproll.lake.PackIndex;
+import io.snaproll.lake.datafile.DataKeys;
+import io.snaproll.store.ConcurrentRequests;
+import io.snaproll.store.ObjectStore;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Streams objects to another store, in parallel and in bounded memory. One thread uses it. */
+final class ObjectCopier {
+  private static final int PART_BYTES = 8 << 20;
+  private static final int MAX_RUNNING_COUNT = 16;
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+
+  /** An object, with the checksum of {@code eventFile} unless that is null. */
+  record Item(String key, @Nullable EventFile eventFile) {}
+
+  private final ObjectStore source;
+  private final ObjectStore target;
+  private final PrintWriter log;
+  private final LongAdder copiedCount = new LongAdder();
+  private final LongAdder copiedBytes = new LongAdder();
+  private long lastProgressNanos = System.nanoTime();
+
+  ObjectCopier(ObjectStore source, ObjectStore target, PrintWriter log) {
+    this.source = source;
+    this.target = target;
+    this.log = log;
+  }
+
+  /** Copies the items that the target lacks, in order, and returns the keys that no store has. */
+  Set<String> copyItems(List<Item> items) throws IOException {
+    Set<String> storedKeys = new HashSet<>(LakeObjects.listStoredKeys(target));
+    List<Item> pending =
+        items.stream()
+            .filter(item -> !storedKeys.contains(item.key) || LakeObjects.isReplaceable(item.key))
+            .toList();
+    Set<String> missingKeys = ConcurrentHashMap.newKeySet();
+    log.printf("copying up to %,d of %,d objects%n", pending.size(), items.size());
+    try (var requests = new ConcurrentRequests<Boolean>(MAX_RUNNING_COUNT)) {
+      for (int index = 0; index < pending.size(); index++) {
+        Item item = pending.get(index);
+        requests.submit(
+            () -> tryCopy(item, storedKeys.contains(item.key)) || missingKeys.add(item.key));
+        if (System.nanoTime() - lastProgressNanos > PROGRESS_INTERVAL.toNanos()) {
+          lastProgressNanos = System.nanoTime();
+          log.printf("%d%%: %s%n", 100L * index / pending.size(), describeProgress());
+        }
+      }
+      requests.awaitResults();
+    }
+    return missingKeys;
+  }
+
+  String describeProgress() {
+    return "copied %,d objects, %,.1f MB".formatted(copiedCount.sum(), copiedBytes.sum() / 1e6);
+  }
+
+  private boolean tryCopy(Item item, boolean isStored) throws IOException {
+    try {
+      if (item.eventFile == null && item.key.startsWith(DataKeys.PREFIX)) {
+        checkPackIndex(item.key);
+      }
+      PartReader reader = new PartReader(item);
+      if (!reader.isAtLastPart()) {
+        target.putParts(item.key, reader);
+      } else if (isStored && Arrays.equals(reader.part, target.get(item.key))) {
+        return true;
+      } else {
+        target.put(item.key, reader.part);
+      }
+      copiedCount.increment();
+      copiedBytes.add(reader.offset);
+      return true;
+    } catch (FileNotFoundException e) {
+      return false;
+    }
+  }
+
+  private void checkPackIndex(String key) throws IOException {
+    byte[] object = source.get(key);
+    if (object != null) {
+      var _ = PackIndex.FORMAT.unwrap(source.locate(key), object);
+    }
+  }
+
+  /** Reads one part ahead, so that a wrong checksum aborts the write. */
+  private final class PartReader implements ObjectStore.PartSource {
+    private final Item item;
+    private final CRC32C checksum = new CRC32C();
+    private byte[] part;
+    private long offset;
+    private boolean finished;
+
+    PartReader(Item item) throws IOException {
+      this.item = item;
+      part = fetchPart();
+    }
+
+    boolean isAtLastPart() {
+      return part.length < PART_BYTES;
+    }
+
+    @Override
+    public byte @Nullable [] readNextPart() throws IOException {
+      if (finished) {
+        return null;
+      }
+      byte[] current = part;
+      finished = isAtLastPart();
+      if (!finished) {
+        part = fetchPart();
+      }
+      return current;
+    }
+
+    private byte[] fetchPart() throws IOException {
+      byte[] fetched = source.getRange(item.key, offset, PART_BYTES);
+      if (fetched == null) {
+        throw new FileNotFoundException(item.key);
+      }
+      offset += fetched.length;
+      checksum.update(fetched);
+      if (fetched.length < PART_BYTES
+          && item.eventFile != null
+          && item.eventFile.checksum() != (int) checksum.getValue()) {
+        throw new CorruptDataException(source.locate(item.key) + " failed its checksum");
+      }
+      return fetched;
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.snaproll.tool.backup;
+
+import io.snaproll.lake.Backup;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.LakeConfig;
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Manifest;
+import io.snaproll.lake.Pack;
+import io.snaproll.lake.Restoration;
+import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.datafile.PackWriter;
+import io.snaproll.lake.datafile.SmallFiles;
+import io.snaproll.store.ObjectStore;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Creates a lake from a {@link Backup}. Its {@code config} is written last, so an interrupted
+ * restore leaves no lake, and a second run continues it.
+ */
+public final class Restorer {
+  /**
+   * The first new snapshot id is the time at this rate, which no lake's commits approach. So it is
+   * above every id of the source, even if that goes on running, and of earlier restores.
+   */
+  private static final long SNAPSHOT_IDS_PER_MILLISECOND = 100;
+
+  private static final long MIN_LOST_ID_COUNT = 1L << 40;
+  private static final long MAX_PACK_BYTES = 32 << 20;
+
+  private final ObjectStore source;
+  private final ObjectStore target;
+  private final ObjectCopier copier;
+
+  public Restorer(ObjectStore source, ObjectStore target, PrintWriter log) {
+    this.source = source;
+    this.target = target;
+    copier = new ObjectCopier(source, target, log);
+  }
+
+  /** Returns a summary. */
+  public String restoreLake() throws IOException {
+    Backup backup = Backup.readNewest(source);
+    if (backup == null) {
+      throw new IOException(
+          source.locate("") + " holds no complete backup; create one with `snaproll backup`");
+    }
+    Lake.checkAbsent(target);
+    target.checkConditionalWrites();
+    copyObjects(backup);
+
+    Manifest manifest = backup.manifest();
+    long firstId =
+        Math.max(
+            manifest.snapshotId() + MIN_LOST_ID_COUNT,
+            System.currentTimeMillis() * SNAPSHOT_IDS_PER_MILLISECOND
+                + MIN_LOST_ID_COUNT * backup.config().restorations().size());
+    LakeConfig config =
+        backup
+            .config()
+            .addRestoration(
+                UUID.randomUUID().toString(),
+                new Restoration(backup.config().lakeId(), manifest.snapshotId(), firstId));
+    Lake lake = new Lake(target, config, config.schema().compile());
+    // A state publishes its schema changes to the catalog.
+    var _ = new LakeState(config, lake.catalog(), manifest);
+    lake.publish(backup.createRestoredState(firstId, packSnapshots(lake, manifest, firstId)));
+    return "Restored snapshot %d as lake %s with lake_id %s; its snapshot ids continue at %d; %s"
+        .formatted(
+            manifest.snapshotId(),
+            target.locate(""),
+            config.lakeId(),
+            firstId,
+            copier.describeProgress());
+  }
+
+  private void copyObjects(Backup backup) throws IOException {
+    // An interrupted restore of another backup may have left checkpoints of another history.
+    Set<String> derivedKeys = Set.copyOf(backup.derivedKeys());
+    for (String key : LakeObjects.listDerivedKeys(target)) {
+      if (!derivedKeys.contains(key) || LakeObjects.isReplaceable(key)) {
+        target.delete(key);
+      }
+    }
+    List<ObjectCopier.Item> items =
+        new ArrayList<>(LakeObjects.listPackedFiles(source, backup.manifest()));
+    items.addAll(LakeObjects.toItems(backup.derivedKeys()));
+    for (String key : copier.copyItems(items)) {
+      if (!derivedKeys.contains(key)) {
+        throw new IOException(
+            source.locate(key) + " does not exist; if a backup was running, restore again");
+      }
+    }
+  }
+
+  /** Returns packs for every id before {@code firstId}; the last has the lost ones. */
+  private List<Pack> packSnapshots(Lake lake, Manifest manifest, long firstId) throws IOException {
+    Lake backupFiles = new Lake(source, lake.config(), lake.catalog());
+    List<Pack> packs = new ArrayList<>(manifest.packs());
+    List<Snapshot> unpacked = manifest.listUnpackedSnapshots();
+    for (int end = 0; end < unpacked.size(); ) {
+      int start = end;
+      PackWriter writer = new PackWriter(lake);
+      for (long sizeBytes = 0; end < unpacked.size() && sizeBytes < MAX_PACK_BYTES; end++) {
+        for (Snapshot.CommittedFile file : unpacked.get(end).files()) {
+          writer.append(unpacked.get(end).id(), SmallFiles.fetch(backupFiles, file).decode());
+          sizeBytes += file.file().sizeBytes();
+        }
+      }
+      packs.add(writer.finish(unpacked.subList(start, end), firstId, packs.size()));
+    }
+    packs.add(
+        PackWriter.writeLostRange(lake, manifest.snapshots().getLast(), firstId, packs.size()));
+    return packs;
+  }
+}
