@@ -52,7 +52,7 @@ class SourcesBenchmark {
   void measureRates() throws Exception {
     try (KafkaBroker broker = new KafkaBroker()) {
       writeInputs(broker);
-      for (int round = 0; round < 3; round++) {
+      for (int round = 0; round < Integer.getInteger("rounds", 3); round++) {
         long httpRate = 0;
         for (String source : SOURCES) {
           Measurement result = measureSource(source, broker, round);
