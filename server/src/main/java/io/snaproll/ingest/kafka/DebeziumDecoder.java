@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -60,41 +59,22 @@ final class DebeziumDecoder {
     }
   }
 
-  private final RecordMessages messages;
+  private final ConnectJsonReader keyReader = new ConnectJsonReader();
+  private final ConnectJsonReader valueReader = new ConnectJsonReader();
   private final int partitionCount;
-  private long expectedOffset;
 
-  DebeziumDecoder(int partitionCount, Executor parseExecutor) {
-    messages = new RecordMessages(parseExecutor);
+  DebeziumDecoder(int partitionCount) {
     this.partitionCount = partitionCount;
   }
 
   /**
-   * Adds the rows that the records release to {@code output}, and updates {@code state}, which is
+   * Adds the rows that the record releases to {@code output}, and updates {@code state}, which is
    * undefined after an exception. Throws IllegalArgumentException for an invalid record.
    */
-  void decodeRecords(
-      Table table,
-      List<ConsumerRecord<byte[], byte[]>> records,
-      long startOffset,
-      DebeziumState state,
-      Output output) {
-    expectedOffset = startOffset;
-    messages.visitRecords(
-        records,
-        record -> {
-          if (record.offset() > expectedOffset) {
-            state.recordGap();
-          }
-          expectedOffset = record.offset() + 1;
-          decodeRecord(table, record, state, output);
-        });
-  }
-
-  private void decodeRecord(
+  void decodeRecord(
       Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
     try {
-      Message message = record.value() == null ? null : messages.readValue(record.value());
+      Message message = record.value() == null ? null : valueReader.readMessage(record.value());
       if (message == null || message.payload().isNull()) {
         decodeTombstone(table, record, state, output);
       } else {
@@ -124,7 +104,7 @@ final class DebeziumDecoder {
     }
     RowSequencer sequencer = state.sequencer;
     try {
-      JsonNode envelope = messages.readValue(record.value()).payload();
+      JsonNode envelope = valueReader.readMessage(record.value()).payload();
       recordEnvelope(record, envelope, state);
       Change change = findChange(record, envelope);
       if (change == null) {
@@ -176,7 +156,7 @@ final class DebeziumDecoder {
     if (mayChangePartition(table, key)) {
       throw createUnorderedStop(table, "compaction has removed the tombstone's delete");
     }
-    Message message = messages.readKey(key);
+    Message message = keyReader.readMessage(key);
     SourceRow row =
         output.createRow(table, DebeziumRows.convertKey(table, message.payload(), message));
     state.deletedKeyHash = null;
@@ -381,7 +361,7 @@ final class DebeziumDecoder {
       return false;
     }
     try {
-      return key == null || !hasOnlyKeyColumns(table, messages.readKey(key));
+      return key == null || !hasOnlyKeyColumns(table, keyReader.readMessage(key));
     } catch (JacksonException _) {
       return true;
     }

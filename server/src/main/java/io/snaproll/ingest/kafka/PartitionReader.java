@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -49,7 +48,6 @@ final class PartitionReader {
       String cursorName,
       KafkaSettings.Source source,
       int partitionCount,
-      Executor parseExecutor,
       @Nullable DeadLetters deadLetters,
       @Nullable String committedPosition,
       KafkaPosition position) {
@@ -58,7 +56,7 @@ final class PartitionReader {
     this.deadLetters = deadLetters;
     this.submittedPosition = committedPosition;
     this.position = position;
-    debezium = new DebeziumDecoder(partitionCount, parseExecutor);
+    debezium = new DebeziumDecoder(partitionCount);
   }
 
   KafkaPosition getPosition() {
@@ -217,10 +215,7 @@ final class PartitionReader {
       Table table,
       Consumer<RowBatch> output) {
     if (source.debezium()) {
-      decodeRows(
-          schema,
-          output,
-          (state, rows) -> debezium.decodeRecords(table, records, position.offset, state, rows));
+      decodeRows(schema, output, (state, rows) -> decodeRecords(records, table, state, rows));
     } else if (records.stream().anyMatch(record -> record.value() == null)) {
       throw new IllegalArgumentException(
           "a tombstone has no version; a delete is a row with \"_deleted\": true");
@@ -228,6 +223,18 @@ final class PartitionReader {
       parseRows(Lists.transform(records, ConsumerRecord::value), schema, table).forEach(output);
     }
     position.advance(records.getLast().offset() + 1, records.getLast().leaderEpoch().orElse(null));
+  }
+
+  private void decodeRecords(
+      List<ConsumerRecord<byte[], byte[]>> records, Table table, DebeziumState state, Output rows) {
+    long expectedOffset = position.offset;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.offset() > expectedOffset) {
+        state.recordGap();
+      }
+      expectedOffset = record.offset() + 1;
+      debezium.decodeRecord(table, record, state, rows);
+    }
   }
 
   /** Like {@link #updateState}, for a step that may release rows. */

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -42,7 +41,6 @@ final class Partitions {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final long RETRY_INTERVAL_MILLIS = 3_000;
   private static final long IDLE_MILLIS = 3_000;
-  private static final int PARSE_THREAD_COUNT = 2;
 
   /** The body of {@code POST /v1/kafka/skips}. */
   private record Skip(String table, String topic, int partition, long offset) {}
@@ -55,7 +53,6 @@ final class Partitions {
   private final KafkaSettings settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
-  private final Executor parseExecutor;
   private final @Nullable DeadLetters deadLetters;
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
@@ -75,7 +72,6 @@ final class Partitions {
     this.consumer = consumer;
     this.admin = admin;
     this.deadLetters = deadLetters;
-    parseExecutor = cluster.environment().createExecutor("kafka-parse", PARSE_THREAD_COUNT);
   }
 
   /** Forgets all progress, so that each partition starts again at its cursor. */
@@ -121,13 +117,7 @@ final class Partitions {
     readers.put(
         partition,
         new PartitionReader(
-            cursorName,
-            source,
-            topic.partitionCount,
-            parseExecutor,
-            deadLetters,
-            stored,
-            position));
+            cursorName, source, topic.partitionCount, deadLetters, stored, position));
     advance(
         partition,
         reader -> {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -129,7 +128,6 @@ abstract class DebeziumFixture {
         "cursor",
         new KafkaSettings.Source("t", true, ParseOptions.DEFAULT),
         partitionCount,
-        ForkJoinPool.commonPool(),
         null,
         null,
         position);

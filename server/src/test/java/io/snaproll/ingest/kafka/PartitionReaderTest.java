@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
-import java.util.concurrent.ForkJoinPool;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -105,7 +104,6 @@ final class PartitionReaderTest {
         "cursor",
         new KafkaSettings.Source("t", debezium, ParseOptions.DEFAULT),
         1,
-        ForkJoinPool.commonPool(),
         null,
         null,
         KafkaPosition.createInitial("id", 0));
