@@ -54,3 +54,26 @@ A second series gave 83,000, 242,000 and 311,000 for Parquet against 225,000, 30
 ```sh
 ./mvnw -pl acceptance test -Dtest=SourcesBenchmark -Dorders=4000000    # the rates are in acceptance/target/surefire-reports
 ```
+
+### On a node with 4 cores
+
+5,000,000 orders, alternately, on a busy machine: other work shared the node's cores. The client and the broker could use 8 more.
+
+| events/s | run 1 | run 2 | run 3 | share of HTTP | node CPU for an event | `load` of 1,000 rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| HTTP | 416,000 | 332,000 | 403,000 | | 9-12 us | |
+| JSON Lines | 430,000 | 398,000 | 465,000 | 103, 120, 115% | 8-10 us | 1.8 s |
+| CSV | 463,000 | 429,000 | 422,000 | 111, 129, 105% | 9 us | 1.7-1.9 s |
+| Parquet | 380,000 | 405,000 | 439,000 | 91, 122, 109% | 9-10 us | 2.0-2.3 s |
+| Kafka, JSON | 237,000 | 244,000 | 282,000 | 57, 73, 70% | 14-17 us | |
+| Kafka, Debezium | 75,000 | 75,000 | 72,000 | 18, 23, 18% | 32-33 us | |
+
+One profiled run of 2,500,000 orders gave Kafka's JSON 117%, so its share is not settled. Debezium misses the target of 70%. One thread decodes
+all partitions, and half of its time builds JSON trees. At 32 us, 4 cores cannot exceed 125,000 events/s; the target needs 14 us.
+
+Building the trees ahead on two more threads (f8f87dc) did not help: the decoder alone took 9.8, 7.7 and 10.9 us a record against 9.6, 12.2 and 8.9, with
+60% more CPU time, so it was removed. Not tried: a thread for each partition, and scanning an envelope straight into rows, without a tree or a second parse.
+
+```sh
+taskset -c 4-11 ./mvnw -q -pl acceptance test -Dtest=SourcesBenchmark -DnodeCpus=0-3 && cat acceptance/target/surefire-reports/*SourcesBenchmark-output.txt
+```

@@ -36,6 +36,10 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private final Sink sink;
   private final Iterator<Boolean> records;
   private final char @Nullable [] nullMarker;
+
+  /** Whether a field of over two characters may be NULL or escaped. */
+  private final boolean hasMarkers;
+
   private final CsvHeader header;
   private final UnquotedLines lines;
   private final IntArrayList fieldIndexes = new IntArrayList();
@@ -60,6 +64,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     this.sink = sink;
     this.header = header;
     this.nullMarker = nullMarker == null ? null : nullMarker.toCharArray();
+    hasMarkers = nullMarker != null || header.delimiter() == '\t';
     lines = new UnquotedLines(header.delimiter());
     records =
         CsvReader.builder()
@@ -117,20 +122,8 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     if (header.delimiter() != ',') {
       lines.addField(position, text, offset, quoted ? length : 0);
     }
-    if (!quoted
-        && (length == 0
-            || (nullMarker != null
-                && Arrays.equals(
-                    text, offset, offset + length, nullMarker, 0, nullMarker.length)))) {
+    if (!quoted && (length <= 2 || hasMarkers) && isNull(position, text, offset, length)) {
       return;
-    }
-    if (!quoted && header.delimiter() == '\t') {
-      checkNotEscaped(position, text, offset, length);
-    }
-    if (length == 2 && !quoted && text[offset] == '\\' && text[offset + 1] == 'N') {
-      throw new IllegalArgumentException(
-          "field %d is \\N, which may mean NULL; write NULL as an empty field, or put the text in quotes"
-              .formatted(position + 1));
     }
     if (!rowBegun) {
       if (hasOnlySpaces(text, offset, length)) {
@@ -144,6 +137,24 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     }
     valueCount++;
     setField(position, text, offset, length);
+  }
+
+  /** Throws for an unquoted field that has two readings. */
+  private boolean isNull(int position, char[] text, int offset, int length) {
+    if (length == 0
+        || (nullMarker != null
+            && Arrays.equals(text, offset, offset + length, nullMarker, 0, nullMarker.length))) {
+      return true;
+    }
+    if (length == 2 && text[offset] == '\\' && text[offset + 1] == 'N') {
+      throw new IllegalArgumentException(
+          "field %d is \\N, which may mean NULL; write NULL as an empty field, or put the text in quotes"
+              .formatted(position + 1));
+    }
+    if (header.delimiter() == '\t') {
+      checkNotEscaped(position, text, offset, length);
+    }
+    return false;
   }
 
   private static boolean isTotalsLabel(char[] text, int offset, int length) {
@@ -198,7 +209,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   public static @Nullable String findAmbiguity(
       char delimiter, int scale, char[] text, int start, int paddedEnd) {
     int end = paddedEnd;
-    while (end > start && (text[end - 1] <= ' ' || text[end - 1] > '~')) {
+    while (end - start > DIGIT_GROUP_LENGTH + 1 && (text[end - 1] <= ' ' || text[end - 1] > '~')) {
       end--;
     }
     if (end - start <= DIGIT_GROUP_LENGTH + 1) {
