@@ -1,5 +1,6 @@
 package io.snaproll.query.coordinate;
 
+import java.util.Collections;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
@@ -23,10 +24,13 @@ final class ShardRouter {
   private static final long FRESH_MILLIS = 1_000;
   private static final long MAX_PREFERRED_STALENESS_MILLIS = 5_000;
 
+  /** An announcement takes time, so a replica that seems this far behind may have the snapshot. */
+  private static final long MAX_ANNOUNCEMENT_LAG = 2;
+
   private record Replica(Member member, ServeProgress progress, boolean preferred) {}
 
-  /** The lowest {@code rank}, in lexicographic order, is the best. */
-  private record Candidate(Member member, BitSet shardIds, long[] rank) {}
+  /** The lowest {@code rank} is the best, and then the most shards and the lowest {@code load}. */
+  record Candidate<T>(T node, BitSet shardIds, long[] rank, long[] load) {}
 
   private final Membership membership;
   private final Peers peers;
@@ -125,11 +129,12 @@ final class ShardRouter {
   @Nullable Map<Member, BitSet> route(
       BitSet shardIds, long snapshotId, Set<Member> avoided, PeerLoad peerLoad) {
     boolean avoidsRelays = replicas.size() > 1 && !peers.hasPartitionedShards();
-    List<Candidate> candidates = new ArrayList<>();
+    List<Candidate<Member>> candidates = new ArrayList<>();
     for (Replica replica : replicas) {
       BitSet ids = BitSet.valueOf(replica.progress().shardIds());
       if (ids.intersects(shardIds)) {
         Member member = replica.member();
+        long lag = Math.max(0, snapshotId - replica.progress().snapshotId());
         long[] rank = {
           avoided.contains(member) ? 1 : 0,
           replica.preferred() ? 0 : 1,
@@ -137,23 +142,34 @@ final class ShardRouter {
           member.region().equals(region) ? 0 : 1,
           // Reads would delay a relay's feed, which makes its readers forward even more of them.
           avoidsRelays && peers.isRelay(member) ? 1 : 0,
-          Math.max(0, snapshotId - replica.progress().snapshotId()),
-          peerLoad.countPendingReads(member)
+          Math.max(lag, MAX_ANNOUNCEMENT_LAG)
         };
-        candidates.add(new Candidate(member, ids, rank));
+        long[] load = {lag, peerLoad.countPendingReads(member)};
+        candidates.add(new Candidate<>(member, ids, rank, load));
       }
     }
-    candidates.sort(Comparator.comparing(Candidate::rank, Arrays::compare));
-    Map<Member, BitSet> shardIdsByMember = new LinkedHashMap<>();
+    return coverShards(shardIds, candidates);
+  }
+
+  /** Covers {@code shardIds} greedily, because each node costs two messages. It modifies {@code candidates}. */
+  static <T> @Nullable Map<T, BitSet> coverShards(BitSet shardIds, List<Candidate<T>> candidates) {
+    Comparator<Candidate<T>> order =
+        Comparator.<Candidate<T>, long[]>comparing(Candidate::rank, Arrays::compare)
+            .thenComparingInt(candidate -> -candidate.shardIds().cardinality())
+            .thenComparing(Candidate::load, Arrays::compare);
+    Map<T, BitSet> shardIdsByNode = new LinkedHashMap<>();
     BitSet remainingIds = (BitSet) shardIds.clone();
-    for (Candidate candidate : candidates) {
-      BitSet ids = candidate.shardIds();
-      ids.and(remainingIds);
-      if (!ids.isEmpty()) {
-        shardIdsByMember.put(candidate.member(), ids);
-        remainingIds.andNot(ids);
+    while (!remainingIds.isEmpty()) {
+      candidates.forEach(candidate -> candidate.shardIds().and(remainingIds));
+      candidates.removeIf(candidate -> candidate.shardIds().isEmpty());
+      if (candidates.isEmpty()) {
+        return null;
       }
+      Candidate<T> best = Collections.min(candidates, order);
+      candidates.remove(best);
+      shardIdsByNode.put(best.node(), best.shardIds());
+      remainingIds.andNot(best.shardIds());
     }
-    return remainingIds.isEmpty() ? shardIdsByMember : null;
+    return shardIdsByNode;
   }
 }
