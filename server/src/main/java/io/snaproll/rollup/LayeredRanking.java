@@ -72,13 +72,15 @@ final class LayeredRanking {
   Leaders findLeaders(long threshold) {
     long[] floors = findFloors();
     int[] candidates = findCandidates(floors.clone(), threshold, 0);
-    return candidates != null
-        ? new Leaders(candidates, Long.MIN_VALUE)
-        : new Leaders(
-            selectMatches(
-                sortSeries(sumMargins(floors, new long[floors.length]), threshold),
-                MAX_LEADER_COUNT),
-            Long.MAX_VALUE);
+    if (candidates != null) {
+      return new Leaders(candidates, Long.MIN_VALUE);
+    }
+    // Leaders that are hardly above their floors would not raise the threshold.
+    if (findMaxBound() - sumBounds(floors) < threshold / 4) {
+      return LeaderSelector.UNBOUNDED;
+    }
+    IntArrayList leaders = sortSeries(sumMargins(floors, new long[floors.length]), threshold);
+    return new Leaders(selectMatches(leaders, MAX_LEADER_COUNT), Long.MAX_VALUE);
   }
 
   /**

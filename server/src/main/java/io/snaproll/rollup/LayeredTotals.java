@@ -20,6 +20,9 @@ final class LayeredTotals {
   private final int accumulatorIndex;
   private final int baseSeriesCount;
 
+  /** Selected before {@code totals} is sized, because the writer may add series. */
+  private final int[] overlaySeries;
+
   /** By unified index. It is arbitrary unless the series matches. */
   private final long[] totals;
 
@@ -34,15 +37,9 @@ final class LayeredTotals {
     this.accumulatorIndex = accumulatorIndex;
     base = reader.base();
     baseSeriesCount = base.getFirstIndex(base.layers().size());
-    HeapReader overlay = reader.overlay();
-    int[] overlaySeries = overlay.selectSeries(filter);
-    totals = new long[baseSeriesCount + overlay.catalog().seriesCount()];
+    overlaySeries = reader.overlay().selectSeries(filter);
+    totals = new long[reader.estimateSeriesCount()];
     maxError = sumBase();
-    overlay.scan(
-        overlaySeries,
-        false,
-        (position, _, _, addends, _) ->
-            addTerm(unifyOverlayIndex(overlaySeries[position]), addends[accumulatorIndex]));
   }
 
   static boolean mayHaveColumns(TableBase base) {
@@ -51,13 +48,19 @@ final class LayeredTotals {
 
   /**
    * Returns the matching series whose total may be in the closed interval, or null if it cannot
-   * tell.
+   * tell. It is called once.
+   *
+   * @param overlayBound a total, at least 0, that no matching series exceeds in the overlay
    */
-  int @Nullable [] selectSeries(long min, long max) {
+  int @Nullable [] selectSeries(long min, long max, long overlayBound) {
+    long minTotal = saturatedSubtract(min, maxError);
+    addOverlay(
+        overlayBound == Long.MAX_VALUE
+            ? Long.MIN_VALUE
+            : saturatedSubtract(minTotal, overlayBound));
     if (overflowed) {
       return null;
     }
-    long minTotal = saturatedSubtract(min, maxError);
     IntArrayList selected = new IntArrayList();
     for (int index = 0; index < totals.length; index++) {
       if (totals[index] >= minTotal
@@ -68,6 +71,19 @@ final class LayeredTotals {
       }
     }
     return selected.toIntArray();
+  }
+
+  /** Adds the overlay's terms of the matching series with at least {@code minBaseTotal}. */
+  private void addOverlay(long minBaseTotal) {
+    IntArrayList series = IntArrayList.wrap(overlaySeries);
+    series.removeIf(index -> totals[unifyOverlayIndex(index)] < minBaseTotal);
+    reader
+        .overlay()
+        .scan(
+            series.toIntArray(),
+            false,
+            (position, _, _, addends, _) ->
+                addTerm(unifyOverlayIndex(series.getInt(position)), addends[accumulatorIndex]));
   }
 
   /** Stores the base's part of the totals, and returns its largest error. */

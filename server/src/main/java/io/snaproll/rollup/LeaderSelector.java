@@ -25,7 +25,7 @@ public final class LeaderSelector {
    */
   public record Leaders(int[] series, long otherBound) {}
 
-  private static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
+  static final Leaders UNBOUNDED = new Leaders(IntArrays.EMPTY_ARRAY, Long.MAX_VALUE);
 
   private static final int MAX_USEFUL_SHARE_DIVISOR = 10;
 

@@ -41,8 +41,7 @@ public final class SeriesPruner {
       series =
           switch (reader) {
             case HeapReader heap -> selectByColumns(heap, min, max);
-            case LayeredReader layered ->
-                new LayeredTotals(layered, filter, accumulatorIndex).selectSeries(min, max);
+            case LayeredReader layered -> selectByTotals(layered, min, max);
           };
     }
     return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);
@@ -63,6 +62,12 @@ public final class SeriesPruner {
       }
     }
     return selected.toIntArray();
+  }
+
+  private int @Nullable [] selectByTotals(LayeredReader reader, long min, long max) {
+    long overlayBound =
+        new LeaderSelector(reader, filter, accumulatorIndex, this).findMaxBound(reader.overlay());
+    return new LayeredTotals(reader, filter, accumulatorIndex).selectSeries(min, max, overlayBound);
   }
 
   /** The columns of the newest snapshot serve an earlier one unless too much has changed since. */

@@ -1,6 +1,5 @@
 package io.snaproll.query.coordinate;
 
-import java.util.Collections;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
 import io.snaproll.cluster.Peers.ServeProgress;
@@ -9,6 +8,7 @@ import io.snaproll.lake.Membership;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -151,7 +151,10 @@ final class ShardRouter {
     return coverShards(shardIds, candidates);
   }
 
-  /** Covers {@code shardIds} greedily, because each node costs two messages. It modifies {@code candidates}. */
+  /**
+   * Covers {@code shardIds} greedily, because each node costs two messages. It modifies {@code
+   * candidates}.
+   */
   static <T> @Nullable Map<T, BitSet> coverShards(BitSet shardIds, List<Candidate<T>> candidates) {
     Comparator<Candidate<T>> order =
         Comparator.<Candidate<T>, long[]>comparing(Candidate::rank, Arrays::compare)

@@ -32,7 +32,8 @@ final class ShardRouterTest {
   }
 
   private void addCandidate(String node, long shardBits, long rank, long load) {
-    candidates.add(new Candidate<>(node, toBitSet(shardBits), new long[] {rank}, new long[] {load}));
+    candidates.add(
+        new Candidate<>(node, toBitSet(shardBits), new long[] {rank}, new long[] {load}));
   }
 
   private static BitSet toBitSet(long bits) {
