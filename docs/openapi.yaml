@@ -86,6 +86,35 @@ paths:
                         primary_key: { type: boolean }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/tables/{table}/rows:
+    get:
+      operationId: getRow
+      summary: Returns the current row of a key. Not for sellers.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string }, example: orders }
+        - name: key
+          in: query
+          required: true
+          description: One parameter for each key column.
+          explode: true
+          schema: { type: object, additionalProperties: { type: string } }
+          example: { order_id: o-1 }
+        - { name: min_snapshot, in: query, schema: { type: integer, format: int64 } }
+      responses:
+        "200":
+          description: One row, or none if the key has no live row.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [snapshot_id, staleness_ms, columns, rows]
+                properties:
+                  snapshot_id: { type: integer, format: int64 }
+                  staleness_ms: { type: integer, format: int64 }
+                  columns: { type: array, items: { type: string } }
+                  rows: { type: array, maxItems: 1, items: { type: array, items: {} } }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/loads/{load_id}:
     get:
       operationId: getLoad

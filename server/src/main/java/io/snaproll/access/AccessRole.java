@@ -4,6 +4,7 @@ import static io.snaproll.access.Permission.LIST_TAGS;
 import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
 import static io.snaproll.access.Permission.READ_METRICS;
+import static io.snaproll.access.Permission.READ_ROWS;
 import static io.snaproll.access.Permission.READ_STATUS;
 import static io.snaproll.access.Permission.WRITE_EVENTS;
 
@@ -15,7 +16,7 @@ import java.util.Set;
 public enum AccessRole {
   ADMIN(EnumSet.allOf(Permission.class)),
   WRITER(EnumSet.of(WRITE_EVENTS, READ_STATUS)),
-  ANALYST(EnumSet.of(QUERY, PIN, LIST_TAGS, READ_STATUS, READ_METRICS)),
+  ANALYST(EnumSet.of(QUERY, READ_ROWS, PIN, LIST_TAGS, READ_STATUS, READ_METRICS)),
   SELLER(EnumSet.of(QUERY, PIN));
 
   @SuppressWarnings("ImmutableEnumChecker") // Never modified.

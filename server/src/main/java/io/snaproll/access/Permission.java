@@ -3,6 +3,7 @@ package io.snaproll.access;
 /** An operation that an {@link AccessRole} may be granted. */
 public enum Permission {
   QUERY("query views"),
+  READ_ROWS("read the rows of tables"),
   PIN("pin snapshots"),
   WRITE_EVENTS("write events"),
   LIST_TAGS("list tags"),

@@ -63,9 +63,14 @@ final class Bucket {
     cluster = context.cluster();
   }
 
+  @Nullable BucketReplica findReplica() {
+    return replica == null || replica.isStopped() ? null : replica;
+  }
+
   /** Returns the running replica's tail, or null if there is none. */
   @Nullable ChangeTail findTail() {
-    return replica == null || replica.isStopped() ? null : replica.tail();
+    BucketReplica running = findReplica();
+    return running == null ? null : running.tail();
   }
 
   /** Returns the last merged snapshot, or -1 without a running replica. */

@@ -12,6 +12,8 @@ import io.snaproll.merge.SnapshotEvents.BucketEvents;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.KeyRange;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.RowText;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
@@ -35,6 +37,7 @@ final class BucketMerger {
   private final LongAdder staleEventCount;
   private final SchemaCatalog catalog;
   private final List<RowCodec> codecsByTableId = new ArrayList<>();
+  private int codecSchemaVersion = -1;
   private @Nullable ViewProjector projector;
 
   /** The overlay must not be sealed until it is finished. */
@@ -128,11 +131,45 @@ final class BucketMerger {
     return reports;
   }
 
+  /**
+   * Returns the texts of a row at the last merged snapshot, none if the key has no row, or null if
+   * that snapshot lacks the table.
+   */
+  @Nullable List<@Nullable String> readRow(int tableId, byte[] key, long snapshotId)
+      throws IOException {
+    Schema schema = catalog.getVersions().findSchema(snapshotId);
+    if (tableId >= schema.tables().size()) {
+      return null;
+    }
+    prepareCodecs(schema);
+    List<@Nullable String> texts = new ArrayList<>();
+    byte[] value = entries.get(KeyBatch.of(key), 0);
+    if (value != null && !RowCodec.isTombstone(value)) {
+      Table table = schema.tables().get(tableId);
+      RowBatch keyRows = new RowBatch(table, 1);
+      var _ = new KeyEncoder(table).tryDecode(key, keyRows, keyRows.addRow());
+      RowBatch row = codecsByTableId.get(tableId).decode(value, keyRows, 0);
+      for (int i = 0; i < table.columns().size(); i++) {
+        texts.add(RowText.formatValue(row, i, 0));
+      }
+    }
+    return texts;
+  }
+
   /** Each snapshot is merged under its own schema, so that all replicas agree on its changes. */
   private ViewProjector prepareProjector(
       SchemaCatalog.Versions versions, long snapshotId, KeyRange keys) throws IOException {
     Schema schema = versions.findSchema(snapshotId);
     if (projector == null || projector.getSchemaVersion() != schema.version()) {
+      prepareCodecs(schema);
+      projector = new ViewProjector(schema, versions.history(), entries);
+    }
+    projector.beginSnapshot(versions.history(), snapshotId, keys);
+    return projector;
+  }
+
+  private void prepareCodecs(Schema schema) throws IOException {
+    if (codecSchemaVersion != schema.version()) {
       for (Table table : schema.tables()) {
         if (table.id() < codecsByTableId.size()) {
           codecsByTableId.set(table.id(), codecsByTableId.get(table.id()).extend(table, index));
@@ -140,10 +177,8 @@ final class BucketMerger {
           codecsByTableId.add(new RowCodec(table, index));
         }
       }
-      projector = new ViewProjector(schema, versions.history(), entries);
+      codecSchemaVersion = schema.version();
     }
-    projector.beginSnapshot(versions.history(), snapshotId, keys);
-    return projector;
   }
 
   private KeyRange getKeyRange(SnapshotEvents snapshot) {

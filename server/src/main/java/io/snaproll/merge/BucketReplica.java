@@ -134,6 +134,19 @@ final class BucketReplica {
     return missingBytes;
   }
 
+  /** Like {@link BucketMerger#readRow}; null during a merge, or if it would wait for the lake. */
+  @Nullable List<@Nullable String> tryReadRow(int tableId, byte[] key) {
+    if (merging || hasUnfinishedMerge() || missingBytes > 0) {
+      return null;
+    }
+    try {
+      return merger.readRow(tableId, key, getSnapshotId());
+    } catch (IOException e) {
+      fail(e);
+      return null;
+    }
+  }
+
   /** Starts no further task, and ends the long ones. */
   void stop() {
     stopped = true;

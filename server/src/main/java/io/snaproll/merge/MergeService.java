@@ -27,6 +27,7 @@ public final class MergeService implements AutoCloseable {
   private final Trigger trigger;
   private final MergeContext context;
   private final ChangeServer changeServer;
+  private final RowServer rowServer;
   private final List<Bucket> buckets = new ArrayList<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
   private boolean starting = true;
@@ -49,6 +50,8 @@ public final class MergeService implements AutoCloseable {
     addNewBuckets();
     changeServer = new ChangeServer(cluster, this::findTail);
     changeServer.start(executor);
+    rowServer =
+        new RowServer(context, id -> id < buckets.size() ? buckets.get(id).findReplica() : null);
     cluster
         .transport()
         .register(RegenerateChunks.class, executor, (_, request) -> regenerateChunks(request));
@@ -124,6 +127,7 @@ public final class MergeService implements AutoCloseable {
   private void advance() {
     addNewBuckets();
     changeServer.answerPendingFetches();
+    rowServer.answerPendingLookups();
     buckets.forEach(Bucket::advance);
     // Newest first: between equal positions the older pipeline survives, with its prefetched reads.
     for (int i = pipelines.size() - 1; i >= 0; i--) {

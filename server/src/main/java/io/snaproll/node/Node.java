@@ -8,6 +8,7 @@ import io.snaproll.ingest.kafka.KafkaStatistics;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.maintenance.Maintenance;
 import io.snaproll.merge.MergeService;
+import io.snaproll.merge.RowLookups;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.query.coordinate.BackfillDriver;
@@ -29,6 +30,7 @@ public final class Node {
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
   private final SchemaRetry schemaRetry;
+  private final RowLookups rowLookups;
   private final StartupGate startupGate;
   private final KafkaStatistics kafkaStatistics = new KafkaStatistics();
   private final Readiness readiness;
@@ -51,6 +53,7 @@ public final class Node {
             : null;
     serve = hasRole(Role.SERVE) ? new ServeService(cluster, rollupStorage, checkpointMillis) : null;
     schemaRetry = new SchemaRetry(cluster.log(), cluster.lake().catalog());
+    rowLookups = new RowLookups(cluster);
     startupGate = new StartupGate(cluster);
     readiness =
         new Readiness(
@@ -96,6 +99,10 @@ public final class Node {
 
   public SchemaRetry getSchemaRetry() {
     return schemaRetry;
+  }
+
+  public RowLookups getRowLookups() {
+    return rowLookups;
   }
 
   public Maintenance getMaintenance() {

@@ -10,6 +10,7 @@ import static io.snaproll.access.Permission.LIST_TAGS;
 import static io.snaproll.access.Permission.PIN;
 import static io.snaproll.access.Permission.QUERY;
 import static io.snaproll.access.Permission.READ_METRICS;
+import static io.snaproll.access.Permission.READ_ROWS;
 import static io.snaproll.access.Permission.READ_STATUS;
 import static io.snaproll.access.Permission.WRITE_EVENTS;
 
@@ -124,6 +125,11 @@ public final class ApiRouter {
                 (_, name) ->
                     TableEndpoint.describeTable(node.getCluster().lake().schema(), name)
                         .toFuture()),
+            new Route(
+                GET,
+                "/v1/tables/*/rows",
+                READ_ROWS,
+                (request, name) -> RowEndpoint.getRow(node, request, name)),
             new Route(POST, "/v1/tables/*/events", WRITE_EVENTS, events::postTableEvents),
             new Route(POST, "/v1/events", WRITE_EVENTS, (request, _) -> events.postEvents(request)),
             new Route(GET, "/v1/loads/*", WRITE_EVENTS, events::getLoad),

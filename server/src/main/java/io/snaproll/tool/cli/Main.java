@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       DrainCommand.class,
       ReplicasCommand.class,
       VerifyCommand.class,
+      DiffCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       DuckDbViewCommand.class

@@ -107,12 +107,8 @@ final class AnswerComparator {
     boolean isSummed = dimensions.size() < view.dimensions().size();
     List<String> items = new ArrayList<>();
     for (Column dimension : dimensions) {
-      // The CSV format puts an apostrophe before text that a spreadsheet would run as a formula.
-      String item =
-          dimension.type().isVarchar()
-              ? "if(regexp_matches(%1$s, '^''*[-=+@\\t\\r]'), '''' || %1$s, %1$s) AS %1$s"
-              : "%s";
-      items.add(item.formatted(quoteName(dimension.name())));
+      items.add(
+          dimension.type().isVarchar() ? escapeFormula(dimension) : quoteName(dimension.name()));
     }
     for (Measure measure : view.measures()) {
       items.add((isSummed ? "sum(%1$s) AS %1$s" : "%s").formatted(quoteName(measure.name())));
@@ -153,6 +149,12 @@ final class AnswerComparator {
     // ISO 8601 gives year 10000 a plus sign, which DuckDB refuses.
     return "CAST(%s AS %s) AS %s"
         .formatted(type.isTemporal() ? "ltrim(" + name + ", '+')" : name, type, name);
+  }
+
+  /** The CSV format puts an apostrophe before text that a spreadsheet would run as a formula. */
+  static String escapeFormula(Column column) {
+    return "if(regexp_matches(%1$s, '^''*[-=+@\\t\\r]'), '''' || %1$s, %1$s) AS %1$s"
+        .formatted(quoteName(column.name()));
   }
 
   /** Prints a time in ISO 8601, with every digit that DuckDB prints. */

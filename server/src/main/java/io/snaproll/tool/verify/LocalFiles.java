@@ -4,8 +4,11 @@ import io.snaproll.store.ConcurrentRequests;
 import io.snaproll.store.ObjectStore;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -19,6 +22,7 @@ final class LocalFiles {
   private final ObjectStore store;
   private final Path directory;
   private final Map<String, Path> pathsByKey = new LinkedHashMap<>();
+  private final List<Path> downloads = new ArrayList<>();
 
   LocalFiles(ObjectStore store, Path directory) {
     this.store = store;
@@ -47,6 +51,13 @@ final class LocalFiles {
       }
       requests.awaitResults();
     }
+    downloads.addAll(pathsByKey.values());
     pathsByKey.clear();
+  }
+
+  void deleteDownloads() throws IOException {
+    while (!downloads.isEmpty()) {
+      Files.delete(downloads.removeLast());
+    }
   }
 }

@@ -75,6 +75,17 @@ public final class SnapshotSql {
     return selectTable(table, key -> key).sources().stream().mapToLong(Source::rowCount).sum();
   }
 
+  /** Returns the highest {@code _commit} of {@link #selectTable} that an earlier snapshot has. */
+  long findLastCommit(Table table, long earlierId) {
+    long smallFileCount =
+        manifest.listUnpackedSnapshots().stream()
+            .filter(snapshot -> snapshot.id() <= earlierId)
+            .flatMap(snapshot -> snapshot.files().stream())
+            .filter(committed -> committed.file().tableId() == table.id())
+            .count();
+    return smallFileCount == 0 ? earlierId : snapshotId + smallFileCount;
+  }
+
   /** {@code locator} turns the key of a file into the path that DuckDB reads. */
   TableSql selectTable(Table table, UnaryOperator<String> locator) {
     List<Source> sources = new ArrayList<>();

@@ -35,7 +35,18 @@ record TableSql(Table table, List<Source> sources) {
       int columnCount,
       long firstCommit,
       long lastCommit,
-      List<Integer> rejectedRequestIndexes) {}
+      List<Integer> rejectedRequestIndexes) {
+    Source withPath(String newPath) {
+      return new Source(
+          newPath,
+          isPacked,
+          rowCount,
+          columnCount,
+          firstCommit,
+          lastCommit,
+          rejectedRequestIndexes);
+    }
+  }
 
   /** A named query over {@code _events} and the preceding stage. */
   record Stage(String name, String query) {}
@@ -222,7 +233,7 @@ record TableSql(Table table, List<Source> sources) {
     return IntStream.range(0, table.columns().size()).boxed().toList();
   }
 
-  private static String formatAlias(int columnIndex) {
+  static String formatAlias(int columnIndex) {
     return "c" + columnIndex;
   }
 }

@@ -1,7 +1,5 @@
 package io.snaproll.tool.verify;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.snaproll.lake.Lake;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
@@ -10,7 +8,6 @@ import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.verify.AnswerComparator.Comparison;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,23 +37,19 @@ public final class Verifier {
 
   private final Lake lake;
   private final NodeClient client;
-  private final Path temporaryRoot;
-  private final int memoryLimitMib;
+  private final Workspace workspace;
   private final PrintWriter log;
 
-  public Verifier(
-      Lake lake, NodeClient client, Path temporaryRoot, int memoryLimitMib, PrintWriter log) {
+  public Verifier(Lake lake, NodeClient client, Workspace workspace, PrintWriter log) {
     this.lake = lake;
     this.client = client;
-    this.temporaryRoot = temporaryRoot;
-    this.memoryLimitMib = memoryLimitMib;
+    this.workspace = workspace;
     this.log = log;
   }
 
   /** Verifies snapshot {@code requestedId}, or the newest one if it is null. */
   public Report verifySnapshot(@Nullable Long requestedId)
       throws IOException, InterruptedException {
-    DuckDb.startLoading();
     NodeClient.Status status = client.fetchStatus();
     String servedLakeId = status.lakeId();
     if (!lake.config().lakeId().equals(servedLakeId)) {
@@ -64,10 +57,7 @@ public final class Verifier {
           "%s serves lake_id %s, but %s has lake_id %s"
               .formatted(client, servedLakeId, lake.store().locate(""), lake.config().lakeId()));
     }
-    Path directory = Files.createTempDirectory(temporaryRoot, "snaproll-verify-");
-    // Spilled data can take gigabytes, so it must not survive Ctrl-C.
-    Thread cleanup = new Thread(() -> deleteDirectory(directory), "verify-cleanup");
-    Runtime.getRuntime().addShutdownHook(cleanup);
+    Path directory = workspace.getDirectory();
     // The pin comes first: it keeps the files that are listed afterwards from deletion.
     try (SnapshotPin pin = new SnapshotPin(client, requestedId, log)) {
       long snapshotId = pin.getSnapshotId();
@@ -79,17 +69,13 @@ public final class Verifier {
               hasEveryShard
                   || snapshot.countStoredRows(view.table()) <= AnswerDownloads.MAX_PART_GROUP_COUNT;
       try (var downloads =
-              new AnswerDownloads(
-                  client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory);
-          DuckDb database = new DuckDb()) {
-        database.limitMemory(memoryLimitMib, directory.resolve("spill"));
+          new AnswerDownloads(
+              client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory)) {
+        DuckDb database = workspace.openDatabase();
         StoredZones.install(database, snapshot.getSchema().zones());
         var files = new LocalFiles(lake.store(), directory);
         return compareViews(database, snapshot, snapshotId, files, downloads);
       }
-    } finally {
-      deleteDirectory(directory);
-      Runtime.getRuntime().removeShutdownHook(cleanup);
     }
   }
 
@@ -127,7 +113,9 @@ public final class Verifier {
       log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);
       Recompute recompute =
           new Recompute(
-              database, tableSql, memoryLimitMib * BATCH_ROWS_PER_MIB / database.getThreadCount());
+              database,
+              tableSql,
+              workspace.getMemoryLimitMib() * BATCH_ROWS_PER_MIB / database.getThreadCount());
       for (View view : downloads.listViews(table)) {
         log.printf("%s: recomputing%n", view);
         recompute.evaluateView(view);
@@ -146,13 +134,5 @@ public final class Verifier {
       }
     }
     return new Report(snapshotId, eventCount, groupCount, differenceCount, differences);
-  }
-
-  private void deleteDirectory(Path directory) {
-    try {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    } catch (IOException e) {
-      log.printf("warning: %s was not deleted: %s%n", directory, e);
-    }
   }
 }

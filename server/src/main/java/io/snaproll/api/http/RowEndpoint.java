@@ -1,0 +1,103 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.RequestException;
+import io.snaproll.merge.RowLookups.FoundRow;
+import io.snaproll.node.Node;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.RowText;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.util.RawValue;
+
+/** {@code GET /v1/tables/TABLE/rows}, on any node. Stateless. */
+final class RowEndpoint {
+  private static final String MIN_SNAPSHOT = "min_snapshot";
+
+  record RowBody(
+      long snapshotId, long stalenessMs, List<String> columns, List<List<@Nullable Object>> rows) {}
+
+  private RowEndpoint() {}
+
+  static CompletableFuture<ApiResponse> getRow(Node node, ApiRequest request, String tableName) {
+    Table table = TableEndpoint.getTable(node.getCluster().lake().schema(), tableName);
+    RowBatch key;
+    long minSnapshotId;
+    try {
+      Map<String, List<String>> parameters =
+          new HashMap<>(
+              QueryStringDecoder.builder()
+                  .semicolonIsNormalChar(true)
+                  .build(request.head().uri())
+                  .parameters());
+      List<String> keyTexts = new ArrayList<>();
+      for (String name : RowText.listKeyNames(table)) {
+        keyTexts.add(takeValue(parameters, name, table));
+      }
+      parameters.putIfAbsent(MIN_SNAPSHOT, List.of("0"));
+      minSnapshotId =
+          RowText.parseNumber(
+              new Column(MIN_SNAPSHOT, ColumnType.BIGINT, false),
+              takeValue(parameters, MIN_SNAPSHOT, table));
+      if (!parameters.isEmpty()) {
+        throw createUsageError(table);
+      }
+      key = RowText.parseKey(table, keyTexts);
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid(String.valueOf(e.getMessage()));
+    }
+    return node.getRowLookups()
+        .lookUpRow(key, minSnapshotId)
+        .thenApply(row -> createResponse(node.getCluster(), table.id(), row));
+  }
+
+  private static String takeValue(Map<String, List<String>> parameters, String name, Table table) {
+    List<String> values = parameters.remove(name);
+    if (values == null || values.size() != 1) {
+      throw createUsageError(table);
+    }
+    return values.getFirst();
+  }
+
+  private static RequestException createUsageError(Table table) {
+    return RequestException.invalid(
+        "expected one value for each of the key columns %s, and no other parameter but %s"
+            .formatted(RowText.listKeyNames(table), MIN_SNAPSHOT));
+  }
+
+  private static ApiResponse createResponse(Cluster cluster, int tableId, FoundRow row) {
+    Schema schema = cluster.lake().catalog().getVersions().findSchema(row.snapshotId());
+    long stalenessMillis = cluster.log().getStalenessMillis(row.snapshotId());
+    List<Column> columns = schema.tables().get(tableId).columns();
+    if (row.values().size() > columns.size()) {
+      throw RequestException.unavailable(
+          "this node lacks the schema of snapshot " + row.snapshotId());
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    for (String text : row.values()) {
+      values.add(text == null ? null : toJsonValue(columns.get(values.size()).type(), text));
+    }
+    RowBody body =
+        new RowBody(
+            row.snapshotId(),
+            stalenessMillis,
+            columns.stream().map(Column::name).toList(),
+            values.isEmpty() ? List.of() : List.of(values));
+    return ApiResponse.ofJson(HttpResponseStatus.OK, body)
+        .withHeader("snapshot-id", Long.toString(row.snapshotId()));
+  }
+
+  private static Object toJsonValue(ColumnType type, String text) {
+    return type.isVarchar() || type.isTemporal() ? text : new RawValue(text);
+  }
+}
