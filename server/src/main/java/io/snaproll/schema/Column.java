@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import java.util.List;
 
@@ -7,5 +8,9 @@ import java.util.List;
 public record Column(String name, ColumnType type, boolean nullable) {
   static int findIndex(List<Column> columns, String name) {
     return Iterables.indexOf(columns, column -> column.name.equals(name));
+  }
+
+  static int findIndexInAnyCase(List<Column> columns, String name) {
+    return Iterables.indexOf(columns, column -> Ascii.equalsIgnoreCase(column.name, name));
   }
 }

@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Throwables;
+import io.snaproll.schema.syntax.SyntaxException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -24,6 +25,9 @@ final class CompilerThread {
     } catch (CompletionException e) {
       if (e.getCause() instanceof StackOverflowError) {
         throw new SchemaException("a statement nests unsupported syntax too deeply");
+      }
+      if (e.getCause() instanceof SyntaxException error) {
+        throw DdlReader.convertError(error);
       }
       Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
       throw e;

@@ -1,5 +1,7 @@
 package io.snaproll.schema;
 
+import io.snaproll.schema.syntax.StatementText;
+import io.snaproll.schema.syntax.Token;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -17,7 +19,7 @@ public final class DdlLimits {
   static final int MAX_OPERATION_COUNT = 200_000;
 
   /** The operand is evaluated twice, but DuckDB takes minutes to plan 15 nested BETWEENs. */
-  private static final int BETWEEN_WEIGHT = 8;
+  private static final int REPEAT_WEIGHT = 8;
 
   private static final long MAX_HISTORY_LENGTH = 16 << 20;
 
@@ -32,6 +34,8 @@ public final class DdlLimits {
       STATEMENT,
       PARENTHESES,
       IN_LIST,
+      /** The arguments of a function that evaluates one of them twice. */
+      REPEATED_ARGUMENTS,
       CASE
     }
 
@@ -48,7 +52,7 @@ public final class DdlLimits {
       this.kind = kind;
     }
 
-    void addToken(String token, String previousToken) {
+    void addToken(String token) {
       switch (token) {
         case ",", "and", "or", "then", "else", "select", "where", "by", "check" -> endItem();
         // The subject of a CASE is evaluated for each WHEN.
@@ -56,9 +60,8 @@ public final class DdlLimits {
           endItem();
           operationCount += firstItemOperationCount;
         }
-        case "between" -> itemOperationCount *= BETWEEN_WEIGHT;
-        case "+", "-", "*", "not", "at" -> itemOperatorCount++;
-        case ":" -> itemOperatorCount += previousToken.equals(":") ? 1 : 0;
+        case "between" -> itemOperationCount *= REPEAT_WEIGHT;
+        case "+", "-", "*", "/", "%", "::", "not", "at" -> itemOperatorCount++;
         default -> itemOperationCount++;
       }
       checkLimits();
@@ -69,7 +72,8 @@ public final class DdlLimits {
       if (child.kind == Kind.IN_LIST) {
         itemOperationCount *= child.itemCount;
       }
-      itemOperationCount += child.operationCount;
+      itemOperationCount +=
+          child.operationCount * (child.kind == Kind.REPEATED_ARGUMENTS ? REPEAT_WEIGHT : 1);
       itemOperandDepth = Math.max(itemOperandDepth, child.depth + 1);
       checkLimits();
     }
@@ -112,24 +116,32 @@ public final class DdlLimits {
     requireAtMost(statementCount, MAX_STATEMENT_COUNT, "statements; split it into several changes");
   }
 
-  static void checkStatement(String sql) {
+  static void checkStatement(StatementText statement) {
     requireAtMost(
-        sql.length(), MAX_STATEMENT_LENGTH, "characters in a statement; shorten its lists");
+        statement.toString().length(),
+        MAX_STATEMENT_LENGTH,
+        "characters in a statement; shorten its lists");
     Deque<Group> groups = new ArrayDeque<>();
     groups.push(new Group(Group.Kind.STATEMENT));
     int connectiveCount = 0;
     String previousToken = "";
-    for (String token : SqlScript.listTokens(SqlSyntax.toLowerCase(sql))) {
+    for (Token next : statement.tokens()) {
+      String token = next.is(next.text()) ? next.text() : "";
       if (token.equals("case")) {
         groups.push(new Group(Group.Kind.CASE));
       } else if (token.equals("(") || token.equals("[")) {
         groups.push(
-            new Group(previousToken.equals("in") ? Group.Kind.IN_LIST : Group.Kind.PARENTHESES));
+            new Group(
+                switch (previousToken) {
+                  case "in" -> Group.Kind.IN_LIST;
+                  case "abs", "nullif" -> Group.Kind.REPEATED_ARGUMENTS;
+                  default -> Group.Kind.PARENTHESES;
+                }));
       } else if (closesGroup(token, groups.getFirst().kind)) {
         Group child = groups.pop();
         groups.getFirst().addGroup(child);
       } else {
-        groups.getFirst().addToken(token, previousToken);
+        groups.getFirst().addToken(token);
       }
       checkDepth(groups.size() - 1);
       connectiveCount += token.equals("and") || token.equals("or") ? 1 : 0;
@@ -143,7 +155,7 @@ public final class DdlLimits {
     return switch (kind) {
       case STATEMENT -> false;
       case CASE -> token.equals("end");
-      case PARENTHESES, IN_LIST -> token.equals(")") || token.equals("]");
+      case PARENTHESES, IN_LIST, REPEATED_ARGUMENTS -> token.equals(")") || token.equals("]");
     };
   }
 

@@ -1,63 +1,82 @@
 package io.snaproll.schema;
 
-import static io.snaproll.schema.SqlSyntax.createUnsupportedError;
-import static io.snaproll.schema.SqlSyntax.requireForm;
-import static io.snaproll.schema.SqlSyntax.restoreColumn;
+import static java.util.Objects.requireNonNullElse;
 
-import java.math.BigDecimal;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.BooleanLiteral;
+import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.Name;
+import io.snaproll.schema.syntax.Expression.NullLiteral;
+import io.snaproll.schema.syntax.Expression.NumberLiteral;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
+import io.snaproll.schema.syntax.Expression.TypeName;
+import io.snaproll.schema.syntax.Operator;
+import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.IntPredicate;
+import java.util.Set;
 import java.util.function.Predicate;
-import net.sf.jsqlparser.expression.BinaryExpression;
-import net.sf.jsqlparser.expression.BooleanValue;
-import net.sf.jsqlparser.expression.CaseExpression;
-import net.sf.jsqlparser.expression.CastExpression;
-import net.sf.jsqlparser.expression.DateTimeLiteralExpression;
-import net.sf.jsqlparser.expression.DoubleValue;
-import net.sf.jsqlparser.expression.Expression;
-import net.sf.jsqlparser.expression.Function;
-import net.sf.jsqlparser.expression.LongValue;
-import net.sf.jsqlparser.expression.NotExpression;
-import net.sf.jsqlparser.expression.NullValue;
-import net.sf.jsqlparser.expression.SignedExpression;
-import net.sf.jsqlparser.expression.StringValue;
-import net.sf.jsqlparser.expression.TimezoneExpression;
-import net.sf.jsqlparser.expression.WhenClause;
-import net.sf.jsqlparser.expression.operators.relational.Between;
-import net.sf.jsqlparser.expression.operators.relational.ComparisonOperator;
-import net.sf.jsqlparser.expression.operators.relational.InExpression;
-import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
-import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
-import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
+import java.util.function.Supplier;
 
 /**
- * Compiles scalar expressions over one table. It lists the syntax nodes that it implements and
- * refuses all others, and it checks the printed form of each node for modifiers.
+ * Compiles scalar expressions over one table, for views and CHECKs. It lists the operators that it
+ * implements and refuses all others.
  */
 final class ExpressionCompiler {
+  /** The operators that have the same meaning, result type and overflows in DuckDB. */
+  private static final Set<Operator> PORTABLE_OPERATORS =
+      Sets.union(
+          EnumSet.range(Operator.AND, Operator.IN),
+          EnumSet.of(
+              Operator.NEGATE,
+              Operator.ADD,
+              Operator.SUBTRACT,
+              Operator.MULTIPLY,
+              Operator.CASE,
+              Operator.CAST,
+              Operator.AT_TIME_ZONE,
+              Operator.COALESCE,
+              Operator.DATE_TRUNC,
+              Operator.COUNT,
+              Operator.SUM));
+
   private final String qualifier;
   private final List<Column> columns;
-  private final java.util.function.Function<String, ZoneDefinition> zones;
+  private final ZoneResolver zones;
 
   /** The columns resolved so far, in order; a suffix belongs to the node being compiled. */
   private final List<Integer> references = new ArrayList<>();
 
   /** {@code qualifier} is the table name or alias that may precede a column name. */
-  ExpressionCompiler(
-      String qualifier,
-      List<Column> columns,
-      java.util.function.Function<String, ZoneDefinition> zones) {
+  ExpressionCompiler(String qualifier, List<Column> columns, ZoneResolver zones) {
     this.qualifier = qualifier;
     this.columns = columns;
     this.zones = zones;
   }
 
+  /** Returns whether DuckDB evaluates the SQL of {@code root} as its compiled form does. */
+  static boolean isPortable(Expression root) {
+    return !root.contains(
+        node ->
+            node instanceof Call call
+                && (!PORTABLE_OPERATORS.contains(call.operator())
+                    || isInterval(call)
+                    || (call.operator() == Operator.AT_TIME_ZONE
+                        && !(call.getOperand(1) instanceof StringLiteral))));
+  }
+
+  /** Returns the columns that the expressions compiled so far read. */
+  Set<Integer> listReadColumns() {
+    return Set.copyOf(references);
+  }
+
   Check compileCheck(Expression condition) {
     int firstReference = references.size();
     Evaluator evaluator = compileCondition(condition).evaluator();
-    return new Check(describe("CHECK (" + condition + ")", firstReference), evaluator);
+    return new Check(describe("CHECK (" + condition.getSource() + ")", firstReference), evaluator);
   }
 
   TypedExpression compileCondition(Expression node) {
@@ -66,6 +85,14 @@ final class ExpressionCompiler {
 
   TypedExpression compileNumber(Expression node) {
     return compileAs(node, ColumnType::isNumeric, "a number");
+  }
+
+  private TypedExpression compileText(Expression node) {
+    return compileAs(node, ColumnType::isVarchar, "a VARCHAR");
+  }
+
+  private TypedExpression compileTime(Expression node) {
+    return compileAs(node, ColumnType::isTemporal, "a date or a timestamp");
   }
 
   /** Compiles any expression but a bare NULL. */
@@ -84,285 +111,206 @@ final class ExpressionCompiler {
     TypedExpression expression = compileValue(node);
     if (!accepts.test(expression.type())) {
       throw new SchemaException(
-          node + " has type " + expression.type() + "; expected " + expectedType);
+          node.getSource() + " has type " + expression.type() + "; expected " + expectedType);
     }
     return expression;
   }
 
   private TypedExpression compile(Expression node) {
-    return switch (restoreColumn(node)) {
-      case net.sf.jsqlparser.schema.Column column -> {
-        int columnIndex = resolveColumn(column);
+    return switch (node) {
+      case Name name -> {
+        int columnIndex = resolveColumn(name);
         references.add(columnIndex);
         yield TypedExpression.ofColumn(columns.get(columnIndex), columnIndex);
       }
-      case ParenthesedExpressionList<?> list when list.size() == 1 -> compile(list.getFirst());
-      case NullValue _ -> TypedExpression.NULL;
-      case BooleanValue value ->
-          TypedExpression.ofConstant(ColumnType.BOOLEAN, value.getValue() ? 1 : 0);
-      case LongValue _, DoubleValue _ -> compileNumberLiteral(node.toString());
-      case StringValue _ -> TypedExpression.ofString(readString(node));
-      case DateTimeLiteralExpression literal ->
-          parseLiteral(
-              TypeRules.parseType(literal.getType().name(), TypeRules.MAX_PRECISION),
-              readString(new StringValue(literal.getValue())));
-      case SignedExpression signed when signed.getSign() == '-' -> {
+      case NullLiteral _ -> TypedExpression.NULL;
+      case BooleanLiteral(boolean value) ->
+          TypedExpression.ofConstant(ColumnType.BOOLEAN, value ? 1 : 0);
+      case NumberLiteral(String text) -> Literals.parseNumber(text);
+      case StringLiteral(String text) -> TypedExpression.ofString(text);
+      case Call call -> {
         int firstReference = references.size();
-        yield Arithmetic.negate(
-            compileNumber(signed.getExpression()), describe(node, firstReference));
+        yield compileCall(call, () -> describe(call.getSource(), firstReference));
       }
-      case NotExpression not when !not.isExclamationMark() ->
-          Logic.not(compileCondition(not.getExpression()));
-      case BinaryExpression binary -> compileBinary(binary);
-      case IsNullExpression test -> {
-        Expression operand = requireOperand(test.getLeftExpression());
-        requireForm(test, operand + (test.isNot() ? " IS NOT NULL" : " IS NULL"));
-        yield negateIf(!test.isNot(), Logic.isNotNull(compileValue(operand)));
-      }
-      case IsBooleanExpression test -> {
-        TypedExpression operand = compileCondition(requireOperand(test.getLeftExpression()));
-        yield negateIf(test.isNot(), Logic.isTrue(negateIf(!test.isTrue(), operand)));
-      }
-      case InExpression in -> compileIn(in);
-      case Between between -> compileBetween(between);
-      case CaseExpression caseExpression -> compileCase(caseExpression);
-      case CastExpression cast -> compileCast(cast);
-      case TimezoneExpression conversion when conversion.getTimezoneExpressions().size() == 1 ->
-          TimeBuckets.toLocalTime(
-              compileAs(
-                  conversion.getLeftExpression(), ColumnType.TIMESTAMPTZ::equals, "a TIMESTAMPTZ"),
-              new ZoneOffsets(
-                  zones.apply(readString(conversion.getTimezoneExpressions().getFirst()))));
-      case Function function -> compileFunction(function);
       default -> throw createUnsupportedError(node);
     };
   }
 
-  int resolveColumn(net.sf.jsqlparser.schema.Column column) {
-    String prefix = "";
-    if (column.getTable() != null && column.getTable().getName() != null) {
-      prefix = column.getTable().getName() + ".";
-      if (!SqlSyntax.parseName(column.getTable().getName()).equalsIgnoreCase(qualifier)) {
-        throw new SchemaException("column " + column + " does not belong to " + qualifier);
-      }
+  int resolveColumn(Name column) {
+    if (column.qualifier() != null && !Ascii.equalsIgnoreCase(column.qualifier(), qualifier)) {
+      throw new SchemaException(
+          "column " + column.getSource() + " does not belong to " + qualifier);
     }
-    requireForm(column, prefix + column.getColumnName());
-    int columnIndex = SqlSyntax.findColumn(columns, SqlSyntax.parseName(column.getColumnName()));
+    int columnIndex = Column.findIndexInAnyCase(columns, requireNonNullElse(column.name(), "*"));
     if (columnIndex < 0) {
-      throw new SchemaException("column " + column + " does not exist in " + qualifier);
+      throw new SchemaException("column " + column.getSource() + " does not exist in " + qualifier);
     }
     return columnIndex;
   }
 
-  private TypedExpression compileBinary(BinaryExpression node) {
-    Expression left = node.getLeftExpression();
-    Expression right = node.getRightExpression();
-    String operator = node.getStringExpression();
-    if (operator.equals("AND") || operator.equals("OR")) {
-      List<TypedExpression> operands =
-          listOperands(node).stream().map(this::compileCondition).toList();
-      return operator.equals("AND") ? Logic.and(operands) : Logic.or(operands);
+  /** {@code source} is called after the operands are compiled, so that it lists their columns. */
+  private TypedExpression compileCall(Call call, Supplier<SqlFragment> source) {
+    List<Expression> operands = call.operands();
+    if (operands.isEmpty()) {
+      throw createUnsupportedError(call);
     }
-    requireForm(node, left + " " + operator + " " + right);
-    int firstReference = references.size();
-    return switch (operator) {
-      case "+" ->
-          Arithmetic.add(compileNumber(left), compileNumber(right), describe(node, firstReference));
-      case "-" ->
-          Arithmetic.subtract(
-              compileNumber(left), compileNumber(right), describe(node, firstReference));
-      case "*" ->
-          Arithmetic.multiply(
-              compileNumber(left), compileNumber(right), describe(node, firstReference));
-      case "=" -> compare(left, right, order -> order == 0);
-      case "<>", "!=" -> compare(left, right, order -> order != 0);
-      case "<" -> compare(left, right, order -> order < 0);
-      case "<=" -> compare(left, right, order -> order <= 0);
-      case ">" -> compare(left, right, order -> order > 0);
-      case ">=" -> compare(left, right, order -> order >= 0);
-      default ->
-          throw new SchemaException(
-              "operator " + operator.strip() + " in " + node + " is not supported");
+    Expression first = operands.getFirst();
+    Expression last = operands.getLast();
+    return switch (call.operator()) {
+      case AND -> Logic.and(operands.stream().map(this::compileCondition).toList());
+      case OR -> Logic.or(operands.stream().map(this::compileCondition).toList());
+      case NOT -> Logic.not(compileCondition(first));
+      case EQUAL, NOT_EQUAL, LESS, AT_MOST, GREATER, AT_LEAST ->
+          compare(compileValue(first), call.operator(), compileValue(last));
+      case IS_NULL -> Logic.not(Logic.isNotNull(compileValue(first)));
+      case IS_TRUE -> Logic.isTrue(compileCondition(first));
+      case IN -> compileIn(compileValue(first), operands.subList(1, operands.size()));
+      case LIKE -> TextFunctions.matchPattern(compileText(first), Literals.readString(last));
+      case ILIKE ->
+          TextFunctions.matchPattern(
+              TextFunctions.mapCase(compileText(first), CaseMapping.LOWER),
+              CaseMapping.LOWER.apply(Literals.readString(last)));
+      case UPPER -> TextFunctions.mapCase(compileText(first), CaseMapping.UPPER);
+      case LOWER -> TextFunctions.mapCase(compileText(first), CaseMapping.LOWER);
+      case NEGATE -> Arithmetic.negate(compileNumber(first), source.get());
+      case ADD, SUBTRACT -> compileSum(first, call.operator(), last, source);
+      case MULTIPLY -> Arithmetic.multiply(compileNumber(first), compileNumber(last), source.get());
+      case DIVIDE -> Division.divide(compileNumber(first), compileNumber(last), source.get());
+      case MODULO ->
+          Division.findRemainder(
+              compileAs(first, ColumnType::isInteger, "an integer"),
+              compileAs(last, ColumnType::isInteger, "an integer"),
+              source.get());
+      case ROUND -> compileRounding(call, RoundingMode.HALF_UP, source);
+      case TRUNC -> compileRounding(call, RoundingMode.DOWN, source);
+      case ABS -> compileAbsoluteValue(compileNumber(first), source.get());
+      case CASE -> compileCase(operands, source);
+      case COALESCE -> Logic.coalesce(operands.stream().map(this::compile).toList(), source.get());
+      case NULLIF -> {
+        TypedExpression value = compileValue(first);
+        TypedExpression isEqual = compare(value, Operator.EQUAL, compileValue(last));
+        yield Logic.choose(List.of(isEqual), List.of(TypedExpression.NULL), value, source.get());
+      }
+      case CAST -> compileCast(first, (TypeName) last, source);
+      case AT_TIME_ZONE -> {
+        TypedExpression instant = compileAs(first, ColumnType.TIMESTAMPTZ::equals, "a TIMESTAMPTZ");
+        yield last instanceof StringLiteral(String name)
+            ? TimeBuckets.toLocalTime(instant, name, zones.resolveZone(name))
+            : TimeBuckets.toLocalTime(
+                instant, compileText(last), zones.resolveDatabase(), source.get());
+      }
+      case DATE_TRUNC -> TimeBuckets.truncate(Literals.readString(first), compileTime(last));
+      default -> throw createUnsupportedError(call);
     };
   }
 
-  /** Flattens a chain of one operator, so that evaluating it needs no stack for each operand. */
-  private static List<Expression> listOperands(BinaryExpression chain) {
-    List<Expression> operands = new ArrayList<>();
-    Expression rest = chain;
-    while (rest instanceof BinaryExpression link
-        && link.getStringExpression().equals(chain.getStringExpression())) {
-      operands.add(link.getRightExpression());
-      rest = link.getLeftExpression();
-    }
-    operands.add(rest);
-    return operands.reversed();
-  }
-
-  private TypedExpression compare(Expression left, Expression right, IntPredicate accepts) {
-    TypedExpression leftValue = compileValue(requireOperand(left));
-    TypedExpression rightValue = compileValue(requireOperand(right));
+  private static TypedExpression compare(
+      TypedExpression left, Operator operator, TypedExpression right) {
     return Logic.compare(
-        adaptString(leftValue, rightValue), adaptString(rightValue, leftValue), accepts);
+        Literals.adaptString(left, right), operator, Literals.adaptString(right, left));
   }
 
-  private TypedExpression compileIn(InExpression node) {
-    Expression left = requireOperand(node.getLeftExpression());
-    if (!(node.getRightExpression() instanceof ParenthesedExpressionList<?> list)
-        || list.isEmpty()) {
-      throw createUnsupportedError(node);
+  private TypedExpression compileIn(TypedExpression value, List<Expression> alternatives) {
+    return Logic.or(
+        alternatives.stream()
+            .map(alternative -> Literals.adaptString(compile(alternative), value))
+            .map(candidate -> Logic.compare(value, Operator.EQUAL, candidate))
+            .toList());
+  }
+
+  private TypedExpression compileSum(
+      Expression left, Operator operator, Expression right, Supplier<SqlFragment> source) {
+    boolean adds = operator == Operator.ADD;
+    if (isInterval(right)) {
+      Interval interval = Literals.readInterval(((Call) right).getOperand(0));
+      return TimeBuckets.shift(
+          compileTime(left), adds ? interval : interval.negate(), source.get());
     }
-    requireForm(node, left + (node.isNot() ? " NOT IN " : " IN ") + list);
-    TypedExpression value = compileValue(left);
-    List<TypedExpression> equalities = new ArrayList<>();
-    for (Expression element : list) {
-      TypedExpression candidate = adaptString(compile(element), value);
-      equalities.add(Logic.compare(value, candidate, order -> order == 0));
+    if (adds && isInterval(left)) {
+      return compileSum(/* left= */ right, operator, /* right= */ left, source);
     }
-    return negateIf(node.isNot(), Logic.or(equalities));
+    return adds
+        ? Arithmetic.add(compileNumber(left), compileNumber(right), source.get())
+        : Arithmetic.subtract(compileNumber(left), compileNumber(right), source.get());
   }
 
-  private TypedExpression compileBetween(Between node) {
-    Expression value = node.getLeftExpression();
-    Expression low = node.getBetweenExpressionStart();
-    Expression high = node.getBetweenExpressionEnd();
-    requireForm(
-        node, value + (node.isNot() ? " NOT BETWEEN " : " BETWEEN ") + low + " AND " + high);
-    List<TypedExpression> bounds =
-        List.of(
-            compare(value, low, order -> order >= 0), compare(value, high, order -> order <= 0));
-    return negateIf(node.isNot(), Logic.and(bounds));
+  private static boolean isInterval(Expression node) {
+    return node.isCallOf(Operator.CAST)
+        && ((Call) node).getOperand(1).equals(new TypeName("interval", List.of(), false));
   }
 
-  private TypedExpression compileCase(CaseExpression node) {
-    int firstReference = references.size();
-    Expression subject = node.getSwitchExpression();
+  /** A quotient of decimals is rounded once, from its exact value; one of integers is truncated. */
+  private TypedExpression compileRounding(
+      Call call, RoundingMode rounding, Supplier<SqlFragment> source) {
+    Object digitCount = call.operands().size() == 1 ? 0L : compile(call.getOperand(1)).literal();
+    if (!(digitCount instanceof Long scale)) {
+      throw new SchemaException(
+          "the digits of " + call.getSource() + " must be an integer literal");
+    }
+    TypedExpression one = TypedExpression.ofConstant(ColumnType.INTEGER, 1);
+    if (!(call.getOperand(0) instanceof Call quotient && quotient.operator() == Operator.DIVIDE)) {
+      return Division.divideRounded(
+          compileNumber(call.getOperand(0)), one, scale, rounding, source.get());
+    }
+    TypedExpression dividend = compileNumber(quotient.getOperand(0));
+    TypedExpression divisor = compileNumber(quotient.getOperand(1));
+    SqlFragment fragment = source.get();
+    return dividend.type().isInteger() && divisor.type().isInteger()
+        ? Division.divideRounded(
+            Division.divide(dividend, divisor, fragment), one, scale, rounding, fragment)
+        : Division.divideRounded(dividend, divisor, scale, rounding, fragment);
+  }
+
+  private static TypedExpression compileAbsoluteValue(TypedExpression number, SqlFragment source) {
+    TypedExpression zero = TypedExpression.ofConstant(ColumnType.INTEGER, 0);
+    return Logic.choose(
+        List.of(Logic.compare(number, Operator.LESS, zero)),
+        List.of(Arithmetic.negate(number, source)),
+        number,
+        source);
+  }
+
+  private TypedExpression compileCase(List<Expression> operands, Supplier<SqlFragment> source) {
     List<TypedExpression> conditions = new ArrayList<>();
     List<TypedExpression> values = new ArrayList<>();
-    for (WhenClause clause : node.getWhenClauses()) {
-      conditions.add(
-          subject == null
-              ? compileCondition(clause.getWhenExpression())
-              : compare(subject, clause.getWhenExpression(), order -> order == 0));
-      values.add(compile(clause.getThenExpression()));
+    for (int i = 0; i + 1 < operands.size(); i += 2) {
+      conditions.add(compileCondition(operands.get(i)));
+      values.add(compile(operands.get(i + 1)));
     }
-    TypedExpression elseValue =
-        node.getElseExpression() == null ? TypedExpression.NULL : compile(node.getElseExpression());
-    return Logic.choose(conditions, values, elseValue, describe(node, firstReference));
+    return Logic.choose(conditions, values, compile(operands.getLast()), source.get());
   }
 
-  private TypedExpression compileCast(CastExpression node) {
-    Expression operandNode = node.getLeftExpression();
-    String typeName = node.getColDataType().toString();
-    if (node.keyword != null) {
-      requireForm(node, "CAST(" + operandNode + " AS " + typeName + ")");
-    }
-    int firstReference = references.size();
-    ColumnType type = TypeRules.parseType(typeName, TypeRules.MAX_PRECISION);
-    TypedExpression operand = compileValue(operandNode);
+  private TypedExpression compileCast(
+      Expression node, TypeName typeName, Supplier<SqlFragment> source) {
+    ColumnType type = TypeRules.resolveType(typeName);
+    TypedExpression operand = compileValue(node);
     if (type.isTemporal() && operand.literal() instanceof String text) {
-      return parseLiteral(type, text);
+      return Literals.parse(type, text);
     }
     if (type.equals(ColumnType.DATE) && operand.type().isTemporal()) {
       return TimeBuckets.toDate(operand);
     }
-    if (type.isNumeric() && operand.type().isNumeric() && type.scale() >= operand.type().scale()) {
-      return Arithmetic.cast(operand, type, describe(node, firstReference));
+    boolean isNumeric = type.isNumeric() && operand.type().isNumeric();
+    if (isNumeric && type.scale() >= operand.type().scale()) {
+      return Arithmetic.cast(operand, type, source.get());
     }
     throw new SchemaException(
-        "the cast from " + operand.type() + " to " + type + " in " + node + " is not supported");
+        "the cast from %s to %s in %s is not supported%s"
+            .formatted(
+                operand.type(),
+                type,
+                source.get().sql(),
+                isNumeric ? "; apply ROUND or TRUNC first" : ""));
   }
 
-  private TypedExpression compileFunction(Function node) {
-    List<Expression> arguments = readArguments(node);
-    String name = SqlSyntax.toLowerCase(node.getName());
-    int firstReference = references.size();
-    if (name.equals("coalesce") && !arguments.isEmpty()) {
-      return Logic.coalesce(
-          arguments.stream().map(this::compile).toList(), describe(node, firstReference));
-    }
-    if (name.equals("date_trunc") && arguments.size() == 2) {
-      return TimeBuckets.truncate(
-          readString(arguments.getFirst()),
-          compileAs(arguments.getLast(), ColumnType::isTemporal, "a date or a timestamp"));
-    }
-    throw new SchemaException(
-        node
-            + " is not supported; the functions are COALESCE and date_trunc, and a measure is one"
-            + " SUM or COUNT");
+  private static SchemaException createUnsupportedError(Expression node) {
+    return new SchemaException(
+        node.getSource()
+            + " is not supported; an expression depends on its row alone, and a measure is one SUM"
+            + " or COUNT");
   }
 
-  /** Returns a call's arguments, and refuses modifiers such as DISTINCT and ORDER BY. */
-  static List<Expression> readArguments(Function node) {
-    List<Expression> arguments =
-        switch (node.getParameters()) {
-          case null -> List.of();
-          case ParenthesedExpressionList<?> parenthesized -> List.of(parenthesized);
-          default -> List.copyOf(node.getParameters());
-        };
-    List<String> texts = arguments.stream().map(Object::toString).toList();
-    requireForm(node, node.getName() + "(" + String.join(", ", texts) + ")");
-    return arguments;
-  }
-
-  static String readString(Expression node) {
-    if (!(node instanceof StringValue string)) {
-      throw new SchemaException("expected a string literal, not " + node);
-    }
-    requireForm(node, "'" + string.getValue() + "'");
-    return string.getValue().replace("''", "'");
-  }
-
-  /** Dialects rank predicates differently, so a predicate inside a predicate needs parentheses. */
-  private static Expression requireOperand(Expression node) {
-    return switch (node) {
-      case ComparisonOperator _,
-          NotExpression _,
-          InExpression _,
-          Between _,
-          IsNullExpression _,
-          IsBooleanExpression _ ->
-          throw new SchemaException("operand " + node + " needs parentheses");
-      default -> node;
-    };
-  }
-
-  private static TypedExpression compileNumberLiteral(String text) {
-    if (!text.matches("[0-9]*\\.?[0-9]*")) {
-      throw new SchemaException("floating-point literal " + text + " is not supported");
-    }
-    if (text.contains(".")) {
-      return parseLiteral(
-          TypeRules.createDecimal(text.length() - 1, new BigDecimal(text).scale()), text);
-    }
-    boolean small = new BigDecimal(text).toBigInteger().bitLength() < Integer.SIZE;
-    return parseLiteral(small ? ColumnType.INTEGER : ColumnType.BIGINT, text);
-  }
-
-  /** A string literal that is compared with a date or a timestamp takes that type. */
-  private static TypedExpression adaptString(TypedExpression operand, TypedExpression other) {
-    return other.type().isTemporal() && operand.literal() instanceof String text
-        ? parseLiteral(other.type(), text)
-        : operand;
-  }
-
-  private static TypedExpression parseLiteral(ColumnType type, String text) {
-    try {
-      if (!text.equals(text.toUpperCase(Locale.ROOT))) {
-        throw new IllegalArgumentException("write T and Z in upper case");
-      }
-      return TypedExpression.ofConstant(type, ValueText.parse(type, text));
-    } catch (IllegalArgumentException e) {
-      throw new SchemaException("literal " + ValueText.quote(text) + ": " + e.getMessage());
-    }
-  }
-
-  private static TypedExpression negateIf(boolean negate, TypedExpression condition) {
-    return negate ? Logic.not(condition) : condition;
-  }
-
-  private SqlFragment describe(Object node, int firstReference) {
-    return new SqlFragment(
-        node.toString(), references.stream().skip(firstReference).distinct().toList());
+  private SqlFragment describe(CharSequence sql, int firstReference) {
+    return new SqlFragment(sql, references.stream().skip(firstReference).distinct().toList());
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import io.snaproll.schema.syntax.Operator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +14,21 @@ import java.util.function.IntPredicate;
 final class Logic {
   private Logic() {}
 
-  /** Compares two values; {@code accepts} receives a negative, zero or positive order. */
-  static TypedExpression compare(
-      TypedExpression left, TypedExpression right, IntPredicate accepts) {
+  static TypedExpression compare(TypedExpression left, Operator operator, TypedExpression right) {
+    return switch (operator) {
+      case EQUAL -> compare(left, "=", right, order -> order == 0);
+      case NOT_EQUAL -> compare(left, "<>", right, order -> order != 0);
+      case LESS -> compare(left, "<", right, order -> order < 0);
+      case AT_MOST -> compare(left, "<=", right, order -> order <= 0);
+      case GREATER -> compare(left, ">", right, order -> order > 0);
+      case AT_LEAST -> compare(left, ">=", right, order -> order >= 0);
+      default -> throw new IllegalArgumentException("operator=" + operator + " is no comparison");
+    };
+  }
+
+  /** {@code accepts} receives a negative, zero or positive order. */
+  private static TypedExpression compare(
+      TypedExpression left, String symbol, TypedExpression right, IntPredicate accepts) {
     ColumnType type = TypeRules.findCommonType(List.of(left, right));
     boolean varchar = type.isVarchar();
     long leftFactor = Math.powExact(10L, type.scale() - left.type().scale());
@@ -23,7 +36,7 @@ final class Logic {
     Evaluator leftEvaluator = left.evaluator();
     Evaluator rightEvaluator = right.evaluator();
     return new TypedExpression(
-        ColumnType.BOOLEAN,
+        new Formula.Infix(ColumnType.BOOLEAN, symbol, List.of(left.formula(), right.formula())),
         left.nullable() || right.nullable(),
         (rows, rowIndex, result) -> {
           boolean leftPresent = leftEvaluator.evaluate(rows, rowIndex, result);
@@ -48,18 +61,19 @@ final class Logic {
   }
 
   static TypedExpression and(List<TypedExpression> operands) {
-    return connect(operands, 0);
+    return connect("AND", operands, 0);
   }
 
   static TypedExpression or(List<TypedExpression> operands) {
-    return connect(operands, 1);
+    return connect("OR", operands, 1);
   }
 
   /** One operand equal to {@code dominantValue} decides the result, even if another is NULL. */
-  private static TypedExpression connect(List<TypedExpression> operands, long dominantValue) {
+  private static TypedExpression connect(
+      String symbol, List<TypedExpression> operands, long dominantValue) {
     Evaluator[] evaluators = getEvaluators(operands);
     return new TypedExpression(
-        ColumnType.BOOLEAN,
+        new Formula.Infix(ColumnType.BOOLEAN, symbol, TypedExpression.listFormulas(operands)),
         operands.stream().anyMatch(TypedExpression::nullable),
         (rows, rowIndex, result) -> {
           boolean decided = false;
@@ -77,7 +91,7 @@ final class Logic {
   static TypedExpression not(TypedExpression operand) {
     Evaluator evaluator = operand.evaluator();
     return new TypedExpression(
-        ColumnType.BOOLEAN,
+        new Formula.Test("NOT %s", operand.formula()),
         operand.nullable(),
         (rows, rowIndex, result) ->
             evaluator.evaluate(rows, rowIndex, result) && result.set(result.number == 0));
@@ -86,7 +100,7 @@ final class Logic {
   static TypedExpression isNotNull(TypedExpression operand) {
     Evaluator evaluator = operand.evaluator();
     return new TypedExpression(
-        ColumnType.BOOLEAN,
+        new Formula.Test("%s IS NOT NULL", operand.formula()),
         false,
         (rows, rowIndex, result) -> result.set(evaluator.evaluate(rows, rowIndex, result)));
   }
@@ -94,7 +108,7 @@ final class Logic {
   static TypedExpression isTrue(TypedExpression operand) {
     Evaluator evaluator = operand.evaluator();
     return new TypedExpression(
-        ColumnType.BOOLEAN,
+        new Formula.Test("%s IS TRUE", operand.formula()),
         false,
         (rows, rowIndex, result) ->
             result.set(evaluator.evaluate(rows, rowIndex, result) && result.number != 0));
@@ -104,7 +118,7 @@ final class Logic {
     ColumnType type = TypeRules.findCommonType(operands);
     Evaluator[] evaluators = coerceAll(operands.reversed(), type, source);
     return new TypedExpression(
-        type,
+        new Formula.Coalesce(type, TypedExpression.listFormulas(operands)),
         operands.stream().allMatch(TypedExpression::nullable),
         (rows, rowIndex, result) -> {
           boolean present = false;
@@ -135,7 +149,11 @@ final class Logic {
     Evaluator[] conditionEvaluators = getEvaluators(conditions);
     Evaluator[] branchEvaluators = coerceAll(branches, type, source);
     return new TypedExpression(
-        type,
+        new Formula.Choice(
+            type,
+            TypedExpression.listFormulas(conditions),
+            TypedExpression.listFormulas(values),
+            elseValue.formula()),
         branches.stream().anyMatch(TypedExpression::nullable),
         (rows, rowIndex, result) -> {
           for (int i = 0; i < conditionEvaluators.length; i++) {

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 
 /**
@@ -9,6 +10,7 @@ import java.util.Arrays;
 public final class RowValidator {
   private final Table table;
   private final Check[] checks;
+  private final int[] paddedColumnIndexes;
   private final View[] views;
   private final Contribution[] contributions;
   private final boolean[] keptByDelete;
@@ -16,7 +18,8 @@ public final class RowValidator {
 
   public RowValidator(Schema schema, Table table) {
     this.table = table;
-    checks = table.checks().toArray(Check[]::new);
+    checks = table.constraints().checks().toArray(Check[]::new);
+    paddedColumnIndexes = Ints.toArray(table.constraints().paddedColumnIndexes());
     views = schema.viewsOf(table).toArray(View[]::new);
     contributions = Arrays.stream(views).map(Contribution::new).toArray(Contribution[]::new);
     keptByDelete = new boolean[table.columns().size()];
@@ -25,7 +28,8 @@ public final class RowValidator {
   }
 
   /**
-   * Validates a row; of a delete, it then clears all but the key and the version.
+   * Removes the padding of CHAR(n) values and validates a row; of a delete, it then clears all but
+   * the key and the version.
    *
    * @throws IllegalArgumentException naming the constraint or expression, columns and values
    */
@@ -38,6 +42,9 @@ public final class RowValidator {
             "column " + table.columns().get(i).name() + " is NOT NULL, but is missing or null");
       }
     }
+    for (int columnIndex : paddedColumnIndexes) {
+      removePadding(rows, columnIndex, rowIndex);
+    }
     validateChecks(rows, rowIndex, deleted);
     if (!deleted) {
       validateViews(rows, rowIndex);
@@ -47,6 +54,17 @@ public final class RowValidator {
       if (!keptByDelete[i]) {
         rows.setNull(i, rowIndex);
       }
+    }
+  }
+
+  private static void removePadding(RowBatch rows, int columnIndex, int rowIndex) {
+    byte[] text = rows.getBytes(columnIndex, rowIndex);
+    int length = text.length;
+    while (length > 0 && text[length - 1] == ' ') {
+      length--;
+    }
+    if (length < text.length) {
+      rows.setBytes(columnIndex, rowIndex, Arrays.copyOf(text, length));
     }
   }
 

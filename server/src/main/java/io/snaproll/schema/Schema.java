@@ -22,6 +22,7 @@ public final class Schema {
   private final Supplier<CompiledViews> compiledViews = Suppliers.memoize(this::compileViews);
   private final int nextViewId;
   private final Map<String, ZoneDefinition> zones;
+  private final Optional<ZoneDatabase> zoneDatabase;
 
   Schema(
       int version,
@@ -29,10 +30,11 @@ public final class Schema {
       List<DeclaredView> views,
       Set<DeclaredView> sellerViews,
       int nextViewId,
-      Map<String, ZoneDefinition> zones) {
+      ZoneResolver zones) {
     this.version = version;
     this.nextViewId = nextViewId;
-    this.zones = Map.copyOf(zones);
+    this.zones = Map.copyOf(zones.getZones());
+    zoneDatabase = zones.findDatabase();
     this.tables = List.copyOf(tables);
     declaredViews = List.copyOf(views);
     declaredSellerViews = Set.copyOf(sellerViews);
@@ -51,6 +53,11 @@ public final class Schema {
   /** Returns the rules of every time zone that this version or an earlier one names. */
   public Map<String, ZoneDefinition> zones() {
     return zones;
+  }
+
+  /** Returns the rules of all zones, if a view of this or an earlier version has a zone column. */
+  public Optional<ZoneDatabase> findZoneDatabase() {
+    return zoneDatabase;
   }
 
   public List<Table> tables() {

@@ -1,22 +1,18 @@
 package io.snaproll.schema;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import io.snaproll.schema.syntax.Lexer;
+import io.snaproll.schema.syntax.StatementText;
+import io.snaproll.schema.syntax.SyntaxException;
+import io.snaproll.schema.syntax.Token;
+import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import net.sf.jsqlparser.statement.Statement;
-import net.sf.jsqlparser.statement.create.table.CreateTable;
-import net.sf.jsqlparser.statement.create.view.CreateView;
-import net.sf.jsqlparser.statement.grant.Grant;
-import net.sf.jsqlparser.statement.grant.PrivilegeClause;
-import net.sf.jsqlparser.statement.grant.Revoke;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +20,6 @@ import org.jspecify.annotations.Nullable;
  * a schema. A view follows its table.
  */
 final class SchemaCompiler {
-  private static final String NAME = "(\\w+|\"\\w+\")";
-  private static final Pattern ADD_COLUMN =
-      Pattern.compile(
-          "ALTER TABLE " + NAME + " ADD COLUMN (.+)", Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
-
-  /** Matches the start of a second action, such as {@code , ADD}, but not {@code DECIMAL(9,2)}. */
-  private static final Pattern NEXT_ACTION =
-      Pattern.compile(", ?(ADD|ALTER|DROP|RENAME) ", Pattern.CASE_INSENSITIVE);
-
-  private static final Pattern DROP_VIEW =
-      Pattern.compile("DROP MATERIALIZED VIEW " + NAME, Pattern.CASE_INSENSITIVE);
-
-  private static final Pattern CREATE_VIEW =
-      Pattern.compile("CREATE MATERIALIZED VIEW ?" + NAME, Pattern.CASE_INSENSITIVE);
-
   private enum Origin {
     /** The DDL is validated, and must be within the {@link DdlLimits}. */
     USER,
@@ -55,34 +36,29 @@ final class SchemaCompiler {
   /** Holds instances, not names, so a view that takes a dropped view's name has no grant. */
   private final Set<DeclaredView> sellerViews = new HashSet<>();
 
-  private final Map<String, ZoneDefinition> zonesByName = new TreeMap<>();
-  private final Function<String, ZoneDefinition> zones;
+  private final ZoneResolver zones;
   private int nextViewId;
 
-  /** {@code newZones} gives the rules of the zones that {@code base} does not have. */
-  private SchemaCompiler(
-      Origin origin,
-      @Nullable Schema base,
-      int ddlVersion,
-      Function<String, ZoneDefinition> newZones) {
+  private SchemaCompiler(Origin origin, @Nullable Schema base, int ddlVersion, ZoneResolver zones) {
     this.origin = origin;
     this.ddlVersion = ddlVersion;
     version = base == null ? 0 : base.version() + 1;
-    zones = name -> zonesByName.computeIfAbsent(name, newZones);
+    this.zones = zones;
     if (base != null) {
       tables.addAll(base.tables());
       views.addAll(base.declaredViews());
       sellerViews.addAll(base.declaredSellerViews());
-      zonesByName.putAll(base.zones());
+
       nextViewId = base.nextViewId();
     }
   }
 
-  static void validateDdl(
-      @Nullable Schema base, String ddl, Function<String, ZoneDefinition> newZones) {
+  static SchemaDefinition validateDdl(@Nullable Schema base, String ddl) {
+    ZoneResolver zones = new ZoneResolver(base, null);
     SchemaCompiler compiler =
-        new SchemaCompiler(Origin.USER, base, SchemaDefinition.CURRENT_DDL_VERSION, newZones);
+        new SchemaCompiler(Origin.USER, base, SchemaDefinition.CURRENT_DDL_VERSION, zones);
     CompilerThread.runCompiler(() -> compiler.compileScript(ddl));
+    return zones.createDefinition(ddl);
   }
 
   static Schema compile(@Nullable Schema base, SchemaDefinition definition) {
@@ -93,26 +69,26 @@ final class SchemaCompiler {
               .formatted(ddlVersion, SchemaDefinition.CURRENT_DDL_VERSION));
     }
     SchemaCompiler compiler =
-        new SchemaCompiler(Origin.LAKE, base, ddlVersion, definition::findZone);
-    definition.zones().forEach(compiler.zonesByName::putIfAbsent);
+        new SchemaCompiler(Origin.LAKE, base, ddlVersion, new ZoneResolver(base, definition));
     return CompilerThread.runCompiler(() -> compiler.compileScript(definition.ddl()));
   }
 
   private Schema compileScript(String ddl) {
-    List<SqlScript.Statement> statements = SqlScript.split(ddl);
+    List<StatementText> statements = Lexer.split(ddl);
     if (origin == Origin.USER) {
       DdlLimits.checkScript(ddl, statements.size());
     }
-    for (SqlScript.Statement statement : statements) {
+    for (StatementText statement : statements) {
       try {
         if (origin == Origin.USER) {
-          validateStatement(statement.sql());
+          validateStatement(statement);
         } else {
-          declareStatement(statement.sql());
+          compileStatement(statement);
         }
+      } catch (SyntaxException e) {
+        throw addLineNumber(statement, DdlReader.convertError(e));
       } catch (SchemaException e) {
-        throw new SchemaException(
-            "statement at line " + statement.lineNumber() + ": " + e.getMessage());
+        throw addLineNumber(statement, e);
       }
     }
     if (tables.isEmpty()) {
@@ -122,65 +98,72 @@ final class SchemaCompiler {
       throw new SchemaException("the schema change has no statement");
     }
     tables.replaceAll(table -> table.withSchemaVersion(version));
-    return new Schema(version, tables, views, sellerViews, nextViewId, zonesByName);
+    return new Schema(version, tables, views, sellerViews, nextViewId, zones);
   }
 
-  private void validateStatement(String sql) {
-    DdlLimits.checkStatement(sql);
-    compileStatement(sql);
-    SqlSyntax.requireDistinct(
+  private static SchemaException addLineNumber(StatementText statement, SchemaException error) {
+    return new SchemaException(
+        "statement at line " + statement.findLineNumber() + ": " + error.getMessage());
+  }
+
+  private void validateStatement(StatementText statement) {
+    DdlLimits.checkStatement(statement);
+    compileStatement(statement);
+    DdlReader.requireDistinct(
         Stream.concat(tables.stream().map(Table::name), views.stream().map(DeclaredView::name)));
   }
 
-  private void declareStatement(String sql) {
-    Matcher createView = CREATE_VIEW.matcher(sql);
-    if (!createView.lookingAt()) {
-      compileStatement(sql);
+  private void compileStatement(StatementText statement) {
+    DdlReader reader = new DdlReader(statement);
+    TokenReader tokens = reader.tokens;
+    if (acceptCreateView(tokens)) {
+      addView(reader.readName(), statement);
       return;
     }
+    if (tokens.acceptAll("create", "table")) {
+      tables.add(new TableCompiler(reader).compileTable(tables.size(), zones));
+    } else if (version > 0 && tokens.peek(3).is("add") && tokens.acceptAll("alter", "table")) {
+      Table table = getTable(reader.readName());
+      tokens.expect("add");
+      tokens.expect("column");
+      tables.set(table.id(), new TableCompiler(reader).compileAddedColumn(table));
+    } else if (version > 0 && tokens.acceptAll("drop", "materialized", "view")) {
+      views.remove(getView(reader.readName()));
+    } else if (tokens.accept("grant")) {
+      sellerViews.addAll(parseGrantedViews(reader, "GRANT", "to"));
+    } else if (tokens.accept("revoke")) {
+      parseGrantedViews(reader, "REVOKE", "from").forEach(sellerViews::remove);
+    } else {
+      throw new SchemaException(
+          ValueText.quote(statement.toString())
+              + " is not supported; use CREATE TABLE"
+              + (version == 0 ? "" : ", ALTER TABLE name ADD COLUMN, DROP MATERIALIZED VIEW name")
+              + ", CREATE MATERIALIZED VIEW, GRANT or REVOKE");
+    }
+    tokens.expectEnd();
+  }
+
+  private static boolean acceptCreateView(TokenReader tokens) {
+    return tokens.acceptAll("create", "materialized", "view");
+  }
+
+  private void addView(String name, StatementText statement) {
     int viewId = nextViewId++;
     List<Table> visibleTables = List.copyOf(tables);
+    // The text takes less memory than its tokens until the view is needed.
+    String sql = statement.toString();
     Supplier<View> compiler =
-        () ->
-            ViewCompiler.compile(
-                viewId, (CreateView) SqlSyntax.parseStatement(sql), sql, visibleTables, zones);
-    addView(
+        () -> {
+          DdlReader reader = new DdlReader(Lexer.split(sql).getFirst());
+          acceptCreateView(reader.tokens);
+          return ViewCompiler.compile(viewId, reader.readName(), reader, visibleTables, zones);
+        };
+    DeclaredView view =
         new DeclaredView(
-            SqlSyntax.parseName(createView.group(1)), () -> CompilerThread.runCompiler(compiler)));
-  }
-
-  private void compileStatement(String sql) {
-    Matcher addColumn = ADD_COLUMN.matcher(sql);
-    Matcher dropView = DROP_VIEW.matcher(sql);
-    if (version > 0 && addColumn.matches()) {
-      addColumn(SqlSyntax.parseName(addColumn.group(1)), addColumn.group(2));
-    } else if (version > 0 && dropView.matches()) {
-      views.remove(getView(SqlSyntax.parseName(dropView.group(1))));
-    } else {
-      switch (SqlSyntax.parseStatement(sql)) {
-        case CreateTable table -> tables.add(TableCompiler.compile(tables.size(), table, zones));
-        case CreateView statement -> {
-          View view = ViewCompiler.compile(nextViewId++, statement, sql, tables, zones);
-          addView(new DeclaredView(view.name(), () -> view));
-        }
-        case Grant grant ->
-            sellerViews.addAll(resolveGrantedViews(grant, grant.getClause(), "GRANT", "TO"));
-        case Revoke revoke ->
-            resolveGrantedViews(revoke, revoke.getClause(), "REVOKE", "FROM")
-                .forEach(sellerViews::remove);
-        default ->
-            throw new SchemaException(
-                ValueText.quote(sql)
-                    + " is not supported; use CREATE TABLE"
-                    + (version == 0
-                        ? ""
-                        : ", ALTER TABLE name ADD COLUMN, DROP MATERIALIZED VIEW name")
-                    + ", CREATE MATERIALIZED VIEW, GRANT or REVOKE");
-      }
-    }
-  }
-
-  private void addView(DeclaredView view) {
+            name,
+            origin == Origin.USER
+                ? Suppliers.ofInstance(compiler.get())
+                : () -> CompilerThread.runCompiler(compiler));
     views.add(view);
     if (ddlVersion == SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION) {
       sellerViews.add(view);
@@ -188,23 +171,22 @@ final class SchemaCompiler {
   }
 
   /** Refuses any privilege but SELECT, any role but seller, and any option. */
-  private List<DeclaredView> resolveGrantedViews(
-      Statement statement, PrivilegeClause clause, String keyword, String preposition) {
-    List<String> names =
-        clause.getTarget() == null
-            ? List.of()
-            : clause.getTarget().getNames().stream().map(parts -> String.join(".", parts)).toList();
-    String expectedSql =
-        "%s SELECT ON %s %s seller".formatted(keyword, String.join(", ", names), preposition);
-    String sql = statement.toString();
-    if (!sql.replace(" ON TABLE ", " ON ")
-        .replaceFirst("\"seller\"$", "seller")
-        .equalsIgnoreCase(expectedSql)) {
-      throw new SchemaException(
-          "%s is not supported; use %s SELECT ON view %s seller. Admins and analysts read every view"
-              .formatted(ValueText.quote(sql), keyword, preposition));
+  private List<DeclaredView> parseGrantedViews(
+      DdlReader reader, String keyword, String preposition) {
+    TokenReader tokens = reader.tokens;
+    if (tokens.acceptAll("select", "on")) {
+      tokens.accept("table");
+      List<String> names = tokens.readList(reader::readName);
+      if (tokens.accept(preposition)
+          && Ascii.equalsIgnoreCase(tokens.peek().text(), "seller")
+          && tokens.peek(1).kind() == Token.Kind.END) {
+        tokens.readName();
+        return names.stream().map(this::getView).toList();
+      }
     }
-    return names.stream().map(SqlSyntax::parseName).map(this::getView).toList();
+    throw tokens.createError(
+        "no other privilege, role or option; use %s SELECT ON view %s seller. Admins and analysts read every view"
+            .formatted(keyword, Ascii.toUpperCase(preposition)));
   }
 
   private DeclaredView getView(String name) {
@@ -215,20 +197,13 @@ final class SchemaCompiler {
             () -> new SchemaException("view " + name + " does not exist; the views are " + views));
   }
 
-  private void addColumn(String tableName, String columnSql) {
-    if (NEXT_ACTION.matcher(columnSql).find()) {
-      throw new SchemaException(
-          "ALTER TABLE %s has more than one action in %s; use one statement for each column"
-              .formatted(tableName, ValueText.quote("ADD COLUMN " + columnSql)));
-    }
-    Table table =
-        tables.stream()
-            .filter(candidate -> candidate.name().equalsIgnoreCase(tableName))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new SchemaException(
-                        "table " + tableName + " does not exist; the tables are " + tables));
-    tables.set(table.id(), TableCompiler.compileAddedColumn(table, columnSql));
+  private Table getTable(String tableName) {
+    return tables.stream()
+        .filter(candidate -> candidate.name().equalsIgnoreCase(tableName))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new SchemaException(
+                    "table " + tableName + " does not exist; the tables are " + tables));
   }
 }

@@ -1,8 +1,8 @@
 package io.snaproll.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ddlVersion fixes the meaning of {@code ddl}. Version 1 was stored without this field; it
  *     has no GRANT, and its CREATE MATERIALIZED VIEW grants the view to sellers.
+ * @param zoneDatabase an encoded {@link ZoneDatabase}, if {@code ddl} is the first to need one
  */
-public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones, Integer ddlVersion) {
+public record SchemaDefinition(
+    String ddl,
+    Map<String, ZoneDefinition> zones,
+    Integer ddlVersion,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneDatabase) {
   static final int IMPLICIT_GRANT_DDL_VERSION = 1;
   static final int CURRENT_DDL_VERSION = 2;
 
@@ -22,7 +27,7 @@ public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones, In
   }
 
   public SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones) {
-    this(ddl, zones, CURRENT_DDL_VERSION);
+    this(ddl, zones, CURRENT_DDL_VERSION, null);
   }
 
   /**
@@ -36,10 +41,7 @@ public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones, In
 
   /** Like {@link #capture(String)}, for a change of {@code base} unless that is null. */
   public static SchemaDefinition capture(@Nullable Schema base, String ddl) {
-    Map<String, ZoneDefinition> zones = new TreeMap<>();
-    SchemaCompiler.validateDdl(
-        base, ddl, name -> zones.computeIfAbsent(name, ZoneDefinition::capture));
-    return new SchemaDefinition(ddl, zones);
+    return SchemaCompiler.validateDdl(base, ddl);
   }
 
   public Schema compile() {
@@ -49,13 +51,5 @@ public record SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones, In
   /** Returns the schema that follows {@code base}, for which this change was captured. */
   public Schema compileChange(Schema base) {
     return SchemaCompiler.compile(base, this);
-  }
-
-  ZoneDefinition findZone(String name) {
-    ZoneDefinition zone = zones.get(name);
-    if (zone == null) {
-      throw new SchemaException("the stored schema has no rules for time zone '" + name + "'");
-    }
-    return zone;
   }
 }

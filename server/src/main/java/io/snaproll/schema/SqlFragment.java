@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.util.List;
 
 /** The text of an expression and the columns that it reads, for messages about a refused row. */
-record SqlFragment(String sql, List<Integer> columnIndexes) {
+record SqlFragment(CharSequence sql, List<Integer> columnIndexes) {
   /** Returns the row's values of the columns, such as {@code for a=1, b=NULL}. */
   String describeValues(RowBatch rows, int rowIndex) {
     return columnIndexes.stream()

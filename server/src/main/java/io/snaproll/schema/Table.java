@@ -4,6 +4,9 @@ import java.util.List;
 
 /** A table of keyed, versioned rows. Key and version columns are NOT NULL. Immutable. */
 public final class Table {
+  /** The CHECKs, and the CHAR(n) columns, whose trailing spaces are no part of the value. */
+  record Constraints(List<Check> checks, List<Integer> paddedColumnIndexes) {}
+
   private final int id;
   private final String name;
   private final int schemaVersion;
@@ -11,7 +14,7 @@ public final class Table {
   private final int initialColumnCount;
   private final List<Integer> keyColumnIndexes;
   private final int versionColumnIndex;
-  private final List<Check> checks;
+  private final Constraints constraints;
 
   Table(
       int id,
@@ -21,7 +24,7 @@ public final class Table {
       int initialColumnCount,
       List<Integer> keyColumnIndexes,
       int versionColumnIndex,
-      List<Check> checks) {
+      Constraints constraints) {
     this.id = id;
     this.name = name;
     this.schemaVersion = schemaVersion;
@@ -29,7 +32,7 @@ public final class Table {
     this.initialColumnCount = initialColumnCount;
     this.keyColumnIndexes = List.copyOf(keyColumnIndexes);
     this.versionColumnIndex = versionColumnIndex;
-    this.checks = List.copyOf(checks);
+    this.constraints = constraints;
   }
 
   /** Returns the index in {@link Schema#tables()}. */
@@ -55,7 +58,7 @@ public final class Table {
         initialColumnCount,
         keyColumnIndexes,
         versionColumnIndex,
-        checks);
+        constraints);
   }
 
   /** Returns the columns. A later schema only appends to them. */
@@ -78,8 +81,8 @@ public final class Table {
     return versionColumnIndex;
   }
 
-  List<Check> checks() {
-    return checks;
+  Constraints constraints() {
+    return constraints;
   }
 
   /** Returns the index of the column, or -1. */

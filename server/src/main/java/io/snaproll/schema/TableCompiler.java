@@ -1,60 +1,44 @@
 package io.snaproll.schema;
 
-import static io.snaproll.schema.SqlSyntax.createUnsupportedError;
-import static io.snaproll.schema.SqlSyntax.parseName;
-import static io.snaproll.schema.SqlSyntax.requireForm;
-
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.TypeName;
+import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import net.sf.jsqlparser.expression.Expression;
-import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
-import net.sf.jsqlparser.statement.create.table.CheckConstraint;
-import net.sf.jsqlparser.statement.create.table.ColumnDefinition;
-import net.sf.jsqlparser.statement.create.table.CreateTable;
-import net.sf.jsqlparser.statement.create.table.Index;
-import net.sf.jsqlparser.statement.create.table.TableElement;
+import org.jspecify.annotations.Nullable;
 
-/** Compiles one CREATE TABLE statement. */
+/** Parses and compiles one CREATE TABLE statement or added column. */
 final class TableCompiler {
-  private static final Pattern VERSION_OPTION =
-      Pattern.compile("WITH ?\\(version_column ?= ?'(\\w+)'\\)", Pattern.CASE_INSENSITIVE);
-  private static final Pattern BOUNDED_VARCHAR =
-      Pattern.compile(
-          "(?:VARCHAR|CHARACTER VARYING) ?\\(([1-9]\\d{0,8})\\)", Pattern.CASE_INSENSITIVE);
+  private static final String VERSION_OPTION = "version_column";
 
+  /** A larger scale would leave a wide DECIMAL, stored in 18 digits, too few integer digits. */
+  private static final int MAX_WIDE_DECIMAL_SCALE = 9;
+
+  private final DdlReader reader;
+  private final TokenReader tokens;
   private final List<Column> columns = new ArrayList<>();
   private final List<String> keyNames = new ArrayList<>();
   private final List<Expression> conditions = new ArrayList<>();
   private final List<Check> checks = new ArrayList<>();
+  private final List<Integer> paddedColumnIndexes = new ArrayList<>();
 
-  private TableCompiler() {}
-
-  static Table compile(int id, CreateTable statement, Function<String, ZoneDefinition> zones) {
-    return new TableCompiler().compileTable(id, statement, zones);
+  TableCompiler(DdlReader reader) {
+    this.reader = reader;
+    tokens = reader.tokens;
   }
 
   /** Returns {@code table} with one more column, which its existing rows have as NULL. */
-  static Table compileAddedColumn(Table table, String columnSql) {
-    TableCompiler compiler = new TableCompiler();
-    compiler.columns.addAll(table.columns());
-    compiler.checks.addAll(table.checks());
-    if (!(SqlSyntax.parseStatement("CREATE TABLE t (" + columnSql + ")")
-            instanceof CreateTable statement
-        && statement.getTableElements() != null
-        && statement.getTableElements().getFirst() instanceof ColumnDefinition column)) {
-      throw createUnsupportedError(columnSql);
+  Table compileAddedColumn(Table table) {
+    columns.addAll(table.columns());
+    checks.addAll(table.constraints().checks());
+    paddedColumnIndexes.addAll(table.constraints().paddedColumnIndexes());
+    parseColumn();
+    if (tokens.peek().is(",")) {
+      throw tokens.createError("the end of the statement; use one statement for each column");
     }
-    requireForm(statement, "CREATE TABLE t (" + column + ")");
-    compiler.addColumn(column);
-    SqlSyntax.requireDistinct(compiler.columns.stream().map(Column::name));
-    Column added = compiler.columns.getLast();
-    if (!added.nullable() || !compiler.keyNames.isEmpty() || !compiler.conditions.isEmpty()) {
+    DdlReader.requireDistinct(columns.stream().map(Column::name));
+    Column added = columns.getLast();
+    if (!added.nullable() || !keyNames.isEmpty() || !conditions.isEmpty()) {
       throw new SchemaException(
           "added column "
               + added.name()
@@ -64,117 +48,125 @@ final class TableCompiler {
         table.id(),
         table.name(),
         table.schemaVersion(),
-        compiler.columns,
+        columns,
         table.initialColumnCount(),
         table.keyColumnIndexes(),
         table.versionColumnIndex(),
-        compiler.checks);
+        createConstraints());
   }
 
-  private Table compileTable(
-      int id, CreateTable statement, Function<String, ZoneDefinition> zones) {
-    String name = parseName(statement.getTable().getFullyQualifiedName());
-    List<TableElement> elements =
-        Objects.requireNonNullElse(statement.getTableElements(), List.of());
-    String options =
-        String.join(" ", Objects.requireNonNullElse(statement.getTableOptionsStrings(), List.of()));
-    String elementsSql = String.join(", ", elements.stream().map(Object::toString).toList());
-    requireForm(
-        statement,
-        "CREATE TABLE %s (%s) %s".formatted(statement.getTable(), elementsSql, options).strip());
-    elements.forEach(this::addElement);
-    SqlSyntax.requireDistinct(columns.stream().map(Column::name));
-
+  /** Compiles what follows CREATE TABLE. */
+  Table compileTable(int id, ZoneResolver zones) {
+    String name = reader.readName();
+    tokens.expect("(");
+    do {
+      parseElement();
+    } while (tokens.accept(","));
+    tokens.expect(")");
+    String versionName = reader.readOptions(VERSION_OPTION).get(VERSION_OPTION);
+    tokens.expectEnd();
+    DdlReader.requireDistinct(columns.stream().map(Column::name));
     if (keyNames.isEmpty()) {
       throw new SchemaException("table " + name + " needs a PRIMARY KEY");
     }
-    SqlSyntax.requireDistinct(keyNames.stream());
+    DdlReader.requireDistinct(keyNames.stream());
     List<Integer> keyIndexes = keyNames.stream().map(this::resolveColumn).toList();
     for (int keyIndex : keyIndexes) {
       Column key = columns.get(keyIndex);
       columns.set(keyIndex, new Column(key.name(), key.type(), false));
     }
-    int versionIndex = resolveVersionColumn(options, keyIndexes);
-
+    int versionIndex = resolveVersionColumn(versionName, keyIndexes);
     ExpressionCompiler compiler = new ExpressionCompiler(name, columns, zones);
     conditions.forEach(condition -> checks.add(compiler.compileCheck(condition)));
-    return new Table(id, name, 0, columns, columns.size(), keyIndexes, versionIndex, checks);
+    return new Table(
+        id, name, 0, columns, columns.size(), keyIndexes, versionIndex, createConstraints());
   }
 
-  private void addElement(TableElement element) {
-    switch (element) {
-      case ColumnDefinition column -> addColumn(column);
-      case CheckConstraint check -> {
-        requireForm(check, formatPrefix(check) + "CHECK (" + check.getExpression() + ")");
-        conditions.add(check.getExpression());
+  private Table.Constraints createConstraints() {
+    return new Table.Constraints(List.copyOf(checks), List.copyOf(paddedColumnIndexes));
+  }
+
+  private void parseElement() {
+    boolean isNamed = acceptConstraintName();
+    if (!acceptCheck()) {
+      if (tokens.acceptAll("primary", "key", "(")) {
+        setKey(tokens.readList(reader::readName));
+        tokens.expect(")");
+      } else if (isNamed || tokens.peek(1).is("(") || tokens.peek(1).is("key")) {
+        throw tokens.createError("a column, PRIMARY KEY or CHECK");
+      } else {
+        parseColumn();
       }
-      case Index key when key.getKind() == Index.Kind.PRIMARY_KEY -> {
-        List<String> names = key.getColumns().stream().map(part -> part.columnName).toList();
-        requireForm(key, formatPrefix(key) + "PRIMARY KEY (" + String.join(", ", names) + ")");
-        setKey(names.stream().map(SqlSyntax::parseName).toList());
-      }
-      default -> throw createUnsupportedError(element);
     }
   }
 
-  private static String formatPrefix(Index constraint) {
-    return constraint.getName() == null ? "" : "CONSTRAINT " + constraint.getName() + " ";
+  private boolean acceptConstraintName() {
+    boolean isPresent = tokens.accept("constraint");
+    if (isPresent && !tokens.peek().is("check") && !tokens.peek().is("primary")) {
+      tokens.readName();
+    }
+    return isPresent;
   }
 
-  private void addColumn(ColumnDefinition definition) {
-    String name = parseName(definition.getColumnName());
-    ColumnType type = parseColumnType(definition.getColDataType().toString());
-    List<String> specs = Objects.requireNonNullElse(definition.getColumnSpecs(), List.of());
+  private boolean acceptCheck() {
+    boolean isPresent = tokens.acceptAll("check", "(");
+    if (isPresent) {
+      conditions.add(reader.expressions.parseExpression());
+      tokens.expect(")");
+    }
+    return isPresent;
+  }
+
+  private void parseColumn() {
+    String name = reader.readName();
+    ColumnType type = resolveColumnType(reader.expressions.parseType());
     boolean nullable = true;
-    for (Iterator<String> words = specs.iterator(); words.hasNext(); ) {
-      String keyword = words.next().toUpperCase(Locale.ROOT);
-      String argument = !keyword.equals("NULL") && words.hasNext() ? words.next() : "";
-      if (keyword.equals("NOT") && argument.equalsIgnoreCase("NULL")) {
+    while (!tokens.isAtEnd() && !tokens.peek().is(",") && !tokens.peek().is(")")) {
+      if (tokens.acceptAll("not", "null")) {
         nullable = false;
-      } else if (keyword.equals("PRIMARY") && argument.equalsIgnoreCase("KEY")) {
+      } else if (tokens.acceptAll("primary", "key")) {
         setKey(List.of(name));
-      } else if (keyword.equals("CHECK")
-          && SqlSyntax.parseCondition(argument) instanceof ParenthesedExpressionList<?> list
-          && list.size() == 1) {
-        conditions.add(list.getFirst());
-      } else if (!keyword.equals("NULL") && !keyword.equals("CONSTRAINT")) {
-        throw new SchemaException(
-            "column " + name + ": " + (keyword + " " + argument).strip() + " is not supported");
+      } else if (!tokens.accept("null") && !acceptConstraintName() && !acceptCheck()) {
+        throw tokens.createError("NOT NULL, PRIMARY KEY or CHECK after column " + name);
       }
     }
-    requireForm(
-        definition,
-        "%s %s %s"
-            .formatted(
-                definition.getColumnName(), definition.getColDataType(), String.join(" ", specs))
-            .strip());
     columns.add(new Column(name, type, nullable));
   }
 
-  /** Parses the type of the next column; a VARCHAR(n) also adds its length check. */
-  private ColumnType parseColumnType(String sql) {
-    Matcher bounded = BOUNDED_VARCHAR.matcher(sql);
-    if (!bounded.matches()) {
-      return TypeRules.parseType(sql, ColumnType.MAX_COLUMN_PRECISION);
-    }
-    int maxLength = Integer.parseInt(bounded.group(1));
-    int columnIndex = columns.size();
-    checks.add(
-        new Check(
-            new SqlFragment("the length limit of VARCHAR(" + maxLength + ")", List.of(columnIndex)),
-            (rows, rowIndex, result) ->
-                result.set(countCodePoints(rows.getBytes(columnIndex, rowIndex)) <= maxLength)));
-    return ColumnType.VARCHAR;
-  }
-
-  private static int countCodePoints(byte[] utf8) {
-    int count = 0;
-    for (byte unit : utf8) {
-      if ((unit & 0xC0) != 0x80) {
-        count++;
+  /** Resolves the type of the next column; a length adds its check. */
+  private ColumnType resolveColumnType(TypeName typeName) {
+    boolean isPadded = typeName.name().equals("char") || typeName.name().equals("character");
+    List<Integer> lengths =
+        isPadded && typeName.modifiers().isEmpty() ? List.of(1) : typeName.modifiers();
+    if ((isPadded || typeName.name().equals("varchar"))
+        && !typeName.isArray()
+        && lengths.size() == 1
+        && lengths.getFirst() > 0) {
+      int columnIndex = columns.size();
+      int maxLength = lengths.getFirst();
+      checks.add(
+          new Check(
+              new SqlFragment("the length limit of " + typeName.getSource(), List.of(columnIndex)),
+              (rows, rowIndex, result) -> {
+                byte[] text = rows.getBytes(columnIndex, rowIndex);
+                return result.set(
+                    text.length <= maxLength || TextFunctions.countCodePoints(text) <= maxLength);
+              }));
+      if (isPadded) {
+        paddedColumnIndexes.add(columnIndex);
       }
+      return ColumnType.VARCHAR;
     }
-    return count;
+    ColumnType type = TypeRules.resolveType(typeName);
+    if (type.precision() <= ColumnType.MAX_COLUMN_PRECISION) {
+      return type;
+    }
+    if (type.scale() > MAX_WIDE_DECIMAL_SCALE) {
+      throw new SchemaException(
+          "a column of type %s is stored in %d digits; use a scale of at most %d, or that precision"
+              .formatted(type, ColumnType.MAX_COLUMN_PRECISION, MAX_WIDE_DECIMAL_SCALE));
+    }
+    return ColumnType.decimal(ColumnType.MAX_COLUMN_PRECISION, type.scale());
   }
 
   private void setKey(List<String> names) {
@@ -185,14 +177,11 @@ final class TableCompiler {
     keyNames.addAll(names);
   }
 
-  private int resolveVersionColumn(String options, List<Integer> keyIndexes) {
-    Matcher option = VERSION_OPTION.matcher(options);
-    if (!option.matches()) {
-      throw new SchemaException(
-          "a table needs exactly the option WITH (version_column = 'name'), not "
-              + ValueText.quote(options));
+  private int resolveVersionColumn(@Nullable String name, List<Integer> keyIndexes) {
+    if (name == null) {
+      throw new SchemaException("a table needs the option WITH (version_column = 'name')");
     }
-    int versionIndex = resolveColumn(option.group(1));
+    int versionIndex = resolveColumn(name);
     Column version = columns.get(versionIndex);
     boolean ordered = version.type().isInteger() || version.type().equals(ColumnType.TIMESTAMPTZ);
     if (!ordered || version.nullable() || keyIndexes.contains(versionIndex)) {
@@ -205,7 +194,7 @@ final class TableCompiler {
   }
 
   private int resolveColumn(String name) {
-    int columnIndex = SqlSyntax.findColumn(columns, name);
+    int columnIndex = Column.findIndexInAnyCase(columns, name);
     if (columnIndex < 0) {
       throw new SchemaException("column " + name + " does not exist");
     }

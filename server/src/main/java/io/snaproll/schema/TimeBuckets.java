@@ -9,37 +9,102 @@ import java.time.LocalDate;
 import java.util.Locale;
 import java.util.function.LongUnaryOperator;
 
-/** AT TIME ZONE, date_trunc and the cast to DATE. A TIMESTAMPTZ is bucketed in UTC. */
+/** AT TIME ZONE, intervals, date_trunc and the cast to DATE. A TIMESTAMPTZ is bucketed in UTC. */
 final class TimeBuckets {
   /** Weeks start on Monday, and 1970-01-05 is one. */
   private static final long FIRST_MONDAY_MICROS = 4 * MICROS_PER_DAY;
 
+  private static final long MIN_MICROS = LocalDate.of(1, 1, 1).toEpochDay() * MICROS_PER_DAY;
+  private static final long END_MICROS = LocalDate.of(10_000, 1, 1).toEpochDay() * MICROS_PER_DAY;
+
   private TimeBuckets() {}
 
-  static TypedExpression toLocalTime(TypedExpression instant, ZoneOffsets offsets) {
-    return map(instant, ColumnType.TIMESTAMP, 1, offsets::toLocalMicros);
+  static TypedExpression toLocalTime(
+      TypedExpression instant, String zoneName, ZoneDefinition zone) {
+    Formula formula =
+        new Formula.ZoneConversion(
+            instant.formula(), new Formula.Constant(ColumnType.VARCHAR, zoneName));
+    return map(instant, formula, 1, new ZoneOffsets(zone)::toLocalMicros);
+  }
+
+  /** An unknown zone refuses its row, as an overflow does. */
+  static TypedExpression toLocalTime(
+      TypedExpression instant, TypedExpression zone, ZoneDatabase database, SqlFragment source) {
+    Evaluator instantEvaluator = instant.evaluator();
+    Evaluator zoneEvaluator = zone.evaluator();
+    return new TypedExpression(
+        new Formula.ZoneConversion(instant.formula(), zone.formula()),
+        instant.nullable() || zone.nullable(),
+        (rows, rowIndex, result) -> {
+          boolean hasInstant = instantEvaluator.evaluate(rows, rowIndex, result);
+          long micros = result.number;
+          if (!zoneEvaluator.evaluate(rows, rowIndex, result) || !hasInstant) {
+            return false;
+          }
+          ZoneOffsets offsets = database.findOffsets(result.bytes);
+          if (offsets == null) {
+            throw new ArithmeticException(
+                "%s has an unknown time zone %s; use an IANA name such as 'Europe/Paris'"
+                    .formatted(source.sql(), source.describeValues(rows, rowIndex)));
+          }
+          return result.set(offsets.toLocalMicros(micros));
+        });
   }
 
   static TypedExpression toDate(TypedExpression time) {
     return time.type().kind() == Kind.DATE
         ? time
-        : map(time, ColumnType.DATE, 1, micros -> Math.floorDiv(micros, MICROS_PER_DAY));
+        : map(
+            time,
+            new Formula.Cast(ColumnType.DATE, time.formula()),
+            1,
+            micros -> Math.floorDiv(micros, MICROS_PER_DAY));
+  }
+
+  /** A result outside the years 0001 to 9999 is an overflow. */
+  static TypedExpression shift(TypedExpression operand, Interval interval, SqlFragment source) {
+    TypedExpression time = toTimestamp(operand);
+    Evaluator evaluator = time.evaluator();
+    return new TypedExpression(
+        new Formula.Shift(time.type(), time.formula(), interval),
+        time.nullable(),
+        interval.monthCount() == 0 ? time.bucketWidth() : 1,
+        null,
+        (rows, rowIndex, result) -> {
+          if (!evaluator.evaluate(rows, rowIndex, result)) {
+            return false;
+          }
+          long micros = interval.addTo(result.number);
+          if (micros < MIN_MICROS || micros >= END_MICROS) {
+            throw source.createOverflowError(time.type(), rows, rowIndex);
+          }
+          return result.set(micros);
+        });
+  }
+
+  private static TypedExpression toTimestamp(TypedExpression time) {
+    return time.type().kind() == Kind.DATE
+        ? map(
+            time,
+            new Formula.Cast(ColumnType.TIMESTAMP, time.formula()),
+            1,
+            epochDay -> epochDay * MICROS_PER_DAY)
+        : time;
   }
 
   /** As in DuckDB, truncating a DATE gives a TIMESTAMP. */
   static TypedExpression truncate(String unit, TypedExpression operand) {
-    TypedExpression time =
-        operand.type().kind() == Kind.DATE
-            ? map(operand, ColumnType.TIMESTAMP, 1, epochDay -> epochDay * MICROS_PER_DAY)
-            : operand;
-    return switch (unit.toLowerCase(Locale.ROOT)) {
-      case "minute" -> truncateToWidth(time, MICROS_PER_MINUTE);
-      case "hour" -> truncateToWidth(time, MICROS_PER_HOUR);
-      case "day" -> truncateToWidth(time, MICROS_PER_DAY);
-      case "week" -> truncateToWidth(time, 7 * MICROS_PER_DAY);
-      case "month" -> truncateToMonths(time, 1, 28);
-      case "quarter" -> truncateToMonths(time, 3, 90);
-      case "year" -> truncateToMonths(time, 12, 365);
+    TypedExpression time = toTimestamp(operand);
+    var formula =
+        new Formula.Truncation(time.type(), unit.toLowerCase(Locale.ROOT), time.formula());
+    return switch (formula.unit()) {
+      case "minute" -> truncateToWidth(time, formula, MICROS_PER_MINUTE);
+      case "hour" -> truncateToWidth(time, formula, MICROS_PER_HOUR);
+      case "day" -> truncateToWidth(time, formula, MICROS_PER_DAY);
+      case "week" -> truncateToWidth(time, formula, 7 * MICROS_PER_DAY);
+      case "month" -> truncateToMonths(time, formula, 1, 28);
+      case "quarter" -> truncateToMonths(time, formula, 3, 90);
+      case "year" -> truncateToMonths(time, formula, 12, 365);
       default ->
           throw new SchemaException(
               "date_trunc unit '"
@@ -48,19 +113,20 @@ final class TimeBuckets {
     };
   }
 
-  private static TypedExpression truncateToWidth(TypedExpression time, long widthMicros) {
+  private static TypedExpression truncateToWidth(
+      TypedExpression time, Formula formula, long widthMicros) {
     return map(
         time,
-        time.type(),
+        formula,
         widthMicros,
         micros -> micros - Math.floorMod(micros - FIRST_MONDAY_MICROS, widthMicros));
   }
 
   private static TypedExpression truncateToMonths(
-      TypedExpression time, int monthCount, int minDayCount) {
+      TypedExpression time, Formula formula, int monthCount, int minDayCount) {
     return map(
         time,
-        time.type(),
+        formula,
         minDayCount * MICROS_PER_DAY,
         micros -> {
           LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(micros, MICROS_PER_DAY));
@@ -70,10 +136,10 @@ final class TimeBuckets {
   }
 
   private static TypedExpression map(
-      TypedExpression operand, ColumnType type, long bucketWidth, LongUnaryOperator function) {
+      TypedExpression operand, Formula formula, long bucketWidth, LongUnaryOperator function) {
     Evaluator evaluator = operand.evaluator();
     return new TypedExpression(
-        type,
+        formula,
         operand.nullable(),
         bucketWidth,
         null,

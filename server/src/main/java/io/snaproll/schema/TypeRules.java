@@ -3,10 +3,8 @@ package io.snaproll.schema;
 import static io.snaproll.schema.ColumnType.MAX_COLUMN_PRECISION;
 
 import io.snaproll.schema.ColumnType.Kind;
+import io.snaproll.schema.syntax.Expression.TypeName;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Type names and result types. The result types are DuckDB's, because the type decides which rows
@@ -15,25 +13,24 @@ import java.util.regex.Pattern;
 final class TypeRules {
   static final int MAX_PRECISION = 38;
 
-  private static final Pattern DECIMAL =
-      Pattern.compile("(?:DECIMAL|NUMERIC|DEC) ?\\((\\d{1,3})(?:, ?(\\d{1,3}))?\\)");
-
   private TypeRules() {}
 
-  static ColumnType parseType(String sql, int maxPrecision) {
-    String name = sql.toUpperCase(Locale.ROOT);
-    Matcher decimal = DECIMAL.matcher(name);
-    if (decimal.matches()) {
-      int precision = Integer.parseInt(decimal.group(1));
-      int scale = decimal.group(2) == null ? 0 : Integer.parseInt(decimal.group(2));
-      if (precision < 1 || precision > maxPrecision || scale > precision) {
+  static ColumnType resolveType(TypeName type) {
+    String sql = type.getSource().toString();
+    List<Integer> modifiers = type.modifiers();
+    if (List.of("decimal", "numeric", "dec").contains(type.name())
+        && !type.isArray()
+        && (modifiers.size() == 1 || modifiers.size() == 2)) {
+      int precision = modifiers.getFirst();
+      int scale = modifiers.size() == 1 ? 0 : modifiers.getLast();
+      if (precision < 1 || precision > MAX_PRECISION || scale > precision) {
         throw new SchemaException(
             "type %s needs a precision from 1 to %d and a scale up to the precision"
-                .formatted(sql, maxPrecision));
+                .formatted(sql, MAX_PRECISION));
       }
       return createDecimal(precision, scale);
     }
-    return switch (name) {
+    return switch (sql) {
       case "BOOLEAN", "BOOL" -> ColumnType.BOOLEAN;
       case "SMALLINT", "INT2" -> ColumnType.SMALLINT;
       case "INTEGER", "INT", "INT4" -> ColumnType.INTEGER;
@@ -42,8 +39,8 @@ final class TypeRules {
           throw new SchemaException(
               "type " + sql + " needs a precision and a scale, such as " + sql + "(12,2)");
       case "DATE" -> ColumnType.DATE;
-      case "TIMESTAMPTZ", "TIMESTAMP WITH TIME ZONE" -> ColumnType.TIMESTAMPTZ;
-      case "VARCHAR", "TEXT", "CHARACTER VARYING" -> ColumnType.VARCHAR;
+      case "TIMESTAMPTZ" -> ColumnType.TIMESTAMPTZ;
+      case "VARCHAR", "TEXT" -> ColumnType.VARCHAR;
       default ->
           throw new SchemaException(
               "type "
@@ -82,7 +79,9 @@ final class TypeRules {
         continue;
       }
       Evaluator evaluator = (common.isNullLiteral() ? operand : common).evaluator();
-      common = new TypedExpression(combineTypes(common, operand), true, evaluator);
+      common =
+          new TypedExpression(
+              new Formula.Constant(combineTypes(common, operand), null), true, evaluator);
     }
     if (common.isNullLiteral()) {
       throw new SchemaException("an expression that is always NULL has no type");

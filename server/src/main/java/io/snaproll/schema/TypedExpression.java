@@ -2,6 +2,7 @@ package io.snaproll.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param literal the Long or String of an integer or string literal, whose type adapts to its use
  */
 record TypedExpression(
-    ColumnType type,
+    Formula formula,
     boolean nullable,
     long bucketWidth,
     @Nullable Object literal,
@@ -19,10 +20,11 @@ record TypedExpression(
   private static final Evaluator NULL_EVALUATOR = (_, _, _) -> false;
 
   /** The NULL literal, which takes the type of the expressions that it is combined with. */
-  static final TypedExpression NULL = new TypedExpression(ColumnType.INTEGER, true, NULL_EVALUATOR);
+  static final TypedExpression NULL =
+      new TypedExpression(new Formula.Constant(ColumnType.INTEGER, null), true, NULL_EVALUATOR);
 
-  TypedExpression(ColumnType type, boolean nullable, Evaluator evaluator) {
-    this(type, nullable, 1, null, evaluator);
+  TypedExpression(Formula formula, boolean nullable, Evaluator evaluator) {
+    this(formula, nullable, 1, null, evaluator);
   }
 
   static TypedExpression ofColumn(Column column, int columnIndex) {
@@ -35,12 +37,17 @@ record TypedExpression(
             : (rows, rowIndex, result) ->
                 result.set(rows.getLong(columnIndex, rowIndex))
                     && !rows.isNull(columnIndex, rowIndex);
-    return new TypedExpression(column.type(), column.nullable(), evaluator);
+    return new TypedExpression(
+        new Formula.ColumnValue(column.type(), column.name()), column.nullable(), evaluator);
   }
 
   static TypedExpression ofConstant(ColumnType type, long value) {
     return new TypedExpression(
-        type, false, 1, type.isInteger() ? value : null, (_, _, result) -> result.set(value));
+        new Formula.Constant(type, value),
+        false,
+        1,
+        type.isInteger() ? value : null,
+        (_, _, result) -> result.set(value));
   }
 
   static TypedExpression ofString(String value) {
@@ -50,7 +57,16 @@ record TypedExpression(
           result.bytes = bytes;
           return true;
         };
-    return new TypedExpression(ColumnType.VARCHAR, false, 1, value, evaluator);
+    return new TypedExpression(
+        new Formula.Constant(ColumnType.VARCHAR, value), false, 1, value, evaluator);
+  }
+
+  static List<Formula> listFormulas(List<TypedExpression> expressions) {
+    return expressions.stream().map(TypedExpression::formula).toList();
+  }
+
+  ColumnType type() {
+    return formula.type();
   }
 
   boolean isNullLiteral() {

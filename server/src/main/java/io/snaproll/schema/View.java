@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * A materialized view: a filter, a grouping and sums over one table. Each row adds one {@link
@@ -9,9 +10,9 @@ import java.util.List;
  */
 public final class View {
   /**
-   * The session settings under which DuckDB evaluates {@link #selectSql()} exactly as {@link
-   * #evaluate} does. Its expression rewriter turns {@code 2 * x * 3} into {@code 6 * x}, and such a
-   * reordering can overflow on a row for which the written expression does not.
+   * The session settings under which DuckDB evaluates a view exactly as {@link #evaluate} does. Its
+   * expression rewriter turns {@code 2 * x * 3} into {@code 6 * x}, and such a reordering can
+   * overflow on a row for which the written expression does not.
    */
   public static final String DUCKDB_SETTINGS_SQL =
       "SET TimeZone = 'UTC'; SET disabled_optimizers = 'expression_rewriter'";
@@ -19,7 +20,9 @@ public final class View {
   /** The compiled SELECT. {@code accumulators} omits accumulator 0, the row count. */
   record Query(
       String sql,
+      ViewFormula formula,
       Table table,
+      Set<Integer> readColumnIndexes,
       Evaluator filter,
       List<Column> dimensions,
       List<TypedExpression> dimensionExpressions,
@@ -77,6 +80,11 @@ public final class View {
     return query.dimensions();
   }
 
+  /** Returns whether the filter, a dimension or a measure reads that column of the table. */
+  public boolean readsColumn(int columnIndex) {
+    return query.readColumnIndexes().contains(columnIndex);
+  }
+
   public List<Measure> measures() {
     return query.measures();
   }
@@ -123,8 +131,13 @@ public final class View {
     return query.sql();
   }
 
+  public ViewFormula formula() {
+    return query.formula();
+  }
+
   /**
-   * Computes the contribution of a row that is not deleted, without allocating.
+   * Computes the contribution of a row that is not deleted. Only a change of case, a zone from a
+   * column and a quotient of over 64 bits allocate.
    *
    * @return false if the WHERE clause drops the row, in which case {@code result} is unspecified
    * @throws ArithmeticException on overflow; ingestion refuses such rows

@@ -1,110 +1,83 @@
 package io.snaproll.schema;
 
-import static io.snaproll.schema.SqlSyntax.createUnsupportedError;
-import static io.snaproll.schema.SqlSyntax.parseName;
-import static io.snaproll.schema.SqlSyntax.requireForm;
-import static io.snaproll.schema.SqlSyntax.restoreColumn;
-import static io.snaproll.schema.SqlSyntax.toLowerCase;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Ints;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.BooleanLiteral;
+import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.Name;
+import io.snaproll.schema.syntax.Expression.NumberLiteral;
+import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Operator;
+import io.snaproll.schema.syntax.TokenReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
-import net.sf.jsqlparser.expression.Alias;
-import net.sf.jsqlparser.expression.Expression;
-import net.sf.jsqlparser.expression.Function;
-import net.sf.jsqlparser.expression.LongValue;
-import net.sf.jsqlparser.statement.create.table.Index;
-import net.sf.jsqlparser.statement.create.view.CreateView;
-import net.sf.jsqlparser.statement.select.PlainSelect;
-import net.sf.jsqlparser.statement.select.SelectItem;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles one CREATE MATERIALIZED VIEW statement. */
+/** Parses and compiles one CREATE MATERIALIZED VIEW statement. */
 final class ViewCompiler {
   /** A dimension is filtered by a query parameter of its own name, so these names are taken. */
   private static final Set<String> QUERY_PARAMETERS =
-      Set.of(
-          "format",
-          "group_by",
-          "limit",
-          "max_staleness_ms",
-          "min_snapshot",
-          "order_by",
-          "snapshot",
-          "tag");
+      TokenReader.splitWords(
+          "format group_by limit max_staleness_ms min_snapshot order_by snapshot tag");
 
   private static final String SHARD_OPTION = "shard_column";
   private static final String UNIT_OPTION = "unit_column";
+  private static final Expression TRUE = new BooleanLiteral(true);
 
-  private final PlainSelect select;
+  private record Output(Expression expression, @Nullable String alias) {}
+
+  private final List<Output> outputs;
   private final Table table;
   private final ExpressionCompiler compiler;
   private final List<Column> dimensions = new ArrayList<>();
   private final List<Expression> dimensionNodes = new ArrayList<>();
   private final List<TypedExpression> dimensionExpressions = new ArrayList<>();
   private final List<Measure> measures = new ArrayList<>();
+  private final List<ViewFormula.Aggregate> aggregates = new ArrayList<>();
   private final List<Evaluator> accumulators = new ArrayList<>();
 
-  private ViewCompiler(PlainSelect select, Table table, ExpressionCompiler compiler) {
-    this.select = select;
+  private ViewCompiler(List<Output> outputs, Table table, ExpressionCompiler compiler) {
+    this.outputs = outputs;
     this.table = table;
     this.compiler = compiler;
   }
 
+  /** Compiles what follows the view's name. */
   static View compile(
-      int id,
-      CreateView statement,
-      String sql,
-      List<Table> tables,
-      java.util.function.Function<String, ZoneDefinition> zones) {
-    String name = parseName(statement.getView().getFullyQualifiedName());
-    List<Index.Option> options =
-        Objects.requireNonNullElse(statement.getStorageParameters(), List.of());
-    if (!statement.isMaterialized()) {
-      throw new SchemaException("CREATE VIEW is not supported; use CREATE MATERIALIZED VIEW");
-    }
-    requireForm(
-        statement,
-        "CREATE MATERIALIZED VIEW %s%s AS %s"
-            .formatted(
-                statement.getView(),
-                options.isEmpty() ? "" : " WITH (" + joinSql(options) + ")",
-                statement.getSelect()));
-    if (!(statement.getSelect() instanceof PlainSelect select)) {
-      throw new SchemaException(
-          "a view is one SELECT; UNION, INTERSECT, EXCEPT, VALUES and enclosing parentheses are not"
-              + " supported");
-    }
-    if (!(select.getFromItem() instanceof net.sf.jsqlparser.schema.Table from)) {
+      int id, String name, DdlReader reader, List<Table> tables, ZoneResolver zones) {
+    TokenReader tokens = reader.tokens;
+    Supplier<Expression> parser = reader.expressions::parseExpression;
+    Map<String, String> options = reader.readOptions(SHARD_OPTION, UNIT_OPTION);
+    tokens.expect("as");
+    String sql = tokens.getRemainingSql();
+    tokens.expect("select");
+    List<Output> outputs =
+        tokens.readList(() -> new Output(parser.get(), reader.readAlias(",", "from")));
+    tokens.expect("from");
+    if (tokens.peek().is("(") || tokens.peek(1).is("(")) {
       throw new SchemaException("FROM must name a table; a subquery or function is not supported");
     }
-    requireForm(
-        select,
-        "SELECT "
-            + joinSql(select.getSelectItems())
-            + " FROM "
-            + from.getName()
-            + formatAlias(from.getAlias())
-            + (select.getWhere() == null ? "" : " WHERE " + select.getWhere())
-            + (listGroups(select).isEmpty() ? "" : " GROUP BY " + joinSql(listGroups(select))));
-    Table table = resolveTable(tables, parseName(from.getName()));
-    String qualifier =
-        from.getAlias() == null ? table.name() : parseName(from.getAlias().getName());
+    Table table = resolveTable(tables, reader.readName());
+    String qualifier = requireNonNullElse(reader.readAlias("where", "group"), table.name());
+    Expression filter = tokens.accept("where") ? parser.get() : TRUE;
+    List<Expression> groups = tokens.acceptAll("group", "by") ? tokens.readList(parser) : List.of();
+    tokens.expectEnd();
     View.Query query =
-        new ViewCompiler(select, table, new ExpressionCompiler(qualifier, table.columns(), zones))
-            .compileQuery(SqlScript.extractSelect(sql));
-    Map<String, Integer> dimensionIndexes = resolveOptions(options, query.dimensions());
+        new ViewCompiler(outputs, table, new ExpressionCompiler(qualifier, table.columns(), zones))
+            .compileQuery(sql, filter, groups);
     return new View(
         id,
         name,
         query,
-        dimensionIndexes.getOrDefault(SHARD_OPTION, 0),
-        dimensionIndexes.getOrDefault(UNIT_OPTION, -1));
+        Math.max(0, resolveOption(options, SHARD_OPTION, query.dimensions())),
+        resolveOption(options, UNIT_OPTION, query.dimensions()));
   }
 
   private static Table resolveTable(List<Table> tables, String name) {
@@ -115,49 +88,48 @@ final class ViewCompiler {
             () -> new SchemaException("table " + name + " is not defined before the view"));
   }
 
-  private static Map<String, Integer> resolveOptions(
-      List<Index.Option> options, List<Column> dimensions) {
-    SqlSyntax.requireDistinct(options.stream().map(Index.Option::getName));
-    Map<String, Integer> dimensionIndexes = new HashMap<>();
-    for (Index.Option option : options) {
-      String name = toLowerCase(option.getName());
-      if (!name.equals(SHARD_OPTION) && !name.equals(UNIT_OPTION)) {
-        throw new SchemaException(
-            "option " + name + " is not supported; use shard_column or unit_column");
-      }
-      int index =
-          SqlSyntax.findColumn(dimensions, ExpressionCompiler.readString(option.getValue()));
-      if (index < 0) {
-        throw new SchemaException(option + " does not name a dimension of the view");
-      }
-      dimensionIndexes.put(name, index);
+  /** Returns the dimension that an option names, or -1 if it is absent. */
+  private static int resolveOption(
+      Map<String, String> options, String name, List<Column> dimensions) {
+    String value = options.get(name);
+    int index = value == null ? -1 : Column.findIndexInAnyCase(dimensions, value);
+    if (value != null && index < 0) {
+      throw new SchemaException(
+          "%s = %s does not name a dimension of the view".formatted(name, ValueText.quote(value)));
     }
-    return dimensionIndexes;
+    return index;
   }
 
-  private View.Query compileQuery(String sql) {
-    TypedExpression filter =
-        select.getWhere() == null
-            ? TypedExpression.ofConstant(ColumnType.BOOLEAN, 1)
-            : compiler.compileCondition(select.getWhere());
-    for (SelectItem<?> item : select.getSelectItems()) {
-      requireForm(item, item.getExpression() + formatAlias(item.getAlias()));
-      if (item.getExpression() instanceof Function call
-          && Set.of("sum", "count").contains(toLowerCase(call.getName()))) {
-        addMeasure(item, call);
+  private View.Query compileQuery(String sql, Expression filterNode, List<Expression> groups) {
+    TypedExpression filter = compiler.compileCondition(filterNode);
+    for (Output output : outputs) {
+      Expression node = output.expression();
+      boolean isFiltered = node.isCallOf(Operator.FILTER);
+      Expression aggregate = isFiltered ? ((Call) node).getOperand(0) : node;
+      if (aggregate.isCallOf(Operator.SUM) || aggregate.isCallOf(Operator.COUNT)) {
+        addMeasure(output, (Call) aggregate, isFiltered ? ((Call) node).getOperand(1) : null);
       } else {
-        addDimension(item);
+        addDimension(output);
       }
     }
     if (dimensions.isEmpty() || measures.isEmpty()) {
       throw new SchemaException("a view needs at least one GROUP BY column and one SUM or COUNT");
     }
-    SqlSyntax.requireDistinct(
+    DdlReader.requireDistinct(
         Stream.concat(dimensions.stream().map(Column::name), measures.stream().map(Measure::name)));
-    validateGroups();
+    validateGroups(groups);
+    boolean isPortable =
+        ExpressionCompiler.isPortable(filterNode)
+            && outputs.stream().map(Output::expression).allMatch(ExpressionCompiler::isPortable);
     return new View.Query(
         sql,
+        new ViewFormula(
+            filter.formula(),
+            TypedExpression.listFormulas(dimensionExpressions),
+            List.copyOf(aggregates),
+            isPortable),
         table,
+        compiler.listReadColumns(),
         filter.evaluator(),
         List.copyOf(dimensions),
         List.copyOf(dimensionExpressions),
@@ -165,40 +137,41 @@ final class ViewCompiler {
         List.copyOf(accumulators));
   }
 
-  private void addDimension(SelectItem<?> item) {
-    TypedExpression expression = compiler.compileValue(item.getExpression());
-    String name = resolveOutputName(item);
+  private void addDimension(Output output) {
+    TypedExpression expression = compiler.compileValue(output.expression());
+    String name = resolveOutputName(output);
     if (QUERY_PARAMETERS.contains(name)) {
       throw new SchemaException(
           "dimension " + name + " has the name of a query parameter; rename it with AS");
     }
     dimensions.add(new Column(name, expression.type(), expression.nullable()));
-    dimensionNodes.add(item.getExpression());
+    dimensionNodes.add(output.expression());
     dimensionExpressions.add(expression);
   }
 
-  private void addMeasure(SelectItem<?> item, Function call) {
-    List<Expression> arguments = ExpressionCompiler.readArguments(call);
-    if (arguments.size() != 1) {
-      throw createUnsupportedError(call);
+  private void addMeasure(Output output, Call call, @Nullable Expression condition) {
+    String name = resolveOutputName(output);
+    boolean isCount = call.operator() == Operator.COUNT;
+    Expression node = call.operands().isEmpty() ? TRUE : call.getOperand(0);
+    TypedExpression argument = isCount ? compiler.compileValue(node) : compiler.compileNumber(node);
+    if (condition != null) {
+      List<Expression> operands = List.of(condition, node, new Expression.NullLiteral());
+      argument =
+          compiler.compileValue(new Call(Operator.CASE, operands, output.expression().getSource()));
     }
-    Expression argument = arguments.getFirst();
-    String name = resolveOutputName(item);
-    if (call.getName().equalsIgnoreCase("count")) {
-      int countIndex =
-          argument.toString().equals("*")
-              ? 0
-              : addAccumulator(Logic.isNotNull(compiler.compileValue(argument)));
+    aggregates.add(new ViewFormula.Aggregate(isCount, argument.formula()));
+    if (isCount) {
+      boolean countsAll = call.operands().isEmpty() && condition == null;
+      int countIndex = countsAll ? 0 : addAccumulator(Logic.isNotNull(argument));
       measures.add(new Measure(name, ColumnType.BIGINT, countIndex, -1));
       return;
     }
-    TypedExpression addend = compiler.compileNumber(argument);
     ColumnType type =
-        addend.type().isInteger()
+        argument.type().isInteger()
             ? ColumnType.BIGINT
-            : ColumnType.decimal(TypeRules.MAX_PRECISION, addend.type().scale());
-    int sumIndex = addAccumulator(addend);
-    int nonNullCountIndex = addend.nullable() ? addAccumulator(Logic.isNotNull(addend)) : -1;
+            : ColumnType.decimal(TypeRules.MAX_PRECISION, argument.type().scale());
+    int sumIndex = addAccumulator(argument);
+    int nonNullCountIndex = argument.nullable() ? addAccumulator(Logic.isNotNull(argument)) : -1;
     measures.add(new Measure(name, type, sumIndex, nonNullCountIndex));
   }
 
@@ -208,24 +181,25 @@ final class ViewCompiler {
     return accumulators.size();
   }
 
-  private String resolveOutputName(SelectItem<?> item) {
-    if (item.getAlias() != null) {
-      return parseName(item.getAlias().getName());
+  private String resolveOutputName(Output output) {
+    if (output.alias() != null) {
+      return output.alias();
     }
-    if (restoreColumn(item.getExpression()) instanceof net.sf.jsqlparser.schema.Column column) {
+    if (output.expression() instanceof Name column) {
       return table.columns().get(compiler.resolveColumn(column)).name();
     }
-    throw new SchemaException(item + " needs a name; add AS name");
+    throw new SchemaException(output.expression().getSource() + " needs a name; add AS name");
   }
 
   /** Requires that GROUP BY lists exactly the dimensions. */
-  private void validateGroups() {
-    List<String> dimensionKeys = dimensionNodes.stream().map(this::toGroupKey).toList();
-    Set<String> groupKeys = new HashSet<>();
-    for (Expression group : listGroups(select)) {
-      String key = toGroupKey(resolveGroup(restoreColumn(group)));
+  private void validateGroups(List<Expression> groups) {
+    List<Expression> dimensionKeys = dimensionNodes.stream().map(this::toGroupKey).toList();
+    Set<Expression> groupKeys = new HashSet<>();
+    for (Expression group : groups) {
+      Expression key = toGroupKey(resolveGroup(group));
       if (!dimensionKeys.contains(key)) {
-        throw new SchemaException("GROUP BY " + group + " is not a dimension in the SELECT list");
+        throw new SchemaException(
+            "GROUP BY " + group.getSource() + " is not a dimension in the SELECT list");
       }
       groupKeys.add(key);
     }
@@ -239,44 +213,24 @@ final class ViewCompiler {
 
   /** Resolves an ordinal or an alias. As in SQL, a table column hides an alias of the same name. */
   private Expression resolveGroup(Expression group) {
-    if (group instanceof LongValue ordinal) {
-      for (int i = 0; i < select.getSelectItems().size(); i++) {
-        if (ordinal.getStringValue().equals(Integer.toString(i + 1))) {
-          return select.getSelectItem(i).getExpression();
-        }
+    if (group instanceof NumberLiteral(String text) && !text.contains(".")) {
+      Integer ordinal = Ints.tryParse(text);
+      if (ordinal == null || ordinal < 1 || ordinal > outputs.size()) {
+        throw new SchemaException("GROUP BY " + text + " is outside the SELECT list");
       }
-      throw new SchemaException("GROUP BY " + ordinal + " is outside the SELECT list");
+      return outputs.get(ordinal - 1).expression();
     }
-    if (group instanceof net.sf.jsqlparser.schema.Column column
-        && column.toString().equals(column.getColumnName())) {
-      String name = parseName(column.getColumnName());
-      int dimensionIndex = SqlSyntax.findColumn(dimensions, name);
-      if (dimensionIndex >= 0 && SqlSyntax.findColumn(table.columns(), name) < 0) {
+    if (group instanceof Name(String qualifier, String name) && qualifier == null && name != null) {
+      int dimensionIndex = Column.findIndexInAnyCase(dimensions, name);
+      if (dimensionIndex >= 0 && Column.findIndexInAnyCase(table.columns(), name) < 0) {
         return dimensionNodes.get(dimensionIndex);
       }
     }
     return group;
   }
 
-  private String toGroupKey(Expression node) {
-    return restoreColumn(node) instanceof net.sf.jsqlparser.schema.Column column
-        ? "#" + compiler.resolveColumn(column)
-        : node.toString();
-  }
-
-  private static List<Expression> listGroups(PlainSelect select) {
-    if (select.getGroupBy() == null) {
-      return List.of();
-    }
-    List<?> groups = select.getGroupBy().getGroupByExpressionList();
-    return groups.stream().map(Expression.class::cast).toList();
-  }
-
-  private static String formatAlias(@Nullable Alias alias) {
-    return alias == null ? "" : (alias.isUseAs() ? " AS " : " ") + alias.getName();
-  }
-
-  private static String joinSql(List<?> nodes) {
-    return String.join(", ", nodes.stream().map(Object::toString).toList());
+  private Expression toGroupKey(Expression expression) {
+    return expression.replace(
+        node -> node instanceof Name column ? new Slot(compiler.resolveColumn(column)) : null);
   }
 }

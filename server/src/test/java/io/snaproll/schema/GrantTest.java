@@ -82,7 +82,7 @@ class GrantTest {
 
   @Test
   void refusesALaterDdlVersion() {
-    assertThatThrownBy(new SchemaDefinition(DDL, Map.of(), 99)::compile)
+    assertThatThrownBy(new SchemaDefinition(DDL, Map.of(), 99, null)::compile)
         .hasMessageContaining("ddl_version=99");
   }
 

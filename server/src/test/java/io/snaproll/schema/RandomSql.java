@@ -10,11 +10,12 @@ final class RandomSql {
       """
       id INTEGER NOT NULL, version BIGINT NOT NULL, s SMALLINT, i INTEGER, b BIGINT,
       narrow DECIMAL(4,1), medium DECIMAL(10,2), wide DECIMAL(18,4), flag BOOLEAN, label VARCHAR,
-      day DATE, ts TIMESTAMPTZ\
+      day DATE, ts TIMESTAMPTZ, zone VARCHAR\
       """;
   static final String TABLE =
       "CREATE TABLE t (" + COLUMNS + ", PRIMARY KEY (id)) WITH (version_column = 'version');";
-  static final List<String> STRINGS = List.of("", "a", "A", "a ", "it's", "é", "\uFF61", "😀");
+  static final List<String> STRINGS =
+      List.of("", "a", "A", "a ", "it's", "é", "ßÉıǅ", "a_%", "aab", "\uFF61", "😀");
   static final List<String> ZONES =
       List.of(
           "UTC",
@@ -27,24 +28,29 @@ final class RandomSql {
 
   private final Random random;
 
-  RandomSql(Random random) {
+  private final boolean isPortable;
+
+  /** If {@code isPortable}, DuckDB can run the SQL as it is. */
+  RandomSql(Random random, boolean isPortable) {
+    this.isPortable = isPortable;
     this.random = random;
   }
 
   String createSelect() {
-    return "SELECT %s AS x, %s AS y, COUNT(*) AS n, COUNT(%s) AS c, SUM(%s) AS total FROM t%s GROUP BY 1, 2"
+    return "SELECT %s AS x, %s AS y, COUNT(*) AS n, COUNT(%s) AS c, SUM(%s)%s AS total FROM t%s GROUP BY 1, 2"
         .formatted(
             createValue(3),
             createTime(),
             createValue(1),
             createNumber(3),
+            isPortable || random.nextBoolean() ? "" : " FILTER (WHERE " + createCondition(1) + ")",
             random.nextBoolean() ? "" : " WHERE " + createCondition(2));
   }
 
   private String createValue(int depth) {
     return switch (random.nextInt(5)) {
       case 0 -> createCondition(depth);
-      case 1 -> createConditional(depth - 1, this::createString, "label");
+      case 1 -> createConditional(depth - 1, this::createString, createLabel());
       default -> createNumber(depth);
     };
   }
@@ -67,6 +73,18 @@ final class RandomSql {
               ".001");
     }
     Supplier<String> operand = () -> createNumber(depth - 1 - random.nextInt(2));
+    if (!isPortable && random.nextBoolean()) {
+      String rounding = pick("ROUND(", "TRUNC(");
+      String digits = pick(")", ", 1)", ", 2)", ", 6)");
+      return switch (random.nextInt(6)) {
+        case 0 -> rounding + operand.get() + digits;
+        case 1, 2 -> rounding + "(" + operand.get() + ") / (" + operand.get() + ")" + digits;
+        case 3 ->
+            "(" + pick("s", "i", "b") + pick(" / ", " % ") + pick("s", "b", "-1", "0", "7") + ")";
+        case 4 -> "(" + operand.get() + ") / " + pick("100", "100.0", "0.5", "-8");
+        default -> pick("ABS(%s)", "NULLIF(%s, 0)").formatted(operand.get());
+      };
+    }
     return switch (random.nextInt(8)) {
       case 0 -> "-(" + operand.get() + ")";
       case 1 -> "(" + operand.get() + ")";
@@ -106,6 +124,10 @@ final class RandomSql {
     String operator = pick(" = ", " <> ", " != ", " < ", " <= ", " > ", " >= ");
     String not = pick(" ", " NOT ");
     Supplier<String> number = () -> createNumber(depth - random.nextInt(2));
+    if (!isPortable && random.nextInt(3) == 0) {
+      String pattern = pick("a%", "_", "%a_", "%", "", "a\\_\\%", "%é%", "%a%b", "__%", "\\a");
+      return createLabel() + not + pick("LIKE '", "ILIKE '") + pattern + "'";
+    }
     return switch (random.nextInt(depth <= 0 ? 9 : 14)) {
       case 0 -> pick("flag", "flag", "TRUE", "flag = FALSE");
       case 1, 2 -> number.get() + operator + number.get();
@@ -124,6 +146,10 @@ final class RandomSql {
     };
   }
 
+  private String createLabel() {
+    return isPortable ? "label" : pick("label", "UPPER(label)", "LOWER(label)");
+  }
+
   private String createString() {
     return "'" + STRINGS.get(random.nextInt(STRINGS.size())).replace("'", "''") + "'";
   }
@@ -131,6 +157,15 @@ final class RandomSql {
   private String createTime() {
     String local = "ts AT TIME ZONE '" + ZONES.get(random.nextInt(ZONES.size())) + "'";
     String time = pick("day", "ts", local, local, local);
+    if (!isPortable) {
+      time =
+          pick(time, time, time, "ts AT TIME ZONE zone")
+              + pick(
+                  "",
+                  " - INTERVAL '4 hours'",
+                  " + INTERVAL '1' MONTH",
+                  " - INTERVAL '1 year -2 days'");
+    }
     String unit = pick("minute", "hour", "day", "week", "month", "quarter", "year");
     String bucket = pick(time, "date_trunc('" + unit + "', " + time + ")");
     return pick(bucket, bucket, "CAST(" + bucket + " AS DATE)", "(" + bucket + ")::date");

@@ -53,7 +53,7 @@ class SchemaChangeTest {
           ALTER TABLE t ADD COLUMN c BIGINT NOT NULL           | cannot have NOT NULL
           ALTER TABLE t ADD COLUMN c BIGINT CHECK (c > 0)      | cannot have NOT NULL
           ALTER TABLE t ADD COLUMN c BIGINT PRIMARY KEY        | cannot have NOT NULL
-          ALTER TABLE t ADD COLUMN c BIGINT DEFAULT 1          | DEFAULT 1 is not supported
+          ALTER TABLE t ADD COLUMN c BIGINT DEFAULT 1          | unsupported SQL at 'DEFAULT 1'
           ALTER TABLE t ADD COLUMN c BIGINT, d BIGINT          | unsupported SQL
           ALTER TABLE t ADD COLUMN c INT, ADD COLUMN d INT     | use one statement for each column
           ALTER TABLE t ADD COLUMN c DECIMAL(9,2),add d INT    | use one statement for each column
@@ -63,7 +63,7 @@ class SchemaChangeTest {
           ALTER TABLE t DROP COLUMN ts                         | DROP COLUMN ts' is not supported
           DROP TABLE t                                         | DROP TABLE t' is not supported
           DROP MATERIALIZED VIEW other                         | view other does not exist
-          DROP MATERIALIZED VIEW daily CASCADE                 | is not supported
+          DROP MATERIALIZED VIEW daily CASCADE                 | unsupported SQL at 'CASCADE'
           CREATE TABLE daily (a INT PRIMARY KEY, b INT NOT NULL) WITH (version_column = 'b') | used twice
           ;                                                    | has no statement
           """)

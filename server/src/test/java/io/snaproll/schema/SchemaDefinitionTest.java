@@ -142,7 +142,7 @@ class SchemaDefinitionTest {
           SELECT k, SUM(v) + 1 a FROM t GROUP BY 1 | SUM(v)
           SELECT k, COUNT(DISTINCT v) a FROM t GROUP BY 1 | DISTINCT
           SELECT k, SUM(v ORDER BY k) a FROM t GROUP BY 1 | ORDER BY
-          SELECT k, SUM(v) FILTER (WHERE v > 1) a FROM t GROUP BY 1 | FILTER
+          SELECT k, SUM(v) FILTER (WHERE v) a FROM t GROUP BY 1 | expected a BOOLEAN
           SELECT k, SUM(v) OVER () a FROM t GROUP BY 1 | OVER
           SELECT DISTINCT k, SUM(v) a FROM t GROUP BY 1 | DISTINCT
           SELECT k, SUM(v) a FROM t JOIN t u ON true GROUP BY 1 | JOIN
@@ -154,12 +154,16 @@ class SchemaDefinitionTest {
           SELECT k, SUM(v) a FROM t GROUP BY 1 LIMIT 1 | LIMIT
           SELECT k, SUM(v) a FROM t GROUP BY 1 WITH NO DATA | NO DATA
           SELECT k, SUM(v) a FROM t GROUP BY ROLLUP(k) | ROLLUP
-          SELECT k, SUM(v) a FROM t GROUP BY GROUPING SETS ((k)) | GROUPING SETS
+          SELECT k, SUM(v) a FROM t GROUP BY GROUPING SETS ((k)) | SETS
           SELECT k, SUM(v) a FROM t GROUP BY 1 UNION SELECT 1, 2 | UNION
           WITH u AS (SELECT 1) SELECT k, SUM(v) a FROM t GROUP BY 1 | WITH u
           SELECT k, SUM(v) a FROM (SELECT * FROM t) GROUP BY 1 | subquery
           SELECT k, SUM(v) a FROM t WHERE k IN (SELECT 1) GROUP BY 1 | SELECT 1
-          SELECT k, SUM(v / 2) a FROM t GROUP BY 1 | operator /
+          SELECT k, SUM(d / 3) a FROM t GROUP BY 1 | as in ROUND(d / 3, 2)
+          SELECT k, SUM(ROUND(d / v * 2, 2)) a FROM t GROUP BY 1 | divide last
+          SELECT k, SUM(ROUND(d, k)) a FROM t GROUP BY 1 | integer literal
+          SELECT k, SUM(ROUND(d, -1)) a FROM t GROUP BY 1 | expected 0 to 18
+          SELECT ts + INTERVAL '1.5 days' x, SUM(v) a FROM t GROUP BY 1 | integers with units
           SELECT k, SUM(v // 2) a FROM t GROUP BY 1 | //
           SELECT k, SUM(v * 1e3) a FROM t GROUP BY 1 | 1e3
           SELECT k, SUM(CAST(d AS INT)) a FROM t GROUP BY 1 | cast from DECIMAL(9,2) to INTEGER
@@ -175,9 +179,9 @@ class SchemaDefinitionTest {
           SELECT 3 x, SUM(v) a FROM t GROUP BY 3 | outside the SELECT list
           SELECT ts::date AS ts, SUM(v) a FROM t GROUP BY ts | GROUP BY ts
           SELECT SUM(v) a FROM t | at least one GROUP BY column
-          SELECT *, SUM(v) a FROM t GROUP BY 1 | '*'
+          SELECT *, SUM(v) a FROM t GROUP BY 1 | at '*
           SELECT k, SUM(v) a FROM u GROUP BY 1 | table u
-          SELECT k, SUM(v) a FROM t WHERE s LIKE 'a' GROUP BY 1 | LIKE
+          SELECT k, SUM(v) a FROM t WHERE s LIKE s GROUP BY 1 | string literal
           SELECT k, SUM(v) a FROM t WHERE s = E'a' GROUP BY 1 | E'a'
           SELECT k, SUM(v) a FROM t WHERE s = 1 GROUP BY 1 | VARCHAR and INTEGER
           SELECT k, SUM(v) a FROM t WHERE s = NULL GROUP BY 1 | IS NULL
@@ -204,7 +208,8 @@ class SchemaDefinitionTest {
           x INT[] | INT[]
           x INT UNSIGNED | UNSIGNED
           x NUMERIC | needs a precision
-          x DECIMAL(19,2) | from 1 to 18
+          x DECIMAL(39,2) | from 1 to 38
+          x DECIMAL(38,18) | scale of at most 9
           x INT DEFAULT 1 | DEFAULT
           x INT UNIQUE | UNIQUE
           x INT REFERENCES t (k) | REFERENCES

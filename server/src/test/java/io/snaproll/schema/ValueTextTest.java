@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.snaproll.schema.syntax.Lexer;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -14,7 +15,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ValueTextTest {
   private static ColumnType parseType(String name) {
-    return name.equals("TIMESTAMP") ? ColumnType.TIMESTAMP : TypeRules.parseType(name, 18);
+    return name.equals("TIMESTAMP")
+        ? ColumnType.TIMESTAMP
+        : TypeRules.resolveType(
+            new DdlReader(Lexer.split(name).getFirst()).expressions.parseType());
   }
 
   @ParameterizedTest

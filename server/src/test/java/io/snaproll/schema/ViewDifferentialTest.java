@@ -1,8 +1,10 @@
 package io.snaproll.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.tool.verify.ViewSql;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Connection;
@@ -21,7 +23,8 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Random;
 import java.util.StringJoiner;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares random views with DuckDB. Over the rows that {@link View#evaluate} accepts, DuckDB must
@@ -39,8 +42,23 @@ class ViewDifferentialTest {
 
   private final Random random = new Random(SEED);
 
-  @Test
-  void randomViewsEqualDuckDb() throws SQLException {
+  /** Has the rules of every zone, so that a view can be added to it without new ones. */
+  private static final Schema BASE =
+      SchemaDefinition.capture(
+              RandomSql.TABLE
+                  + RandomSql.ZONES.stream()
+                      .map(zone -> ", ts AT TIME ZONE '" + zone + "'")
+                      .collect(
+                          joining(
+                              "",
+                              "CREATE MATERIALIZED VIEW zones AS SELECT COALESCE(ts AT TIME ZONE"
+                                  + " zone",
+                              ") x, COUNT(*) n FROM t GROUP BY 1")))
+          .compile();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void randomViewsEqualDuckDb(boolean isPortable) throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("autoinstall_known_extensions", "false");
     settings.setProperty("autoload_known_extensions", "false");
@@ -49,14 +67,19 @@ class ViewDifferentialTest {
         Statement duckDb = connection.createStatement()) {
       duckDb.execute(View.DUCKDB_SETTINGS_SQL);
       RowBatch rows = createRows(duckDb);
-      RandomSql generator = new RandomSql(random);
+      for (String statement : isPortable ? List.<String>of() : ViewSql.listSetupStatements(BASE)) {
+        duckDb.execute(statement);
+      }
+      RandomSql generator = new RandomSql(random, isPortable);
       long acceptedRowCount = 0;
       for (int i = 0; i < VIEW_COUNT; i++) {
         String select = generator.createSelect();
         try {
           acceptedRowCount += compareView(duckDb, select, rows);
         } catch (SchemaException e) {
-          assertThat(e).as("seed %d: %s", SEED, select).hasMessageContaining("exceeds precision");
+          assertThat(e)
+              .as("seed %d: %s", SEED, select)
+              .hasMessageFindingMatch("exceeds precision|fraction digits");
         } catch (SQLException e) {
           throw new AssertionError("seed " + SEED + ": " + select, e);
         }
@@ -69,10 +92,10 @@ class ViewDifferentialTest {
   private static int compareView(Statement duckDb, String select, RowBatch rows)
       throws SQLException {
     View view =
-        SchemaDefinition.capture(RandomSql.TABLE + "CREATE MATERIALIZED VIEW v AS " + select)
-            .compile()
+        SchemaDefinition.capture(BASE, "CREATE MATERIALIZED VIEW v AS " + select)
+            .compileChange(BASE)
             .views()
-            .getFirst();
+            .getLast();
     Contribution contribution = new Contribution(view);
     Map<List<String>, BigInteger[]> groups = new HashMap<>();
     List<Integer> acceptedIds = new ArrayList<>();
@@ -135,12 +158,14 @@ class ViewDifferentialTest {
 
   private static List<List<String>> recompute(Statement duckDb, View view) throws SQLException {
     StringJoiner outputs = new StringJoiner(", ");
-    try (ResultSet types = duckDb.executeQuery("DESCRIBE " + view.selectSql())) {
+    try (ResultSet types = duckDb.executeQuery("DESCRIBE " + ViewSql.formatSelect(view))) {
       for (Column dimension : view.dimensions()) {
         types.next();
-        assertThat(dimension.type().toString())
-            .as("seed %d: type of %s in %s", SEED, dimension.name(), view.selectSql())
-            .isEqualTo(types.getString(2).replace(" WITH TIME ZONE", "TZ"));
+        if (view.formula().isPortable()) {
+          assertThat(dimension.type().toString())
+              .as("seed %d: type of %s in %s", SEED, dimension.name(), view.selectSql())
+              .isEqualTo(types.getString(2).replace(" WITH TIME ZONE", "TZ"));
+        }
         outputs.add(
             switch (dimension.type().kind()) {
               case BOOLEAN -> dimension.name() + "::INTEGER";
@@ -153,7 +178,7 @@ class ViewDifferentialTest {
     view.measures().forEach(measure -> outputs.add(measure.name()));
     List<List<String>> rows = new ArrayList<>();
     try (ResultSet result =
-        duckDb.executeQuery("SELECT " + outputs + " FROM (" + view.selectSql() + ")")) {
+        duckDb.executeQuery("SELECT " + outputs + " FROM (" + ViewSql.formatSelect(view) + ")")) {
       while (result.next()) {
         List<String> row = new ArrayList<>();
         for (int i = 1; i <= view.dimensions().size() + view.measures().size(); i++) {
@@ -180,7 +205,8 @@ class ViewDifferentialTest {
         if (column.nullable() && random.nextInt(6) == 0) {
           tuple.add("NULL");
         } else if (column.type().isVarchar()) {
-          String value = RandomSql.STRINGS.get(random.nextInt(RandomSql.STRINGS.size()));
+          List<String> values = column.name().equals("zone") ? RandomSql.ZONES : RandomSql.STRINGS;
+          String value = values.get(random.nextInt(values.size()));
           rows.setBytes(i, rowIndex, value.getBytes(UTF_8));
           tuple.add("'" + value.replace("'", "''") + "'");
         } else {

@@ -42,7 +42,7 @@ public final class Recompute {
    */
   public static List<String> checkViews(Schema schema) throws IOException {
     try (DuckDb database = new DuckDb()) {
-      StoredZones.install(database, schema.zones());
+      StoredZones.install(database, schema);
       for (View view : schema.views()) {
         try {
           new Recompute(database, new TableSql(view.table(), List.of()), 1).evaluateView(view);
@@ -59,7 +59,7 @@ public final class Recompute {
     boolean isSplit = batches.size() > 1;
     TableSql initial = isSplit ? new TableSql(view.table(), List.of()) : batches.getFirst();
     database.execute(initial.formatCreateBatchView(view));
-    database.execute("CREATE OR REPLACE TABLE _groups AS " + view.selectSql());
+    database.execute("CREATE OR REPLACE TABLE _groups AS " + ViewSql.formatSelect(view));
     database.execute("DROP VIEW " + quoteName(view.table().name()));
     if (isSplit) {
       database.executeConcurrently(
@@ -68,7 +68,7 @@ public final class Recompute {
                   batch ->
                       batch.formatCreateBatchView(view)
                           + " INSERT INTO _groups "
-                          + view.selectSql())
+                          + ViewSql.formatSelect(view))
               .toList());
       database.execute(
           "CREATE OR REPLACE TABLE _groups AS SELECT %s, %s FROM _groups GROUP BY ALL"

@@ -1,12 +1,15 @@
 package io.snaproll.tool.verify;
 
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.ZoneDefinition;
 import io.snaproll.schema.ZoneOffsets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -20,22 +23,79 @@ final class StoredZones {
   /** Planning time grows with the binary search, so later instants scan a list instead. */
   private static final long SEARCHED_CYCLE_MICROS = ZoneOffsets.CYCLE_MICROS / 8;
 
+  /** About 36 years. A join on this range of instants leaves few periods to compare. */
+  private static final long JOINED_RANGE_MICROS = 1L << 50;
+
+  /** Like {@code timezone}, for any zone of the lake's database. */
+  static final String ANY_ZONE_FUNCTION = "_convert_to_any_zone";
+
   private StoredZones() {}
 
-  /** Shadows DuckDB's {@code timezone} function, which implements {@code AT TIME ZONE}. */
-  static void install(DuckDb database, Map<String, ZoneDefinition> zones) throws IOException {
-    if (zones.isEmpty()) {
-      return;
+  static void install(DuckDb database, Schema schema) throws IOException {
+    for (String statement : listStatements(schema)) {
+      database.execute(statement);
     }
+  }
+
+  static List<String> listStatements(Schema schema) {
+    List<String> statements = new ArrayList<>();
+    if (!schema.zones().isEmpty()) {
+      statements.add(formatNamedZoneMacro(schema.zones()));
+    }
+    schema.findZoneDatabase().ifPresent(all -> statements.add(formatAnyZoneMacro(all.getZones())));
+    return statements;
+  }
+
+  /** A search in an expression would be too large for 600 zones, so the macro joins two tables. */
+  private static String formatAnyZoneMacro(Map<String, ZoneDefinition> zones) {
+    Map<ZoneDefinition, Integer> idsByRules = new HashMap<>();
+    StringJoiner names = new StringJoiner(", ");
+    StringJoiner periods = new StringJoiner(", ");
+    zones.forEach(
+        (name, zone) -> {
+          ZoneOffsets offsets = new ZoneOffsets(zone);
+          if (idsByRules.putIfAbsent(zone, idsByRules.size()) == null) {
+            periods.add(
+                "(%d, %s, %s)"
+                    .formatted(
+                        idsByRules.get(zone),
+                        formatList(offsets, offsets::getStartMicros),
+                        formatList(offsets, offsets::getOffsetMicros)));
+          }
+          names.add(
+              "(%s, %d, %d)"
+                  .formatted(
+                      Sql.quoteText(name), idsByRules.get(zone), offsets.getCycleStartMicros()));
+        });
+    return """
+    CREATE TABLE _zones AS FROM (VALUES %1$s) AS _rows(_zone_name, _rules_id, _cycle_start);
+    CREATE TABLE _periods AS
+      SELECT *, unnest(generate_series(greatest(_start, -(1::BIGINT << 56)) // %3$d, _end // %3$d)) AS _range
+      FROM (SELECT *, lead(_start, 1, 1::BIGINT << 58) OVER (PARTITION BY _id ORDER BY _start) AS _end
+        FROM (SELECT _id, unnest(_starts) AS _start, unnest(_offsets) AS _offset
+          FROM (VALUES %2$s) AS _rows(_id, _starts, _offsets)));
+    CREATE MACRO %4$s(_zone, _instant) AS make_timestamp(epoch_us(_instant) + (
+      SELECT _offset
+      FROM (SELECT _rules_id, CASE WHEN epoch_us(_instant) < _cycle_start THEN epoch_us(_instant)
+          ELSE _cycle_start + (epoch_us(_instant) - _cycle_start) %% %5$d END AS _micros
+        FROM main._zones WHERE _zone_name = _zone)
+      JOIN main._periods ON _id = _rules_id AND _range = _micros // %3$d
+        AND _start <= _micros AND _micros < _end))
+    """
+        .formatted(
+            names, periods, JOINED_RANGE_MICROS, ANY_ZONE_FUNCTION, ZoneOffsets.CYCLE_MICROS);
+  }
+
+  /** Shadows DuckDB's {@code timezone} function, which implements {@code AT TIME ZONE}. */
+  private static String formatNamedZoneMacro(Map<String, ZoneDefinition> zones) {
     StringBuilder offset = new StringBuilder("CASE zone_name");
     new TreeMap<>(zones)
         .forEach(
             (name, zone) ->
                 offset.append(
                     " WHEN %s THEN %s".formatted(Sql.quoteText(name), formatOffset(zone))));
-    database.execute(
-        "CREATE MACRO timezone(zone_name, instant) AS make_timestamp(epoch_us(instant) + %s END)"
-            .formatted(offset));
+    return "CREATE MACRO timezone(zone_name, instant) AS make_timestamp(epoch_us(instant) + %s END)"
+        .formatted(offset);
   }
 
   /** Describes each installed zone whose offset differs from DuckDB's within ten years of now. */

@@ -72,7 +72,7 @@ public final class Verifier {
           new AnswerDownloads(
               client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory)) {
         DuckDb database = workspace.openDatabase();
-        StoredZones.install(database, snapshot.getSchema().zones());
+        StoredZones.install(database, snapshot.getSchema());
         var files = new LocalFiles(lake.store(), directory);
         return compareViews(database, snapshot, snapshotId, files, downloads);
       }

@@ -24,7 +24,7 @@ class StoredZonesTest {
   void equalsDuckDbsOwnRulesForAnUnchangedZoneInAnyYear() throws IOException {
     assertThat(Recompute.checkViews(NEW_YORK.compile())).isEmpty();
     try (DuckDb database = new DuckDb()) {
-      StoredZones.install(database, NEW_YORK.zones());
+      StoredZones.install(database, NEW_YORK.compile());
       assertThat(
               database.countRows(
                   """
@@ -40,7 +40,12 @@ class StoredZonesTest {
   void followsTheStoredRulesWhereDuckDbHasOthers() throws IOException {
     var zones = Map.of("America/New_York", new ZoneDefinition(3_600, List.of(), List.of()));
     try (DuckDb database = new DuckDb()) {
-      StoredZones.install(database, zones);
+      StoredZones.install(
+          database,
+          new SchemaDefinition(
+                  "CREATE TABLE t (k INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v')",
+                  zones)
+              .compile());
       assertThat(
               database.queryStrings(
                   """

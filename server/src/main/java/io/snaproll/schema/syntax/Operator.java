@@ -1,0 +1,91 @@
+package io.snaproll.schema.syntax;
+
+import com.google.common.base.Ascii;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What an {@link Expression.Call} computes. A function is called by its name in lower case. */
+public enum Operator {
+  AND,
+  OR,
+  NOT,
+  EQUAL,
+  NOT_EQUAL,
+  LESS,
+  AT_MOST,
+  GREATER,
+  AT_LEAST,
+  IS_NULL,
+  IS_TRUE,
+  /** The value, and then the alternatives. */
+  IN,
+  /** The value and an array. */
+  EQUALS_ANY,
+  LIKE,
+  ILIKE,
+  NEGATE,
+  ADD,
+  SUBTRACT,
+  MULTIPLY,
+  DIVIDE,
+  MODULO,
+  /** Pairs of a condition and a result, and then the result of ELSE. */
+  CASE,
+  /** The value and an {@link Expression.TypeName}. */
+  CAST,
+  /** The time and the zone. */
+  AT_TIME_ZONE,
+  /** An aggregate and its condition. */
+  FILTER,
+  COUNT(0, 1),
+  SUM(1, 1),
+  ABS(1, 1),
+  ROUND(1, 2),
+  TRUNC(1, 2),
+  COALESCE(1, Integer.MAX_VALUE),
+  NULLIF(2, 2),
+  UPPER(1, 1),
+  LOWER(1, 1),
+  DATE_TRUNC(2, 2),
+  SNAPSHOT_ID(0, 0),
+  NOW(0, 0),
+  CURRENT_TIMESTAMP(0, -1),
+  CURRENT_DATE(0, -1);
+
+  private static final Map<String, Operator> FUNCTIONS_BY_NAME =
+      Arrays.stream(values())
+          .filter(Operator::isFunction)
+          .collect(Collectors.toMap(Operator::getFunctionName, operator -> operator));
+
+  private final int minArgumentCount;
+
+  /** Is -1 for a function that is written without parentheses. */
+  private final int maxArgumentCount;
+
+  Operator() {
+    this(-1, -1);
+  }
+
+  Operator(int minArgumentCount, int maxArgumentCount) {
+    this.minArgumentCount = minArgumentCount;
+    this.maxArgumentCount = maxArgumentCount;
+  }
+
+  static @Nullable Operator findFunction(String name) {
+    return FUNCTIONS_BY_NAME.get(name);
+  }
+
+  public boolean isFunction() {
+    return minArgumentCount >= 0;
+  }
+
+  public String getFunctionName() {
+    return Ascii.toLowerCase(name());
+  }
+
+  boolean acceptsArgumentCount(int count) {
+    return count >= minArgumentCount && count <= maxArgumentCount;
+  }
+}

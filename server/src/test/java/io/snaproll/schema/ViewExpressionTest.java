@@ -1,0 +1,101 @@
+package io.snaproll.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.snaproll.common.Json;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Values worked out from the documented rules, which the differential test takes as given. */
+class ViewExpressionTest {
+  private static final String TABLE =
+      """
+      CREATE TABLE t (k INT PRIMARY KEY, ts TIMESTAMPTZ NOT NULL, amount DECIMAL(19,4), code CHAR(3),
+        zone TEXT) WITH (version_column = 'ts');
+      """;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          ROUND(amount * 0.029, 2) | 0.15
+          ROUND(-amount * 0.029, 2) | -0.15
+          TRUNC(amount * 0.029, 2) | 0.14
+          ROUND(amount / 3, 2) | 1.67
+          ROUND(7 / 2, 1) | 3.0
+          ROUND(9223372036854775807 / 9223372036854775.807, 6) | 1000.000000
+          amount / 8 | 0.6250000
+          -7 / 2 | -3
+          -7 % 2 | -1
+          ROUND(amount / k, 2) |
+          1 % k |
+          ts + INTERVAL '1 month' | 2027-02-28T23:30:00Z
+          ts AT TIME ZONE zone - INTERVAL '4' HOUR | 2027-02-01T04:30:00
+          UPPER('straße é') = 'STRAßE É' | true
+          code = 'eu' AND code ILIKE 'E_' AND code NOT LIKE 'E%' | true
+          """)
+  void evaluatesExactly(String expression, String expected) {
+    Schema schema = compileView(expression);
+    View view = schema.views().getFirst();
+    Contribution result = new Contribution(view);
+    view.evaluate(createValidRow(schema, "eu  ", "Asia/Tokyo"), 0, result);
+    ColumnType type = view.dimensions().getFirst().type();
+    assertThat(result.isNull(0) ? null : ValueText.format(type, result.getLong(0)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void refusesValuesThatCannotBeStoredOrBucketed() {
+    Schema schema = compileView("ts AT TIME ZONE zone");
+    assertThatThrownBy(() -> createValidRow(schema, "euro", "UTC")).hasMessageContaining("CHAR(3)");
+    assertThatThrownBy(() -> createValidRow(schema, "eu", "Mars/Olympus"))
+        .hasMessageContainingAll("unknown time zone", "zone='Mars/Olympus'");
+    ColumnType amount = schema.tables().getFirst().columns().get(2).type();
+    assertThatThrownBy(() -> ValueText.parse(amount, "100000000000000.0000"))
+        .hasMessageContaining("out of range");
+  }
+
+  /** A JDK with other mappings would move stored rows to other groups. */
+  @Test
+  void caseMappingsNeverChange() {
+    assertThat(
+            Stream.of(CaseMapping.values())
+                .map(
+                    mapping ->
+                        mapping.listSourceCharacters()
+                            + mapping.apply(mapping.listSourceCharacters()))
+                .collect(joining())
+                .hashCode())
+        .isEqualTo(-44_062_815);
+  }
+
+  private static Schema compileView(String expression) {
+    SchemaDefinition definition =
+        SchemaDefinition.capture(
+            TABLE
+                + "CREATE MATERIALIZED VIEW v AS SELECT %s AS x, COUNT(*) n FROM t GROUP BY 1"
+                    .formatted(expression));
+    byte[] stored = Json.MAPPER.writeValueAsBytes(definition);
+    assertThat(stored.length).isLessThan(150_000);
+    return Json.MAPPER.readValue(stored, SchemaDefinition.class).compile();
+  }
+
+  private static RowBatch createValidRow(Schema schema, String code, String zone) {
+    Table table = schema.tables().getFirst();
+    RowBatch rows = new RowBatch(table);
+    rows.setLong(0, rows.addRow(), 0);
+    rows.setLong(1, 0, ValueText.parse(ColumnType.TIMESTAMPTZ, "2027-01-31T23:30:00Z"));
+    rows.setLong(2, 0, 50_000);
+    rows.setBytes(3, 0, code.getBytes(UTF_8));
+    rows.setBytes(4, 0, zone.getBytes(UTF_8));
+    new RowValidator(schema, table).validate(rows, 0);
+    return rows;
+  }
+}
