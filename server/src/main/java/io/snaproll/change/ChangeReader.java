@@ -86,7 +86,7 @@ public final class ChangeReader {
     addends[0] = reader.position() < recordEnd ? reader.readSigned() : 1;
   }
 
-  void copyRecord(ByteWriter target) {
+  public void copyRecord(ByteWriter target) {
     target.writeRaw(reader.array(), recordStart, recordEnd - recordStart);
   }
 }

@@ -37,7 +37,9 @@ final class SegmentCache {
     void close();
   }
 
-  private final Path directory;
+  private static final String SCRATCH_PREFIX = "scratch-";
+
+private final Path directory;
   private final ObjectStore store;
   private final ShardCheckpoints checkpoints;
   private final LongSupplier clockMillis;
@@ -119,8 +121,12 @@ final class SegmentCache {
   }
 
   void recordUse(SegmentReference reference) {
-    lastUseMillis.put(getPath(reference.key()), clockMillis.getAsLong());
-  }
+    recordUse(getPath(reference.key())); }
+
+void recordUse(Path path) { lastUseMillis.put(path, clockMillis.getAsLong()); }
+
+/** Returns the path for a file that is no segment, and is deleted like one once it is idle. */
+Path getScratchPath(long nonce) { return directory.resolve(SCRATCH_PREFIX + Long.toHexString(nonce)); }
 
   /**
    * No file becomes idle until the result is closed. A merge or a transfer can outlast any idle
@@ -149,7 +155,7 @@ final class SegmentCache {
           lastUseMillis.remove(path);
         }
       }
-    }
+    } lastUseMillis.keySet().removeIf(path -> path.getFileName().toString().startsWith(SCRATCH_PREFIX) && Files.notExists(path));
   }
 
   /** Makes the next {@link #openShared} map the files again, after a read of them has failed. */

@@ -246,7 +246,7 @@ public final class ShardReplay {
         snapshotCount = hasStagedChanges || !spills.isEmpty() ? 0 : snapshotCount - 1;
       }
     }
-    evictor.recordChanges(byteCount);
+    evictor.recordChanges(spills.isEmpty() ? byteCount : 0);
     return batch;
   }
 

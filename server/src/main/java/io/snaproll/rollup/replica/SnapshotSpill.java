@@ -1,5 +1,7 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.change.ChangeReader;
+import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
 import io.snaproll.lake.Retention;
@@ -21,13 +23,18 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a snapshot whose groups do not fit the heap, as an external sort does. It sums the chunks
- * in scratch shards, writes those to local segments whenever they are full, and merges each shard's
- * segments into its checkpoint of the snapshot, from which it loads a new shard. The old shards are
- * only read, so they serve meanwhile. One thread at a time uses it, and blocks on the store.
+ * Applies a snapshot whose groups do not fit the heap. It partitions the records by shard on the local disk, which
+ * is cheap, and then sums one shard at a time, so that a group is usually sorted once however many records it has. Sums that still
+ * do not fit are written as several local segments and merged. The result extends the shard's checkpoint, from which it loads a new
+ * shard. The old shards are only read, so they serve meanwhile. One thread at a time uses it, and blocks on the store.
  */
 final class SnapshotSpill {
-  private static final int FAN_IN = 16;
+  private static final int FAN_IN = 16; private static final int MAX_FRAME_BYTES = 1 << 20;
+
+/** The sums of a frame rarely take more than this multiple of its size. */
+private static final int FRAME_EXPANSION = 128;
+
+
   private static final long SCRATCH_SNAPSHOT_ID = 1;
 
   /** A local segment that is the sum of {@link #FAN_IN} to the power of {@code level} others. */
@@ -38,10 +45,9 @@ final class SnapshotSpill {
   private final Schema schema;
   private final long snapshotId;
   private final long maxAppliedBytes;
-  private final Map<Shard, List<Run>> runsByShard = new LinkedHashMap<>();
-  private final @Nullable Shard[] scratchShards;
+  private final List<Shard> shards;
+  private final @Nullable SpilledChanges[] changesByShardId;
   private final List<Shard> newShards = new ArrayList<>();
-  private StagedChanges staged = new StagedChanges();
   private @Nullable Exception failure;
 
   /** {@code shards} are at the snapshot before {@code snapshotId}. */
@@ -52,10 +58,12 @@ final class SnapshotSpill {
     this.maxAppliedBytes = maxAppliedBytes;
     catalog = context.catalog();
     schema = context.cluster().lake().schema();
-    scratchShards = new Shard[context.cluster().lake().config().shardCount()];
+    this.shards = shards;
+    changesByShardId = new SpilledChanges[context.cluster().lake().config().shardCount()];
+    int frameBytes = Math.clamp(maxAppliedBytes / Math.max(FRAME_EXPANSION, 4L * shards.size()), 1, MAX_FRAME_BYTES);
     for (Shard shard : shards) {
-      runsByShard.put(shard, new ArrayList<>());
-      scratchShards[shard.shardId()] = ShardLoader.createOverlayShard(schema, shard.shardId());
+      Path path = catalog.getSegments().getScratchPath(context.cluster().environment().nextRandomLong());
+      changesByShardId[shard.shardId()] = new SpilledChanges(path, frameBytes);
     }
   }
 
@@ -75,40 +83,29 @@ final class SnapshotSpill {
     }
     try (var _ = catalog.getSegments().retainFiles()) {
       for (byte[] changes : chunks.changes()) {
-        Shard.stage(scratchShards, SCRATCH_SNAPSHOT_ID, staged, List.of(changes));
-        if (staged.estimateAppliedBytes() > maxAppliedBytes) {
-          writeRuns();
+        partitionRecords(changes);
+      }
+      for (Shard shard : shards) {
+        SpilledChanges changes = requireNonNull(changesByShardId[shard.shardId()]);
+        if (chunks.endsSnapshot()) {
+          RunWriter runWriter = new RunWriter(shard.shardId());
+          changes.drainFrames(runWriter::addChanges);
+          runWriter.writeRun();
+          newShards.add(createShard(shard, runWriter.runs));
+        } else {
+          catalog.getSegments().recordUse(changes.getPath());
         }
       }
-      if (chunks.endsSnapshot()) {
-        writeRuns();
-        for (Map.Entry<Shard, List<Run>> entry : runsByShard.entrySet()) {
-          newShards.add(createShard(entry.getKey(), entry.getValue()));
-        }
-      }
-      runsByShard
-          .values()
-          .forEach(pending -> listSegments(pending).forEach(catalog.getSegments()::recordUse));
     } catch (IOException | MissingExtentException | SnapshotUnavailableException e) {
       failure = e;
     }
   }
 
-  private void writeRuns() throws IOException {
-    Shard.apply(scratchShards, null, SCRATCH_SNAPSHOT_ID, staged, List.of());
-    staged = new StagedChanges();
-    for (Map.Entry<Shard, List<Run>> entry : runsByShard.entrySet()) {
-      Interrupts.checkNotInterrupted();
-      int shardId = entry.getKey().shardId();
-      List<Run> runs = entry.getValue();
-      Shard scratch = requireNonNull(scratchShards[shardId]);
-      scratchShards[shardId] = ShardLoader.createOverlayShard(schema, shardId);
-      for (SegmentReference segment : catalog.getWriter().writeLocalSegment(scratch, snapshotId)) {
-        runs.add(new Run(0, segment));
-      }
-      while (runs.size() >= FAN_IN
-          && runs.get(runs.size() - FAN_IN).level() == runs.getLast().level()) {
-        mergeLastRuns(shardId, runs);
+  private void partitionRecords(byte[] changes) throws IOException {
+    for (ChangeReader reader = new ChangeReader(changes); reader.nextRecord(); ) {
+      SpilledChanges target = changesByShardId[reader.shardId()];
+      if (target != null) {
+        target.addRecord(reader);
       }
     }
   }
@@ -144,5 +141,40 @@ final class SnapshotSpill {
 
   private static List<SegmentReference> listSegments(List<Run> runs) {
     return runs.stream().map(Run::segment).toList();
+  }
+
+  /** Sums the changes of one shard in a scratch shard, which becomes a run whenever it is full. */
+  private final class RunWriter {
+    final List<Run> runs = new ArrayList<>();
+    private final int shardId;
+    private final @Nullable Shard[] scratchShards = new Shard[changesByShardId.length];
+    private StagedChanges staged = new StagedChanges();
+
+    RunWriter(int shardId) {
+      this.shardId = shardId;
+      scratchShards[shardId] = ShardLoader.createOverlayShard(schema, shardId);
+    }
+
+    void addChanges(byte[] changes) throws IOException {
+      Interrupts.checkNotInterrupted();
+      Shard.stage(scratchShards, SCRATCH_SNAPSHOT_ID, staged, List.of(changes));
+      if (staged.estimateAppliedBytes() > maxAppliedBytes) {
+        writeRun();
+      }
+    }
+
+    void writeRun() throws IOException {
+      Shard.apply(scratchShards, null, SCRATCH_SNAPSHOT_ID, staged, List.of());
+      staged = new StagedChanges();
+      Shard scratch = requireNonNull(scratchShards[shardId]);
+      scratchShards[shardId] = ShardLoader.createOverlayShard(schema, shardId);
+      for (SegmentReference segment : catalog.getWriter().writeLocalSegment(scratch, snapshotId)) {
+        runs.add(new Run(0, segment));
+      }
+      while (runs.size() >= FAN_IN
+          && runs.get(runs.size() - FAN_IN).level() == runs.getLast().level()) {
+        mergeLastRuns(shardId, runs);
+      }
+    }
   }
 }

@@ -1,0 +1,78 @@
+package io.snaproll.rollup.replica;
+
+import java.util.zip.CRC32C;
+import io.snaproll.common.CorruptDataException;
+import io.snaproll.change.ChangeReader;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.InputStream;
+import java.io.IOException;
+import io.snaproll.common.ByteWriter;
+import java.io.OutputStream;
+import java.util.List;
+/**
+ * The change records of one shard in one snapshot, in a local file of checksummed frames. The {@link
+ * SegmentCache} deletes an abandoned file. One thread at a time uses it.
+ */
+final class SpilledChanges {
+  interface FrameConsumer {
+    void accept(byte[] changes) throws IOException;
+  }
+
+  private record Frame(int sizeBytes, long checksum) {}
+
+  private final Path path;
+  private final int frameBytes;
+  private final List<Frame> frames = new ArrayList<>();
+  private ByteWriter buffer = new ByteWriter();
+
+  SpilledChanges(Path path, int frameBytes) {
+    this.path = path;
+    this.frameBytes = frameBytes;
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  void addRecord(ChangeReader reader) throws IOException {
+    reader.copyRecord(buffer);
+    if (buffer.size() >= frameBytes) {
+      writeFrame();
+    }
+  }
+
+  /** Passes on all records, and deletes the file. */
+  void drainFrames(FrameConsumer consumer) throws IOException {
+    consumer.accept(buffer.toByteArray());
+    buffer = new ByteWriter();
+    if (frames.isEmpty()) {
+      return;
+    }
+    try (InputStream input = Files.newInputStream(path, StandardOpenOption.DELETE_ON_CLOSE)) {
+      for (Frame frame : frames) {
+        byte[] changes = new byte[frame.sizeBytes()];
+        if (!describeFrame(changes, input.readNBytes(changes, 0, changes.length)).equals(frame)) {
+          throw new CorruptDataException(path + " is truncated or corrupt");
+        }
+        consumer.accept(changes);
+      }
+    }
+  }
+
+  private void writeFrame() throws IOException {
+    try (OutputStream output = Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      output.write(buffer.array(), 0, buffer.size());
+    }
+    frames.add(describeFrame(buffer.array(), buffer.size()));
+    buffer.clear();
+  }
+
+  private static Frame describeFrame(byte[] changes, int sizeBytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(changes, 0, sizeBytes);
+    return new Frame(sizeBytes, checksum.getValue());
+  }
+}
