@@ -121,7 +121,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
   }
 
   @Override
-  public void onReplaced(ShardReplay current, List<Shard> replacements) {
+  public void onReplaced(ShardReplay current, List<Shard> replacements) { replacements.stream().filter(shard -> !current.getShards().contains(shard)).forEach(shard -> uncopiedShardIds.set(shard.shardId()));
     replaceShards(replacements);
   }
 
@@ -218,7 +218,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private void adopt(List<Shard> restored) {
     restoring = false;
     restored.forEach(shard -> uncopiedShardIds.clear(shard.shardId()));
-    uncopiedShardIds.or(foregroundRestorer.takeDeferredIds());
+    uncopiedShardIds.or(foregroundRestorer.takeDeferredIds()); uncopiedShardIds.or(backgroundRestorer.takeDeferredIds());
     if (!restored.isEmpty()) {
       Map<Integer, Shard> shards = getShardsById();
       restored.forEach(shard -> shards.put(shard.shardId(), shard));

@@ -84,16 +84,16 @@ final class ShardRestorer {
     return shardIds;
   }
 
-  private Shard loadShard(Checkpoint checkpoint, List<Segment> segments, Mode mode, long shareBytes)
+  private synchronized void deferCopy(int shardId) { deferredIds.set(shardId); }
+
+private Shard loadShard(Checkpoint checkpoint, List<Segment> segments, Mode mode, long shareBytes)
       throws IOException {
     Schema schema = cluster.lake().schema();
     long copiedBytes = mode == Mode.DEFER_COPY ? shareBytes / EAGER_COPY_DIVISOR : shareBytes;
     BitSet tableIds = ShardLoader.selectCopiedTables(schema, segments, shareBytes);
     if (!tableIds.equals(ShardLoader.selectCopiedTables(schema, segments, copiedBytes))) {
       ShardLoader.fetchTables(segments, tableIds);
-      synchronized (this) {
-        deferredIds.set(checkpoint.shardId());
-      }
+      deferCopy(checkpoint.shardId());
     }
     return ShardLoader.loadShard(
         schema, checkpoint.shardId(), checkpoint.snapshotId(), segments, copiedBytes);
@@ -132,8 +132,7 @@ final class ShardRestorer {
 
           @Override
           public void onReplaced(ShardReplay current, List<Shard> replacements) {
-            current.close();
-            replay(replacements, mode, callback);
+            current.close(); replacements.forEach(shard -> deferCopy(shard.shardId())); replay(replacements, mode, callback);
           }
 
           private void finish(ShardReplay current, List<Shard> restored) {

@@ -133,10 +133,9 @@ private static final int FRAME_EXPANSION = 128;
     for (Segment segment : segments) {
       segment.loadAll();
     }
-    // The previous shard stays on the heap until every new one is loaded.
-    long maxHeapBytes = context.memory().computeShardShareBytes(0) / 2;
-    return ShardLoader.loadShard(
-        context.cluster().lake().schema(), previous.shardId(), snapshotId, segments, maxHeapBytes);
+    // Copying its tables to the heap would delay the snapshot, so that follows once it is served.
+    return ShardLoader.mapShard(
+        context.cluster().lake().schema(), previous.shardId(), snapshotId, snapshotId, segments);
   }
 
   private static List<SegmentReference> listSegments(List<Run> runs) {
