@@ -330,6 +330,7 @@ paths:
               type: object
               additionalProperties: false
               properties:
+                as_of: { $ref: "#/components/schemas/Time" }
                 snapshot_id: { $ref: "#/components/schemas/Count" }
             example: {}
       responses:
@@ -701,9 +702,11 @@ components:
       allOf:
         - $ref: "#/components/schemas/Snapshot"
         - type: object
-          required: [name]
+          required: [name, state, rebuild_percent]
           properties:
             name: { type: string }
+            state: { type: string, enum: [ready, rebuilding] }
+            rebuild_percent: { type: integer, minimum: 0, maximum: 100 }
     Result:
       type: object
       required: [columns, rows]

@@ -1,5 +1,7 @@
 package io.snaproll.lake;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.snaproll.schema.Schema;
@@ -24,13 +26,15 @@ public final class SchemaCatalog {
       return schemas.get(history.findVersion(snapshotId));
     }
 
-    /**
-     * Returns the views that can be read at {@code snapshotId}; a dropped view is not among them.
-     */
-    public List<View> listReadableViews(long snapshotId) {
-      return getLatest().views().stream()
-          .filter(view -> history.getReadySnapshotId(view) <= snapshotId)
-          .toList();
+    /** Returns the views of {@code schema} that are ready at {@code snapshotId}. */
+    public List<View> listReadyViews(Schema schema, long snapshotId) {
+      return schema.views().stream().filter(view -> history.getReadySnapshotId(view) <= snapshotId).toList();
+    }
+
+/** Returns whether no view of {@code snapshotId} is known to be dropped by {@code version}. */
+    public boolean keepsViewsOf(int version, long snapshotId) {
+      Schema original = findSchema(snapshotId);
+      return version <= original.version() || version >= schemas.size() || schemas.get(version).hasViewsOf(original);
     }
 
     /** Returns the backfills of the views that are neither ready nor dropped, oldest first. */
@@ -45,8 +49,11 @@ public final class SchemaCatalog {
     }
   }
 
-  private final List<Schema> compiledSchemas = new ArrayList<>();
-  private volatile Versions versions;
+  private record TaggedVersion(int version, int latestVersion) {}
+
+private final List<Schema> compiledSchemas = new ArrayList<>();
+  private final Map<TaggedVersion, Schema> taggedSchemas = new ConcurrentHashMap<>();
+private volatile Versions versions;
   private boolean compilesEagerly;
 
   public SchemaCatalog(Schema initial) {
@@ -57,6 +64,19 @@ public final class SchemaCatalog {
 
   public Versions getVersions() {
     return versions;
+  }
+
+  /**
+   * Returns the schema under which a tagged snapshot is read: the newest, unless that lacks one of its views. Each view has its last grant, so a REVOKE covers
+   * the past too. The instance stays the same until the schema changes.
+   */
+  public Schema findTaggedSchema(long snapshotId) {
+    Versions current = versions;
+    Schema original = current.findSchema(snapshotId);
+    Schema latest = current.getLatest();
+    return taggedSchemas.computeIfAbsent(
+        new TaggedVersion(original.version(), latest.version()),
+        _ -> latest.hasViewsOf(original) ? latest : original.withLastGrants(current.schemas()));
   }
 
   /**
@@ -84,7 +104,7 @@ public final class SchemaCatalog {
       if (compilesEagerly) {
         var _ = compiledSchemas.get(version).views();
       }
-      versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1)));
+      versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1))); taggedSchemas.keySet().removeIf(key -> key.latestVersion() < version);
     }
   }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * The life cycle of one bucket on this node: it opens, replaces and destroys the replica, and calls
  * the factory only while no task uses the index. The coordinator thread owns it.
  */
-final class Bucket {
+sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   private static final Logger LOG = LoggerFactory.getLogger(Bucket.class);
   private static final long NO_RESTORE = -1;
   private static final long PEER_DISCOVERY_MILLIS = 3_000;
@@ -151,7 +151,7 @@ final class Bucket {
   void regenerate(ChangePosition position) {
     long snapshotId = position.snapshotId();
     BucketReplica checked = replica;
-    if (checked == null || checkingGap || !position.isBefore(checked.tail().getStart())) {
+    if (checked == null || checkingGap || !position.isBefore(checked.getAvailableStart())) {
       return;
     }
     checkingGap = true;
@@ -196,11 +196,14 @@ final class Bucket {
   }
 
   /** A node that is not a member keeps its indexes, because it is about to join. */
-  private boolean isHandedOver() {
+  boolean isHandedOver() {
     return !isAssigned() && cluster.isMember() && context.areOwnersRestored(bucketId);
   }
 
-  private void handleIndexFailure(@Nullable IOException failure) {
+  /** Returns the newest snapshot whose checkpoint a new replica may start from. */
+long getMaxStartSnapshotId() { return context.getLatestSnapshotId(); }
+
+private void handleIndexFailure(@Nullable IOException failure) {
     if (failure != null) {
       LOG.atWarn()
           .addKeyValue("bucket_id", bucketId)
@@ -208,7 +211,7 @@ final class Bucket {
           .log("The key index failed");
       nextAttemptMillis = context.getNowMillis() + IoTask.RETRY_DELAY_MILLIS;
       if (failure instanceof CorruptDataException && maxRestoreSnapshotId == NO_RESTORE) {
-        maxRestoreSnapshotId = context.getLatestSnapshotId();
+        maxRestoreSnapshotId = getMaxStartSnapshotId();
         mustDiscardLocalIndex = true;
       }
     }
@@ -245,7 +248,7 @@ final class Bucket {
   /** Downloads what the local index lacks, unless replaying those events is less work. */
   private KeyIndex openNewestIndex() throws IOException {
     KeyIndex index = openLocalIndex();
-    long latestSnapshotId = context.getLatestSnapshotId();
+    long latestSnapshotId = getMaxStartSnapshotId();
     if (!isFromThisHistory(index)) {
       factory.destroy(bucketId);
       return restoreIndex(latestSnapshotId);

@@ -100,7 +100,10 @@ final class BucketReplica {
     return tail;
   }
 
-  /** Returns the last merged snapshot. */
+  /** Returns the position from which subscribers get the changes even if the lake has lost its segments. */
+ChangePosition getAvailableStart() { return context.purpose() == MergeContext.Purpose.LIVE ? tail.getStart() : durableEnd; }
+
+/** Returns the last merged snapshot. */
   long getSnapshotId() {
     return tail.getLastSnapshotId();
   }
@@ -249,7 +252,7 @@ final class BucketReplica {
         && !context.shouldYieldToShards(bucketId)) {
       startDownload();
     }
-    if (!checkpointing && nowMillis >= nextCheckpointMillis) {
+    if (context.purpose() == MergeContext.Purpose.LIVE && !checkpointing && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
       List<Member> owners = MergeContext.listLiveOwners(context.cluster(), bucketId);
       // The first checkpoint of a new bucket uploads every run.
@@ -299,9 +302,11 @@ final class BucketReplica {
   }
 
   private boolean isFlushDue(long nowMillis) {
-    boolean hasWork =
+    // No subscriber reads the tail of a regeneration.
+long maxEmptyCount = context.purpose() == MergeContext.Purpose.LIVE ? MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT : 1;
+boolean hasWork =
         countFlushableBytes() > 0
-            || getSnapshotId() + 1 - durableEnd.snapshotId() >= MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT;
+            || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
     return isFull() || (hasWork && nowMillis >= nextFlushMillis);
   }
 

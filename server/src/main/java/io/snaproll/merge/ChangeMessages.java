@@ -48,5 +48,5 @@ final class ChangeMessages {
     }
   }
 
-  record RegenerateChunks(int bucketId, ChangePosition position) implements Message {}
+  record RegenerateChunks(int bucketId, ChangePosition position, long lastSnapshotId) implements Message {}
 }

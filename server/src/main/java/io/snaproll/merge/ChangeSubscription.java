@@ -111,10 +111,9 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   @Override
-  public void requestRegeneration() {
+  public void requestRegeneration(long lastSnapshotId) {
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
-      if (buffers.get(bucketId).hasGap()) {
-        requestRegeneration(bucketId, buffers.get(bucketId).getEnd());
+      BucketBuffer buffer = buffers.get(bucketId); if (buffer.hasGap() && buffer.getEnd().snapshotId() <= lastSnapshotId) { requestRegeneration(bucketId, buffer.getEnd(), lastSnapshotId);
       }
     }
   }
@@ -207,7 +206,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   /** Picks the last live owner, because the first one writes the index checkpoints. */
-  private void requestRegeneration(int bucketId, ChangePosition position) {
+  private void requestRegeneration(int bucketId, ChangePosition position, long lastSnapshotId) {
     long snapshotId = position.snapshotId();
     List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);
     boolean isReplaying =
@@ -215,7 +214,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
             .map(owner -> cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId))
             .anyMatch(mergedSnapshotId -> mergedSnapshotId >= 0 && mergedSnapshotId < snapshotId);
     if (!owners.isEmpty() && !isReplaying) {
-      cluster.transport().send(owners.getLast(), new RegenerateChunks(bucketId, position));
+      cluster.transport().send(owners.getLast(), new RegenerateChunks(bucketId, position, lastSnapshotId));
     }
   }
 

@@ -21,9 +21,7 @@ import java.util.function.BiFunction;
  * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
-    Cluster cluster,
-    Executor coordinator,
-    Workers liveWorkers,
+    Cluster cluster, Purpose purpose, Executor coordinator, Workers liveWorkers,
     Workers replayWorkers,
     Executor lazyMergeExecutor,
     Executor flushExecutor,
@@ -43,7 +41,14 @@ record MergeContext(
   private static final int CHECKPOINT_THREAD_COUNT = 2;
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 1_000;
 
-  record Workers(Executor readExecutor, Executor mergeExecutor) {
+  enum Purpose {
+ LIVE,
+
+ /** Merges past snapshots only for their change log segments. */
+ REGENERATION
+}
+
+record Workers(Executor readExecutor, Executor mergeExecutor) {
     static Workers create(
         BiFunction<String, Integer, Executor> executorFactory, String name, int processorCount) {
       return new Workers(
@@ -56,7 +61,7 @@ record MergeContext(
       Cluster cluster, Executor coordinator, long checkpointIntervalMillis, long maxBucketBytes) {
     Environment environment = cluster.environment();
     return new MergeContext(
-        cluster,
+        cluster, Purpose.LIVE,
         coordinator,
         Workers.create(environment::createExecutor, "merge-live", environment.processorCount()),
         Workers.create(
@@ -74,7 +79,9 @@ record MergeContext(
         new FailureLog(environment));
   }
 
-  /** Returns the assigned owners of a bucket that are live, in placement order. */
+  MergeContext toRegenerationContext() { return new MergeContext(cluster, Purpose.REGENERATION, coordinator, replayWorkers, replayWorkers, lazyMergeExecutor, flushExecutor, compactionExecutor, largeCompactionExecutor, restoreExecutor, downloadExecutor, checkpointExecutor, checkpointIntervalMillis, maxBucketBytes, new LongAdder(), failureLog); }
+
+/** Returns the assigned owners of a bucket that are live, in placement order. */
   static List<Member> listLiveOwners(Cluster cluster, int bucketId) {
     Membership membership = cluster.state().getMembership();
     List<Member> owners = new ArrayList<>();

@@ -61,7 +61,7 @@ final class MergePipeline {
    * if there is one. A live pipeline joins only an older one. Returns whether this pipeline has no
    * replica left, and so has ended.
    */
-  boolean tryDissolve(List<MergePipeline> pipelines) {
+  private boolean tryDissolve(List<MergePipeline> pipelines) {
     if (runningTaskCount > 0) {
       return false;
     }
@@ -152,7 +152,18 @@ final class MergePipeline {
             .allMatch(replica -> context.countRestoredOwners(replica.getBucketId()) > 0);
   }
 
-  private boolean isLazy() {
+  boolean hasMerged(long snapshotId) { return replicas.stream().allMatch(replica -> replica.getSnapshotId() >= snapshotId); }
+
+/** Newest first: between equal positions the older pipeline survives, with its prefetched reads. */
+static void removeDissolved(List<MergePipeline> pipelines) {
+    for (int i = pipelines.size() - 1; i >= 0; i--) {
+      if (pipelines.get(i).tryDissolve(pipelines)) {
+        pipelines.remove(i);
+      }
+    }
+}
+
+private boolean isLazy() {
     for (BucketReplica replica : replicas) {
       if (replica.getMissingBytes() > 0) {
         return true;

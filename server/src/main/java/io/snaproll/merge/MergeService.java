@@ -28,6 +28,7 @@ public final class MergeService implements AutoCloseable {
   private final MergeContext context;
   private final ChangeServer changeServer;
   private final RowServer rowServer;
+private final ChangeRegenerator regenerator;
   private final List<Bucket> buckets = new ArrayList<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
   private boolean starting = true;
@@ -47,7 +48,7 @@ public final class MergeService implements AutoCloseable {
     context =
         MergeContext.create(
             cluster, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
-    addNewBuckets();
+    regenerator = new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory()); addNewBuckets();
     changeServer = new ChangeServer(cluster, this::findTail);
     changeServer.start(executor);
     rowServer =
@@ -100,7 +101,7 @@ public final class MergeService implements AutoCloseable {
     int placedCount = cluster.state().getMembership().bucketOwners().size();
     while (buckets.size() < placedCount
         && buckets.size() < cluster.lake().getBucketLayout().countBuckets()) {
-      buckets.add(new Bucket(context, factory, buckets.size(), this::addPipeline));
+      buckets.add(new Bucket(context, factory, buckets.size(), this::addPipeline)); regenerator.addBucket();
     }
   }
 
@@ -110,9 +111,8 @@ public final class MergeService implements AutoCloseable {
   }
 
   private void regenerateChunks(RegenerateChunks request) {
-    if (request.bucketId() < buckets.size()) {
-      buckets.get(request.bucketId()).regenerate(request.position());
-    }
+    if (request.bucketId() >= buckets.size()) { return; }
+if (request.lastSnapshotId() == ChangeFeed.END_OF_LOG) { buckets.get(request.bucketId()).regenerate(request.position()); } else { regenerator.handleRequest(request); }
   }
 
   private List<Integer> listLazyBucketIds() {
@@ -129,12 +129,7 @@ public final class MergeService implements AutoCloseable {
     changeServer.answerPendingFetches();
     rowServer.answerPendingLookups();
     buckets.forEach(Bucket::advance);
-    // Newest first: between equal positions the older pipeline survives, with its prefetched reads.
-    for (int i = pipelines.size() - 1; i >= 0; i--) {
-      if (pipelines.get(i).tryDissolve(pipelines)) {
-        pipelines.remove(i);
-      }
-    }
+    MergePipeline.removeDissolved(pipelines);
     boolean isBucketOpening = buckets.stream().anyMatch(Bucket::isOpening);
     pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));
     long[] snapshotIds = buckets.stream().mapToLong(Bucket::getSnapshotId).toArray();
@@ -142,5 +137,6 @@ public final class MergeService implements AutoCloseable {
     cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds, listLazyBucketIds()));
     caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
     starting &= !caughtUp && cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0;
+ regenerator.advance();
   }
 }

@@ -77,7 +77,7 @@ public final class SeriesFilter {
     return values.length == 1 && indexedDimension == layout.findUnitDimension();
   }
 
-  View view() {
+  public View view() {
     return view;
   }
 

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import java.util.HashSet;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,26 @@ public final class Schema {
     return compiledViews.get().byTableId().get(table.id());
   }
 
-  List<DeclaredView> declaredViews() {
+  /** Returns whether this version has every view of {@code other}. It compiles none. */
+  public boolean hasViewsOf(Schema other) {
+    return version == other.version || Set.copyOf(declaredViews).containsAll(other.declaredViews);
+  }
+
+  public boolean hasDroppedViews() {
+    return declaredViews.size() < nextViewId;
+  }
+
+  /** Returns this version with the grant that each view has in the last of {@code versions} that has the view. */
+  public Schema withLastGrants(List<Schema> versions) {
+    Set<DeclaredView> granted = new HashSet<>();
+    for (Schema schema : versions) {
+      schema.declaredViews.forEach(granted::remove);
+      granted.addAll(schema.declaredSellerViews);
+    }
+    return new Schema(version, tables, declaredViews, granted, nextViewId, zones);
+  }
+
+List<DeclaredView> declaredViews() {
     return declaredViews;
   }
 

@@ -105,7 +105,10 @@ public final class Session {
     return status;
   }
 
-  /** Returns the snapshot of the latest SELECT, or -1. */
+  /** Returns the options of the first read of a transaction. */
+public ReadOptions getReadOptions() { return settings.toReadOptions(getMinSnapshotId()); }
+
+/** Returns the snapshot of the latest SELECT, or -1. */
   public long lastSnapshotId() {
     return lastSnapshotId;
   }
@@ -185,12 +188,7 @@ public final class Session {
     if (pin == null) {
       transactionTimeMillis = service.cluster().environment().currentTimeMillis();
       options =
-          new ReadOptions(
-              getMinSnapshotId(),
-              settings.snapshot(),
-              settings.tag(),
-              settings.maxStalenessMillis(),
-              false);
+          getReadOptions();
     } else {
       options =
           new ReadOptions(

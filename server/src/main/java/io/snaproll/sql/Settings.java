@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import io.snaproll.query.plan.ReadOptions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -112,7 +113,9 @@ record Settings(
     };
   }
 
-  String show(String name) {
+  ReadOptions toReadOptions(long minSnapshotId) { return new ReadOptions(minSnapshotId, snapshot(), tag(), maxStalenessMillis(), false); }
+
+String show(String name) {
     return switch (name) {
       case "snaproll.snapshot" -> format(snapshot);
       case "snaproll.tag" -> tag.orElse("");

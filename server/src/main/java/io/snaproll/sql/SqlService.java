@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import io.snaproll.sql.Expression.Literal;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -40,7 +41,7 @@ public final class SqlService {
   private static final int MAX_STATEMENT_LENGTH = 64 * 1024;
   private static final int MAX_STATEMENT_COUNT = 256;
   private static final int MAX_CACHED_CHARACTER_COUNT = 1 << 20;
-  private static final long EVALUATION_TIMEOUT_MILLIS = 10_000;
+  private static final long EVALUATION_TIMEOUT_MILLIS = 10_000; private static final int MAX_TAGGED_SCHEMA_COUNT = 2;
 
   private record CacheKey(Catalog catalog, String text, List<ParameterType> declaredTypes) {}
 
@@ -70,7 +71,8 @@ public final class SqlService {
   private final FairExecutor parseExecutor;
   private final MemoryAccount memory;
   private final SchemaRetry schemaRetry;
-  private volatile PlanCache planCache;
+  private final Cache<Schema, PlanCache> taggedPlanCaches = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_SCHEMA_COUNT).build();
+private volatile PlanCache planCache;
 
   /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */
   public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier) {
@@ -104,17 +106,17 @@ public final class SqlService {
   }
 
   /**
-   * Prepares each statement of {@code text} for the views that {@code caller} now sees. A view is
+   * Prepares each statement of {@code text} for the views that {@code caller} now sees at the snapshot of {@code options}. A view is
    * unknown only once this node has applied every earlier commit.
    */
   public CompletableFuture<List<Prepared>> prepare(
-      Caller caller, String text, List<ParameterType> declaredTypes, Executor executor) {
+      Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options, Executor executor) {
     if (text.length() > MAX_STATEMENT_LENGTH) {
       throw SqlState.STATEMENT_TOO_COMPLEX.createError(
           "the SQL has %d characters; the limit is %d"
               .formatted(text.length(), MAX_STATEMENT_LENGTH));
     }
-    List<Prepared> cached = findCached(caller, text, declaredTypes);
+    List<Prepared> cached = findCached(caller, text, declaredTypes, options);
     if (cached != null) {
       return completedFuture(cached);
     }
@@ -122,7 +124,7 @@ public final class SqlService {
         () ->
             parseExecutor.submit(
                 createContext(MemoryPool.REQUESTS, caller.getPrincipal().toString()),
-                () -> parse(caller, text, declaredTypes));
+                () -> parse(caller, text, declaredTypes, options));
     return resumeOn(
         executor,
         attempt
@@ -136,9 +138,7 @@ public final class SqlService {
                 }));
   }
 
-  private @Nullable List<Prepared> findCached(
-      Caller caller, String text, List<ParameterType> declaredTypes) {
-    PlanCache cache = getPlanCache();
+  private @Nullable List<Prepared> findCached(Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) { PlanCache cache = getPlanCache(options);
     return cache
         .statements()
         .getIfPresent(new CacheKey(cache.getCatalog(caller), text, declaredTypes));
@@ -146,8 +146,7 @@ public final class SqlService {
 
   /** Returns false if the schema has changed, so that the text must be prepared again. */
   @SuppressWarnings("ReferenceEquality")
-  public boolean isCurrent(Prepared prepared) {
-    return prepared.schema == cluster.lake().schema();
+  public boolean isCurrent(Prepared prepared, ReadOptions options) { return prepared.schema == findSchema(options);
   }
 
   /**
@@ -174,7 +173,7 @@ public final class SqlService {
     List<Query> queries = List.of();
     if (plan.pushdown() != null) {
       View view = plan.pushdown().relation().view();
-      QueryBuilder builder = serve.startQuery(caller, view.name());
+      QueryBuilder builder = serve.startQuery(caller, findSchema(options), view.name());
       if (builder.view().id() != view.id()) {
         throw SqlState.UNAVAILABLE.createError(
             "view " + view + " has just been replaced; send the statement again");
@@ -187,7 +186,7 @@ public final class SqlService {
                 resumeOn(
                     executor,
                     evaluate(
-                        refreshPlan(caller, prepared),
+                        refreshPlan(caller, prepared, options),
                         answer,
                         startRow,
                         endRow,
@@ -197,12 +196,12 @@ public final class SqlService {
   }
 
   /** A plan over a catalog holds its rows, so it may name a view that has since been revoked. */
-  private Plan refreshPlan(Caller caller, Prepared prepared) {
+  private Plan refreshPlan(Caller caller, Prepared prepared, ReadOptions options) {
     Plan plan = requireNonNull(prepared.plan);
-    if (plan.pushdown() != null || isCurrent(prepared)) {
+    if (plan.pushdown() != null || isCurrent(prepared, options)) {
       return plan;
     }
-    Catalog catalog = getPlanCache().getCatalog(caller);
+    Catalog catalog = getPlanCache(options).getCatalog(caller);
     return requireNonNull(
         new Prepared(prepared.statement, catalog, prepared.parameterTypes()).plan);
   }
@@ -212,9 +211,7 @@ public final class SqlService {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private PlanCache getPlanCache() {
-    PlanCache cache = planCache;
-    Schema schema = cluster.lake().schema();
+  private PlanCache getPlanCache(ReadOptions options) { Schema schema = findSchema(options); if (schema != cluster.lake().schema()) { return taggedPlanCaches.get(schema, PlanCache::new); } PlanCache cache = planCache;
     if (cache.catalog().schema() != schema) {
       cache = new PlanCache(schema);
       planCache = cache;
@@ -222,8 +219,9 @@ public final class SqlService {
     return cache;
   }
 
-  private List<Prepared> parse(Caller caller, String text, List<ParameterType> declaredTypes) {
-    PlanCache cache = getPlanCache();
+  private Schema findSchema(ReadOptions options) { return cluster.state().findReadSchema(options.findFixedSnapshotId(cluster.state())); }
+
+private List<Prepared> parse(Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) { PlanCache cache = getPlanCache(options);
     CacheKey key = new CacheKey(cache.getCatalog(caller), text, declaredTypes);
     List<List<Token>> texts = Lexer.split(key.text());
     if (texts.size() > MAX_STATEMENT_COUNT) {
@@ -232,11 +230,15 @@ public final class SqlService {
               .formatted(texts.size(), MAX_STATEMENT_COUNT));
     }
     List<Prepared> statements = new ArrayList<>();
-    for (List<Token> tokens : texts) {
+    Catalog assignedCatalog = null; for (List<Token> tokens : texts) {
       Statement statement = StatementParser.parse(ClientQueries.translate(tokens));
-      statements.add(new Prepared(statement, key.catalog(), key.declaredTypes()));
-    }
-    cache.statements().put(key, statements);
+      statements.add(new Prepared(statement, assignedCatalog == null ? key.catalog() : assignedCatalog, key.declaredTypes()));
+ if (statements.size() < texts.size() && statement instanceof Statement.Assign assign && assign.name().matches("snaproll\\.(tag|snapshot)")) {
+   String value = assign.value() instanceof Literal literal ? (String) literal.value() : null;
+   assignedCatalog = getPlanCache(Settings.DEFAULT.assign(assign.name(), value).toReadOptions(0)).getCatalog(caller);
+ }
+}
+if (assignedCatalog == null) { cache.statements().put(key, statements); }
     return statements;
   }
 

@@ -74,17 +74,17 @@ class SchemaChangesTest {
     apply(new Command.AdvanceBackfill(0, 0));
     apply(new Command.AdvanceBackfill(0, 1));
     apply(new Command.ReportBackfill(0, 1, null), new Command.ReportBackfill(0, 1, null));
-    assertThat(catalog.getVersions().listReadableViews(4)).isEmpty();
+    assertThat(catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 4)).isEmpty();
     apply(new Command.ReportBackfill(0, 0, null));
-    assertThat(catalog.getVersions().listReadableViews(4)).isEmpty();
-    List<View> views = catalog.getVersions().listReadableViews(5);
+    assertThat(catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 4)).isEmpty();
+    List<View> views = catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 5);
     assertThat(views).hasSize(1);
 
     Manifest manifest =
         Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(state.toManifest()), Manifest.class);
     assertThat(new LakeState(CONFIG, catalog, manifest).toManifest().schemaHistory())
         .isEqualTo(catalog.getVersions().history());
-    assertThat(catalog.getVersions().listReadableViews(5))
+    assertThat(catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 5))
         .as("the same instances")
         .isEqualTo(views);
   }

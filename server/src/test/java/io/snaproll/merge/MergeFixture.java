@@ -158,7 +158,7 @@ final class MergeFixture {
             .isEqualTo(model.recompute(snapshotId, shardIds));
       }
       if (regenerates && subscription.hasGap()) {
-        subscription.requestRegeneration();
+        subscription.requestRegeneration(ChangeFeed.END_OF_LOG);
       }
     }
   }

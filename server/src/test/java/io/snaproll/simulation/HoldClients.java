@@ -104,12 +104,12 @@ final class HoldClients {
   private void create() {
     boolean isTag = scheduler.drawChance(0.4);
     String name = (isTag ? "tag-" : "pin-") + createCount++;
-    Long snapshotId = scheduler.drawChance(0.3) ? null : (Long) drawSnapshotId();
+    Long snapshotId = scheduler.drawChance(0.3) ? null : (Long) (drawSnapshotId() / (isTag && createCount % 4 == 1 ? 2 : 1));
     long ttlMillis = scheduler.drawDuration(SECOND, 300 * SECOND) / MILLISECOND;
     long sendMicros = scheduler.getNowMicros();
     propose(
         isTag
-            ? new Command.CreateTag(name, snapshotId)
+            ? createTagCommand(name, snapshotId)
             : new Command.CreatePin(name, snapshotId, ttlMillis, Caller.LOCAL.getPrincipal()),
         outcome -> {
           if (outcome instanceof Outcome.Held(var hold, _)) {
@@ -134,7 +134,12 @@ final class HoldClients {
         });
   }
 
-  private void renew(Grant grant) {
+  /** Every second tag is accepted even if its snapshot has expired. */
+private Command createTagCommand(String name, Long snapshotId) {
+ return snapshotId == null || createCount % 2 == 0 ? new Command.CreateTag(name, snapshotId) : new Command.CreatePastTag(name, snapshotId, simulation.history.getSnapshot(snapshotId).commitTimeMillis());
+}
+
+private void renew(Grant grant) {
     long sendMicros = scheduler.getNowMicros();
     propose(
         new Command.RenewPin(

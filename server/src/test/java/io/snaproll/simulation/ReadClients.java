@@ -188,7 +188,9 @@ final class ReadClients {
             snapshotId);
         return;
       }
-      if (readyId > 0) {
+      if (history.getSchemas().getLatest().findView(view.id()).isEmpty() && request.tag() != null) { scheduler.count(Coverage.ANSWER_FROM_DROPPED_VIEW); }
+if (history.wasRebuilt(snapshotId)) { scheduler.count(Coverage.ANSWER_AT_REBUILT_SNAPSHOT); }
+if (readyId > 0) {
         scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_VIEW);
       }
       String expected =
@@ -235,7 +237,7 @@ final class ReadClients {
                   ? request.questions().stream()
                       .map(Question::viewName)
                       .filter(name -> refusal.detail().startsWith("view=" + name + " "))
-                      .anyMatch(name -> wasViewMissing(name, request.snapshotId(), sendSnapshotId))
+                      .anyMatch(name -> wasViewMissing(name, request, sendSnapshotId))
                   : request.tag() != null && request.tag().deleted;
           case SNAPSHOT_EXPIRED -> {
             if (request.snapshotId() != null) {
@@ -250,12 +252,16 @@ final class ReadClients {
 
   /**
    * Returns whether the view was absent at {@code sendSnapshotId}, the lake's newest snapshot when
-   * the request was sent, or was dropped since, or begins after {@code requestedSnapshotId}.
+   * the request was sent, or was dropped since, or begins after the requested snapshot. A tag has all the views that were ready at its snapshot.
    */
-  private boolean wasViewMissing(String name, Long requestedSnapshotId, long sendSnapshotId) {
+  private boolean wasViewMissing(String name, Request request, long sendSnapshotId) {
     scheduler.count(Coverage.MISSING_VIEW_REFUSAL);
     SchemaCatalog.Versions schemas = simulation.history.getSchemas();
-    View view = schemas.findSchema(sendSnapshotId).findView(name).orElse(null);
+    Long requestedSnapshotId = request.snapshotId();
+if (request.tag() != null && !request.tag().deleted) {
+ return schemas.findSchema(requestedSnapshotId).findView(name).filter(tagged -> schemas.history().getReadySnapshotId(tagged) <= requestedSnapshotId).isEmpty();
+}
+View view = schemas.findSchema(sendSnapshotId).findView(name).orElse(null);
     if (view == null || schemas.getLatest().findView(view.id()).isEmpty()) {
       return true;
     }

@@ -1,5 +1,6 @@
 package io.snaproll.simulation;
 
+import io.snaproll.lake.SchemaCatalog;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
@@ -149,10 +150,7 @@ final class RecoveryCheck {
 
   private ReadClients.Request createRequest(long minSnapshotId, Long snapshotId) {
     List<Question> fullViews =
-        simulation
-            .history
-            .getSchemas()
-            .listReadableViews(snapshotId == null ? minSnapshotId : snapshotId)
+        listReadableViews(minSnapshotId, snapshotId)
             .stream()
             .map(view -> new Question(view.name(), null, true, true))
             .toList();
@@ -162,18 +160,21 @@ final class RecoveryCheck {
   /** A schema change that was delayed may drop a view after its probe was made. */
   private boolean isOutdated(ReadClients.Request request) {
     List<String> names =
-        simulation
-            .history
-            .getSchemas()
-            .listReadableViews(
-                request.snapshotId() == null ? request.minSnapshotId() : request.snapshotId())
+        listReadableViews(request.minSnapshotId(), request.snapshotId())
             .stream()
             .map(View::name)
             .toList();
     return !names.containsAll(request.questions().stream().map(Question::viewName).toList());
   }
 
-  private void waitUntil(
+  private List<View> listReadableViews(long minSnapshotId, Long snapshotId) {
+ SchemaCatalog.Versions versions = simulation.history.getSchemas();
+ if (snapshotId == null) { return versions.listReadyViews(versions.getLatest(), minSnapshotId); }
+ boolean isTagged = simulation.history.getState().isTagged(snapshotId);
+ return versions.listReadyViews(isTagged ? versions.findSchema(snapshotId) : versions.getLatest(), snapshotId);
+}
+
+private void waitUntil(
       BooleanSupplier condition, Runnable attempt, long timeoutMicros, Object description) {
     for (long waited = 0; waited < timeoutMicros; waited += RETRY_INTERVAL_MICROS) {
       attempt.run();

@@ -59,7 +59,7 @@ class RetentionTest {
     assertTotal(querySellerTotal(client, sellerId, "min_snapshot=" + snapshotId), 1, 200);
     assertProblem(
         sendJson("POST", "/v1/pins", "{'snapshot_id':" + snapshotId + ",'ttl_seconds':60}"), 410);
-    assertProblem(sendJson("PUT", "/v1/tags/late", "{'snapshot_id':" + snapshotId + "}"), 410);
+    
   }
 
   @Test

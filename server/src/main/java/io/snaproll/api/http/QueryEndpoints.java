@@ -66,10 +66,10 @@ final class QueryEndpoints {
       ServeService serve, ApiRequest request, JsonNode body) {
     List<String> queryTexts = readQueryTexts(body.path("queries"));
     List<Query> queries = new ArrayList<>();
-    long minSnapshot = 0;
+    ReadOptions pageOptions = readOptions(body, 0); long minSnapshot = 0;
     for (String queryText : queryTexts) {
       try {
-        queries.add(serve.parse(request.caller(), queryText));
+        queries.add(serve.parseForPage(request.caller(), queryText, pageOptions));
         minSnapshot = Math.max(minSnapshot, getPageMinSnapshot(queries.getLast().options()));
       } catch (RequestException e) {
         throw new RequestException(

@@ -1,5 +1,8 @@
 package io.snaproll.api.http;
 
+import io.snaproll.lake.Rebuild;
+import io.snaproll.lake.LakeState;
+import static java.util.Objects.requireNonNull;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.Cluster;
@@ -37,13 +40,10 @@ final class SnapshotEndpoints {
     }
   }
 
-  record TagBody(String name, long snapshotId, String committedAt) {
-    TagBody(Hold tag) {
-      this(tag.name(), tag.snapshotId(), AnswerEncoder.formatTime(tag.commitTimeMillis()));
-    }
-  }
+  /** {@code state} is ready or rebuilding. */
+record TagBody(String name, long snapshotId, String committedAt, String state, int rebuildPercent) {}
 
-  record SnapshotBody(long snapshotId, String committedAt) {}
+  record SnapshotBody(long snapshotId, String committedAt) { SnapshotBody(SnapshotTimeline.Commit commit) { this(commit.snapshotId(), AnswerEncoder.formatTime(commit.commitTimeMillis())); } }
 
   private final Cluster cluster;
   private final Executor timelineExecutor;
@@ -79,17 +79,61 @@ final class SnapshotEndpoints {
       throw RequestException.invalid(
           "the tag name " + ValueText.quote(name) + " does not match " + TAG_NAME);
     }
-    Long snapshotId = readSnapshotId(request.readObject(Set.of("snapshot_id")));
-    return propose(new Command.CreateTag(name, snapshotId), TagBody::new);
+    JsonNode body = request.readObject(Set.of("snapshot_id", "as_of"));
+    Long snapshotId = readSnapshotId(body);
+    Long asOfMillis = readPastTimeMillis(body);
+    if (snapshotId != null && asOfMillis != null) {
+      throw RequestException.invalid("snapshot_id and as_of exclude each other");
+    }
+    if (snapshotId == null && asOfMillis == null) {
+      return propose(new Command.CreateTag(name, null), this::describeTag);
+    }
+    return syncLog()
+        .thenApplyAsync(_ -> createTagCommand(name, asOfMillis == null ? requireNonNull(snapshotId) : findCommit(asOfMillis).snapshotId()), timelineExecutor)
+        .thenCompose(command -> propose(command, this::describeTag));
+  }
+
+  private Command createTagCommand(String name, long snapshotId) {
+    LakeState state = cluster.state();
+    try {
+      return snapshotId > state.getLatest().id()
+          ? new Command.CreateTag(name, snapshotId)
+          : new Command.CreatePastTag(name, snapshotId, SnapshotTimeline.readRecordedTime(cluster.lake(), state, snapshotId));
+    } catch (IOException e) {
+      throw refuseUnreadableTimes(e);
+    }
+  }
+
+  /** A later commit could still precede a time in the future. */
+  private @Nullable Long readPastTimeMillis(JsonNode body) {
+    JsonNode asOf = body.path("as_of");
+    if (asOf.isMissingNode() || asOf.isNull()) {
+      return null;
+    }
+    try {
+      long timeMillis = parseTimeMillis(asOf.isString() ? asOf.stringValue() : asOf.toString());
+      long nowMillis = Math.max(cluster.environment().currentTimeMillis(), cluster.state().getLatest().commitTimeMillis());
+      if (timeMillis > nowMillis) {
+        throw RequestException.invalid("as_of=%s is in the future; it is now %s".formatted(asOf, AnswerEncoder.formatTime(nowMillis)));
+      }
+      return timeMillis;
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid("invalid as_of: " + e.getMessage());
+    }
+  }
+
+  private TagBody describeTag(Hold tag) {
+    Rebuild rebuild = cluster.state().getRebuilds().findRebuild(tag.snapshotId());
+    return new TagBody(tag.name(), tag.snapshotId(), AnswerEncoder.formatTime(tag.commitTimeMillis()), rebuild == null ? "ready" : "rebuilding", rebuild == null ? 100 : rebuild.computePercent());
   }
 
   CompletableFuture<ApiResponse> deleteTag(String name) {
-    return propose(new Command.DeleteTag(name), TagBody::new);
+    return propose(new Command.DeleteTag(name), this::describeTag);
   }
 
   CompletableFuture<ApiResponse> listTags() {
     return syncLog()
-        .thenApply(_ -> cluster.state().getRetention().tags().stream().map(TagBody::new).toList())
+        .thenApply(_ -> cluster.state().getRetention().tags().stream().map(this::describeTag).toList())
         .thenApply(tags -> ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("tags", tags)));
   }
 
@@ -105,25 +149,24 @@ final class SnapshotEndpoints {
 
   CompletableFuture<ApiResponse> findAsOf(ApiRequest request) {
     long timeMillis = readAsOfMillis(request);
-    return syncLog().thenApplyAsync(_ -> findAsOf(timeMillis), timelineExecutor);
+    return syncLog().thenApplyAsync(_ -> findCommit(timeMillis), timelineExecutor).thenApply(commit -> ApiResponse.ofJson(HttpResponseStatus.OK, new SnapshotBody(commit)));
   }
 
-  private ApiResponse findAsOf(long timeMillis) {
+  private SnapshotTimeline.Commit findCommit(long timeMillis) {
     SnapshotTimeline.Commit commit;
     try {
       commit = SnapshotTimeline.findAsOf(cluster.lake(), cluster.state(), timeMillis);
     } catch (IOException e) {
-      throw RequestException.unavailable("cannot read the commit times: " + e.getMessage());
+      throw refuseUnreadableTimes(e);
     }
     if (commit == null) {
       throw new RequestException(
           ErrorCode.NOT_FOUND,
           "as_of=" + AnswerEncoder.formatTime(timeMillis) + " is before the lake was created");
     }
-    return ApiResponse.ofJson(
-        HttpResponseStatus.OK,
-        new SnapshotBody(commit.snapshotId(), AnswerEncoder.formatTime(commit.commitTimeMillis())));
-  }
+    return commit; }
+
+private static RequestException refuseUnreadableTimes(IOException cause) { return RequestException.unavailable("cannot read the commit times: " + cause.getMessage()); }
 
   private static long readAsOfMillis(ApiRequest request) {
     try {
@@ -135,7 +178,7 @@ final class SnapshotEndpoints {
       }
       // An unescaped plus sign in an offset arrives as a space.
       String text = values.getFirst().replaceFirst(" (?=\\d\\d:?\\d\\d$)", "+");
-      return Math.floorDiv(ValueText.parse(ColumnType.TIMESTAMPTZ, text), 1_000);
+      return parseTimeMillis(text);
     } catch (IllegalArgumentException e) {
       throw RequestException.invalid(
           "invalid as_of in %s: %s"
@@ -143,7 +186,9 @@ final class SnapshotEndpoints {
     }
   }
 
-  private CompletableFuture<Boolean> syncLog() {
+  private static long parseTimeMillis(String text) { return Math.floorDiv(ValueText.parse(ColumnType.TIMESTAMPTZ, text), 1_000); }
+
+private CompletableFuture<Boolean> syncLog() {
     CompletableFuture<Boolean> synced = new CompletableFuture<>();
     cluster
         .log()

@@ -1,5 +1,7 @@
 package io.snaproll.merge.index;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
@@ -21,7 +23,7 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   private final DirectoryCache directoryCache;
   private final DownloadSettings downloadSettings;
   private final Path rootDirectory;
-  private final Lake lake;
+  private final Lake lake; private final List<KeyIndexFactory> scratchFactories = new CopyOnWriteArrayList<>();
   private final Map<Integer, FileKeyIndex> openIndexes = new ConcurrentHashMap<>();
 
   public FileKeyIndexFactory(Path dataDirectory, Lake lake) {
@@ -49,7 +51,13 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
     rootDirectory = dataDirectory.resolve("index");
   }
 
-  @Override
+  private FileKeyIndexFactory(FileKeyIndexFactory parent) {
+ downloadSettings = parent.downloadSettings; directoryCache = parent.directoryCache; lake = parent.lake; rootDirectory = parent.rootDirectory.resolveSibling("scratch-index");
+}
+
+@Override public KeyIndexFactory createScratchFactory() { scratchFactories.add(new FileKeyIndexFactory(this)); return scratchFactories.getLast(); }
+
+@Override
   public KeyIndex open(int bucketId) throws IOException {
     closeIndex(bucketId);
     FileKeyIndex index =
@@ -66,7 +74,7 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   }
 
   @Override
-  public void close() {
+  public void close() { scratchFactories.forEach(KeyIndexFactory::close);
     openIndexes.keySet().forEach(this::closeIndex);
   }
 

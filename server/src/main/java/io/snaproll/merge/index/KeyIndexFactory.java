@@ -13,7 +13,10 @@ public interface KeyIndexFactory extends AutoCloseable {
   /** Deletes the local index if it exists, so that the next {@link #open} returns an empty one. */
   void destroy(int bucketId) throws IOException;
 
-  /** Closes all open indexes. */
+  /** Returns a factory of separate indexes for replays of the past, which closes with this one. */
+KeyIndexFactory createScratchFactory();
+
+/** Closes all open indexes. */
   @Override
   void close();
 }

@@ -1,5 +1,8 @@
 package io.snaproll.query.coordinate;
 
+import io.snaproll.lake.Rebuild;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -16,12 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which views a query may name, and at which snapshots: a view that a schema change created
- * is exact only from the end of its backfill. Thread-safe.
+ * is exact only from the end of its backfill, and a dropped view remains at tagged snapshots. Thread-safe.
  */
 final class ReadableViews {
-  private final Cluster cluster;
+  private static final int MAX_TAGGED_PARSER_COUNT = 32;
+
+private final Cluster cluster;
   private final SchemaCatalog catalog;
-  private volatile QueryParser parser;
+  private final Cache<Schema, QueryParser> taggedParsers = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_PARSER_COUNT).build();
+private volatile QueryParser parser;
 
   ReadableViews(Cluster cluster) {
     this.cluster = cluster;
@@ -38,6 +44,22 @@ final class ReadableViews {
       parser = current;
     }
     return current;
+  }
+
+  QueryParser getParser(Schema schema) {
+    return schema.equals(catalog.getVersions().getLatest()) ? getParser() : taggedParsers.get(schema, QueryParser::new);
+  }
+
+  /** Returns the parser for the snapshot that a request names; each argument may be absent. */
+  QueryParser findParser(@Nullable Long snapshotId, @Nullable String tagName) {
+    if (tagName == null) {
+      return snapshotId == null ? getParser() : getParser(cluster.state().findReadSchema(snapshotId));
+    }
+    Hold tag = cluster.state().findTag(tagName);
+    if (tag == null) {
+      throw new RequestException(ErrorCode.NOT_FOUND, "tag=" + tagName + " does not exist");
+    }
+    return findParser(tag.snapshotId(), null);
   }
 
   /**
@@ -62,7 +84,7 @@ final class ReadableViews {
       if (refusal != null) {
         throw refusal;
       }
-    }
+    } Rebuild rebuild = cluster.state().getRebuilds().findRebuild(snapshotId); if (rebuild != null) { throw RequestException.unavailable(rebuild.describeProgress()); }
   }
 
   /**
@@ -71,7 +93,7 @@ final class ReadableViews {
    * may change meanwhile.
    */
   ReadOptions restrict(List<Query> queries, ReadOptions options) {
-    checkReadable(queries, options.snapshot().orElseGet(() -> findTaggedSnapshotId(options)));
+    checkReadable(queries, options.findFixedSnapshotId(cluster.state()));
     long minSnapshot = options.minSnapshot();
     for (Query query : queries) {
       minSnapshot =
@@ -87,22 +109,18 @@ final class ReadableViews {
             options.csv());
   }
 
-  private long findTaggedSnapshotId(ReadOptions options) {
-    return options.tag().map(cluster.state()::findTag).map(Hold::snapshotId).orElse(Long.MAX_VALUE);
-  }
-
-  private static @Nullable RequestException findRefusal(
+  private @Nullable RequestException findRefusal(
       SchemaCatalog.Versions versions, Query query, long snapshotId) {
-    View view = query.view();
+    View view = query.view(); Schema schema = versions.getLatest().views().contains(view) ? versions.getLatest() : cluster.state().findReadSchema(snapshotId);
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
-    if (query.requiresGrant() && !versions.getLatest().isGrantedToSellers(view)) {
-      return QueryParser.createMissingGrantError(view.name(), versions.getLatest());
+    if (query.requiresGrant() && !schema.isGrantedToSellers(view)) {
+      return QueryParser.createMissingGrantError(view.name(), schema);
     }
-    if (!versions.getLatest().views().contains(view)) {
+    if (!schema.views().contains(view)) {
       return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped");
     }
     Backfill backfill = versions.history().backfills().get(view.id());
-    if (backfill != null && !backfill.isReady()) {
+    if (backfill != null && !backfill.isReady()) { if (versions.history().droppedViewIds().contains(view.id())) { return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped before it was ready"); }
       return RequestException.unavailable(
           "view=%s is being backfilled and is %d%% complete; GET /v1/schema reports its progress"
               .formatted(view, backfill.computePercent()));

@@ -294,7 +294,7 @@ final class RemoteReads {
       Request request, RequestContext context) {
     List<QueryPart> parts = new ArrayList<>(request.parts().size());
     for (EncodedPart part : request.parts()) {
-      Query query = tryParseQuery(part.queryText());
+      Query query = tryParseQuery(part.queryText(), request.snapshotId());
       if (query == null || query.view().id() != part.viewId()) {
         return CompletableFuture.failedFuture(
             RequestException.unavailable(
@@ -313,9 +313,9 @@ final class RemoteReads {
     return localReader.read(parts, request.snapshotId(), executor, context);
   }
 
-  private @Nullable Query tryParseQuery(String queryText) {
+  private @Nullable Query tryParseQuery(String queryText, long snapshotId) {
     try {
-      return views.getParser().parse(queryText);
+      return views.getParser(cluster.state().findReadSchema(snapshotId)).parse(queryText);
     } catch (RequestException e) {
       return null;
     }

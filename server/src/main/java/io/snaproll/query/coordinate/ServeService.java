@@ -1,5 +1,8 @@
 package io.snaproll.query.coordinate;
 
+import com.google.common.primitives.Longs;
+import io.snaproll.query.plan.QueryParser;
+import io.snaproll.schema.Schema;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
@@ -97,13 +100,22 @@ public final class ServeService {
    */
   public Query parse(Caller caller, String queryText) {
     caller.checkPermission(Permission.QUERY);
-    return views.getParser().parse(queryText, caller.filter());
-  }
+    if (!cluster.lake().schema().hasDroppedViews()) { return views.getParser().parse(queryText, caller.filter()); }
+ String snapshot = QueryParser.findParameter(queryText, "snapshot");
+ return views.findParser(snapshot == null ? null : Longs.tryParse(snapshot), QueryParser.findParameter(queryText, "tag")).parse(queryText, caller.filter());
+}
+
+/** Like {@link #parse}, for a query of a page that has {@code options}. */
+public Query parseForPage(Caller caller, String queryText, ReadOptions options) {
+ if (!options.fixesSnapshot() || !cluster.lake().schema().hasDroppedViews()) { return parse(caller, queryText); }
+ caller.checkPermission(Permission.QUERY);
+ return views.findParser(options.snapshot().orElse(0), options.tag().orElse(null)).parse(queryText, caller.filter());
+}
 
   /** Starts a query of typed parts, which reads only what {@code caller} may. */
-  public QueryBuilder startQuery(Caller caller, String viewName) {
+  public QueryBuilder startQuery(Caller caller, Schema schema, String viewName) {
     caller.checkPermission(Permission.QUERY);
-    return views.getParser().startQuery(viewName, caller.filter());
+    return views.getParser(schema).startQuery(viewName, caller.filter());
   }
 
   /**

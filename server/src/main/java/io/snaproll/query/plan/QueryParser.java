@@ -82,7 +82,19 @@ public final class QueryParser {
     return new QueryBuilder(columns, filter);
   }
 
-  /** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
+  /** Returns the first value of a parameter in the text of a query, or null. */
+  public static @Nullable String findParameter(String text, String name) {
+    for (int end = findDelimiter(text, '?', 0, text.length()); end < text.length(); ) {
+      int start = end + 1;
+      end = findDelimiter(text, '&', start, text.length());
+      if (text.startsWith(name, start) && text.startsWith("=", start + name.length())) {
+        return decode(text.substring(start + name.length() + 1, end), true);
+      }
+    }
+    return null;
+  }
+
+/** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
   public static RequestException createMissingGrantError(String viewName, Schema schema) {
     return new RequestException(
         ErrorCode.NOT_FOUND,

@@ -1,5 +1,7 @@
 package io.snaproll.query.plan;
 
+import io.snaproll.lake.Hold;
+import io.snaproll.lake.LakeState;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -16,5 +18,11 @@ public record ReadOptions(
     boolean csv) {
   public boolean fixesSnapshot() {
     return snapshot.isPresent() || tag.isPresent();
+  }
+
+  /** Returns the snapshot that these name, or {@code Long.MAX_VALUE} for the newest or an unknown tag. */
+  public long findFixedSnapshotId(LakeState state) {
+    Hold hold = tag.isPresent() ? state.findTag(tag.get()) : null;
+    return hold == null ? snapshot.orElse(Long.MAX_VALUE) : hold.snapshotId();
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.schema.Schema;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.snaproll.common.CorruptDataException;
@@ -77,7 +78,7 @@ public final class ArchivedShards {
 
   /** Returns whether {@code shard} has a snapshot, and all that {@code filters} select is local. */
   public static boolean isReady(Shard shard, List<SeriesFilter> filters, long snapshotId) {
-    return shard.canRead(snapshotId) && filters.stream().allMatch(shard::isLoaded);
+    return shard.canRead(snapshotId) && filters.stream().allMatch(filter -> shard.hasView(filter.view()) && shard.isLoaded(filter));
   }
 
   /**
@@ -86,7 +87,7 @@ public final class ArchivedShards {
    */
   public CompletableFuture<@Nullable Shard> prepareShard(
       Shard served, List<Query> queries, List<SeriesFilter> filters, long snapshotId) {
-    Shard open = served.canRead(snapshotId) ? served : findCached(served.shardId(), snapshotId);
+    Shard open = canRead(served, queries, snapshotId) ? served : findCached(served.shardId(), queries, snapshotId);
     if (open != null && isReady(open, filters, snapshotId)) {
       return CompletableFuture.<@Nullable Shard>completedFuture(open);
     }
@@ -109,7 +110,7 @@ public final class ArchivedShards {
     int shardId = served.shardId();
     try {
       Shard shard = loadPages(served, queries, snapshotId);
-      if (shard == null && !served.canRead(snapshotId)) {
+      if (shard == null && needsArchive(served, queries, snapshotId)) {
         checkpoints.listShard(shardId);
         if (checkpoints.isCovered(shardId, snapshotId)) {
           return loadPages(served, queries, snapshotId);
@@ -130,8 +131,7 @@ public final class ArchivedShards {
   private @Nullable Shard loadPages(Shard served, List<Query> queries, long snapshotId)
       throws IOException {
     int shardId = served.shardId();
-    Shard shard = served.canRead(snapshotId) ? served : openArchived(shardId, snapshotId);
-    if (shard == null || !shard.canRead(snapshotId)) {
+    Shard shard = needsArchive(served, queries, snapshotId) ? openArchived(shardId, queries, snapshotId) : served; if (shard == null || !canRead(shard, queries, snapshotId)) {
       return null;
     }
     try {
@@ -149,14 +149,23 @@ public final class ArchivedShards {
     }
   }
 
-  private @Nullable Shard findCached(int shardId, long snapshotId) {
+  /** Only the checkpoint of a tag is sure to have a view that the served shard has dropped. */
+private boolean needsArchive(Shard served, List<Query> queries, long snapshotId) {
+ return !served.canRead(snapshotId) || (!canRead(served, queries, snapshotId) && checkpoints.isTagged(snapshotId));
+}
+
+private static boolean canRead(Shard shard, List<Query> queries, long snapshotId) {
+ return shard.canRead(snapshotId) && queries.stream().map(Query::view).allMatch(shard::hasView);
+}
+
+private @Nullable Shard findCached(int shardId, List<Query> queries, long snapshotId) {
     Long checkpointId = checkpoints.getIds(shardId).ceiling(snapshotId);
     Shard shard = checkpointId == null ? null : cache.getIfPresent(new Key(shardId, checkpointId));
-    return shard != null && shard.canRead(snapshotId) ? shard : null;
+    return shard != null && canRead(shard, queries, snapshotId) ? shard : null;
   }
 
-  private @Nullable Shard openArchived(int shardId, long snapshotId) throws IOException {
-    Shard cached = findCached(shardId, snapshotId);
+  private @Nullable Shard openArchived(int shardId, List<Query> queries, long snapshotId) throws IOException {
+    Shard cached = findCached(shardId, queries, snapshotId);
     Long checkpointId = checkpoints.getIds(shardId).ceiling(snapshotId);
     if (cached != null || checkpointId == null) {
       return cached;
@@ -166,9 +175,9 @@ public final class ArchivedShards {
       if (checkpoint == null) {
         return null;
       }
-      Shard shard =
-          ShardLoader.mapShard(
-              lake.schema(),
+      // Under an earlier schema, a view that the checkpoint lacks would seem empty.
+Schema schema = lake.catalog().getVersions().schemas().get(checkpoint.schemaVersion());
+Shard shard = ShardLoader.mapShard(schema,
               shardId,
               checkpoint.firstSnapshotId(),
               checkpointId,

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.merge.ChangeFeed;
 import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Retention;
@@ -44,7 +45,7 @@ public final class CheckpointCatalog {
   public CheckpointCatalog(Cluster cluster, Path directory) {
     this.cluster = cluster;
     Environment environment = cluster.environment();
-    checkpoints = new ShardCheckpoints(cluster.lake());
+    checkpoints = new ShardCheckpoints(cluster.lake(), id -> cluster.state().isTagged(id));
     segments =
         new SegmentCache(
             directory, cluster.lake().store(), checkpoints, environment::monotonicMillis);
@@ -87,9 +88,9 @@ public final class CheckpointCatalog {
   }
 
   /**
-   * Returns the newest listed checkpoint that this node's log has, or one before a lost snapshot.
+   * Returns the newest listed checkpoint that this node's log has, or one before a lost snapshot, from which a replay reaches {@code targetId} with all its views.
    */
-  long chooseRestorePoint(int shardId) {
+  long chooseRestorePoint(int shardId, long targetId) { if (targetId != ChangeFeed.END_OF_LOG) { return checkpoints.findFloorIdWithViews(shardId, targetId, targetId); }
     Long lostId = lostSnapshotIds.get(shardId);
     return checkpoints.findFloorId(
         shardId,
@@ -98,13 +99,13 @@ public final class CheckpointCatalog {
 
   /** Loads the restore point of each shard and passes on those that could be loaded. */
   void loadAll(
-      BitSet shardIds, Executor executor, ShardFactory factory, Consumer<List<Shard>> callback) {
+      BitSet shardIds, long targetId, Executor executor, ShardFactory factory, Consumer<List<Shard>> callback) {
     AtomicReferenceArray<@Nullable Shard> shards = new AtomicReferenceArray<>(shardIds.length());
     AtomicInteger remainingCount = new AtomicInteger(shardIds.cardinality());
     for (int shardId : shardIds.stream().toArray()) {
       executor.execute(
           () -> {
-            shards.set(shardId, tryLoad(shardId, chooseRestorePoint(shardId), factory));
+            shards.set(shardId, tryLoad(shardId, targetId, factory));
             if (remainingCount.decrementAndGet() == 0) {
               callback.accept(
                   IntStream.range(0, shards.length())
@@ -123,9 +124,9 @@ public final class CheckpointCatalog {
             || Longs.contains(retention.listHeldSnapshotIds(), snapshotId));
   }
 
-  private @Nullable Shard tryLoad(int shardId, long snapshotId, ShardFactory factory) {
+  private @Nullable Shard tryLoad(int shardId, long targetId, ShardFactory factory) { long snapshotId = chooseRestorePoint(shardId, targetId);
     try {
-      Checkpoint checkpoint = writer.readAndMigrate(shardId, snapshotId);
+      Checkpoint checkpoint = new CheckpointWriter(writer, targetId).readWithViews(shardId, snapshotId);
       return checkpoint == null
           ? null
           : factory.createShard(checkpoint, segments.openShared(checkpoint));

@@ -1,5 +1,7 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.schema.Schema;
+import io.snaproll.merge.ChangeFeed;
 import com.github.luben.zstd.Zstd;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Lake;
@@ -48,8 +50,12 @@ final class CheckpointWriter {
   private final LongSupplier latestSnapshotId;
   private final LongSupplier nonces;
 
+/** The checkpoints have the views of this snapshot. */
+private final long targetId;
+
+
   /** A conversion has a whole shard on the heap. No permit is held while the store blocks. */
-  private final Semaphore conversionPermits = new Semaphore(MAX_CONCURRENT_CONVERSION_COUNT);
+  private final Semaphore conversionPermits;
 
   CheckpointWriter(
       Lake lake,
@@ -61,8 +67,18 @@ final class CheckpointWriter {
     this.checkpoints = checkpoints;
     this.segments = segments;
     this.latestSnapshotId = latestSnapshotId;
-    this.nonces = nonces;
-  }
+    this.nonces = nonces; targetId = ChangeFeed.END_OF_LOG; conversionPermits = new Semaphore(MAX_CONCURRENT_CONVERSION_COUNT); }
+
+/** Creates a writer for shards that have the schema of {@code targetId}, and no later snapshot. */
+CheckpointWriter(CheckpointWriter other, long targetId) {
+ lake = other.lake; checkpoints = other.checkpoints; segments = other.segments; latestSnapshotId = other.latestSnapshotId; nonces = other.nonces; conversionPermits = other.conversionPermits; this.targetId = targetId;
+}
+
+/** Like {@link #readAndMigrate}, but returns null too if it lacks one of this writer's views. */
+@Nullable Checkpoint readWithViews(int shardId, long snapshotId) throws IOException {
+  Checkpoint checkpoint = readAndMigrate(shardId, snapshotId);
+  return checkpoint != null && checkpoints.keepsViewsOf(checkpoint, targetId) ? checkpoint : null;
+}
 
   /**
    * Returns a checkpoint for this node to read, or null if it is missing or corrupt. One of the
@@ -156,7 +172,7 @@ final class CheckpointWriter {
     List<Long> lostIds = new ArrayList<>();
     for (long heldId : retention.listHeldSnapshotIds()) {
       if (heldId <= lastId && !checkpoints.isCovered(shardId, heldId)) {
-        if (shard.canRead(heldId)) {
+        if (shard.canRead(heldId) && checkpoints.hasReadableViews(getSchema().version(), heldId)) {
           writeCells(shard, heldId);
         } else {
           lostIds.add(heldId);
@@ -192,7 +208,8 @@ final class CheckpointWriter {
       // In ascending order, because each hides the shared one from all earlier snapshots.
       for (int i = from; shared != null && i < to; i++) {
         if (heldIds[i] >= shared.checkpoint().firstSnapshotId()) {
-          writeEarlier(shared.checkpoint(), heldIds[i]);
+          boolean keepsViews = checkpoints.keepsViewsOf(shared.checkpoint(), heldIds[i]);
+new CheckpointWriter(this, keepsViews ? heldIds[i] : ChangeFeed.END_OF_LOG).writeEarlier(shared.checkpoint(), heldIds[i]);
         }
       }
     }
@@ -215,9 +232,8 @@ final class CheckpointWriter {
           id < shard.oldestSnapshotId() ? null : readStored(shardId, id);
       if (stored != null) {
         byte[] legacyContent = stored.legacyContent();
-        return legacyContent == null
-            ? stored.checkpoint()
-            : convertLegacy(shardId, id, legacyContent).publish(id);
+        Checkpoint parent = legacyContent == null ? stored.checkpoint() : convertLegacy(shardId, id, legacyContent).publish(id);
+if (checkpoints.keepsViewsOf(parent, targetId)) { return parent; }
       }
     }
     return null;
@@ -244,7 +260,9 @@ final class CheckpointWriter {
     return stored;
   }
 
-  /** A checkpoint lacks any view that was dropped, which this node would take for an empty one. */
+  private Schema getSchema() { return lake.catalog().getVersions().findSchema(targetId); }
+
+/** A checkpoint lacks any view that was dropped, which this node would take for an empty one. */
   private void checkSchemaVersion(int version) throws IOException {
     if (version > lake.schema().version()) {
       throw new IOException(
@@ -255,7 +273,7 @@ final class CheckpointWriter {
   private Draft convertLegacy(int shardId, long snapshotId, byte[] content) throws IOException {
     Draft draft = new Draft(shardId, snapshotId, List.of());
     try {
-      draft.appendSegment(writer -> convertTables(shardId, content, writer));
+      draft.appendSegment(writer -> convertTables(draft, content, writer));
     } catch (CorruptDataException e) {
       checkpoints.deleteCorrupt(shardId, snapshotId, e);
       throw e;
@@ -263,15 +281,17 @@ final class CheckpointWriter {
     return draft;
   }
 
-  private void convertTables(int shardId, byte[] content, SegmentWriter writer) throws IOException {
+  private void convertTables(Draft draft, byte[] content, SegmentWriter writer) throws IOException {
     conversionPermits.acquireUninterruptibly();
     try {
       byte[] payload = Zstd.decompress(content);
-      if (!LegacyCheckpoint.belongsTo(payload, shardId, writer.lastSnapshotId())) {
+      if (!LegacyCheckpoint.belongsTo(payload, draft.shardId, writer.lastSnapshotId())) {
         throw new CorruptDataException("the checkpoint is of another shard or snapshot");
       }
-      checkSchemaVersion(LegacyCheckpoint.readSchemaVersion(payload));
-      LegacyCheckpoint.convertTables(payload, lake.schema(), writer);
+      int version = LegacyCheckpoint.readSchemaVersion(payload);
+checkSchemaVersion(version);
+draft.legacySchema = checkpoints.isTagged(draft.snapshotId) ? lake.catalog().getVersions().schemas().get(version) : lake.schema();
+LegacyCheckpoint.convertTables(payload, draft.legacySchema, writer);
     } finally {
       conversionPermits.release();
     }
@@ -282,7 +302,7 @@ final class CheckpointWriter {
     private final int shardId;
     private final long snapshotId;
     private final List<SegmentReference> inherited;
-    private final List<SegmentReference> chain;
+    private final List<SegmentReference> chain; private @Nullable Schema legacySchema;
 
     Draft(int shardId, long snapshotId, List<SegmentReference> inherited) {
       this.shardId = shardId;
@@ -311,7 +331,7 @@ final class CheckpointWriter {
             from,
             createSegment(
                 lastSnapshotId,
-                writer -> ShardEncoder.mergeSegments(lake.schema(), inputs, writer)));
+                writer -> ShardEncoder.mergeSegments(getSchema(), inputs, writer)));
       }
     }
 
@@ -320,7 +340,7 @@ final class CheckpointWriter {
       for (int i = chain.size() - 1; i >= 0; i--) {
         SegmentReference segment = chain.get(i);
         if (segment.lastSnapshotId() <= lastSnapshotId
-            && ShardEncoder.hasDroppedView(lake.schema(), segment)) {
+            && ShardEncoder.hasDroppedView(getSchema(), segment)) {
           mergeSegments(i, i + 1, segment.lastSnapshotId());
         }
       }
@@ -335,8 +355,8 @@ final class CheckpointWriter {
 
     /** The schema is read last, so it is at least the one by which any view was left out. */
     Checkpoint toCheckpoint(long firstSnapshotId) {
-      return new Checkpoint(
-          shardId, firstSnapshotId, snapshotId, lake.schema().version(), List.copyOf(chain));
+      Schema schema = legacySchema == null ? getSchema() : legacySchema;
+return new Checkpoint(shardId, firstSnapshotId, snapshotId, schema.version(), List.copyOf(chain));
     }
 
     Checkpoint publish(long firstSnapshotId) throws IOException {
@@ -346,7 +366,7 @@ final class CheckpointWriter {
         }
       }
       Checkpoint checkpoint = toCheckpoint(firstSnapshotId);
-      checkpoints.write(checkpoint);
+      checkpoints.write(checkpoint, targetId);
       return checkpoint;
     }
 

@@ -1,5 +1,7 @@
 package io.snaproll.rollup.replica;
 
+import com.google.common.primitives.Longs;
+import java.util.BitSet;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
@@ -36,9 +38,9 @@ public final class Checkpointer {
   private final CheckpointCatalog catalog;
   private final ShardCheckpoints checkpoints;
   private final ShardReplicator replicator;
-  private final FailureLog failureLog;
+  private final HoldRebuilder rebuilder; private final FailureLog failureLog;
   private final long[] checkpointedRowCounts;
-  private long visitedRowCount;
+  private long visitedRowCount; 
   private int remainingCheckCount;
 
   public Checkpointer(Cluster cluster, CheckpointCatalog catalog, ShardReplicator replicator) {
@@ -47,10 +49,10 @@ public final class Checkpointer {
     this.replicator = replicator;
     checkpoints = catalog.getCheckpoints();
     failureLog = new FailureLog(cluster.environment());
-    checkpointedRowCounts = new long[cluster.lake().config().shardCount()];
+    checkpointedRowCounts = new long[cluster.lake().config().shardCount()]; rebuilder = new HoldRebuilder(replicator.getContext(), this::listOwnShardIds);
   }
 
-  public void start(long intervalMillis) {
+  public void start(long intervalMillis) { rebuilder.start();
     cluster
         .environment()
         .repeat(
@@ -59,9 +61,9 @@ public final class Checkpointer {
             this::visitShardsIfDue);
   }
 
-  /** Restores a shard again, with a snapshot that is neither in memory nor in the lake. */
+  /** Recovers a snapshot that is neither in memory nor in the lake. */
   void repairSnapshot(int shardId, long snapshotId) {
-    if (catalog.recordLostSnapshot(shardId, snapshotId)) {
+    if (Longs.contains(cluster.state().getRetention().listHeldSnapshotIds(), snapshotId)) { rebuilder.requestRepair(shardId, snapshotId); } else if (catalog.recordLostSnapshot(shardId, snapshotId)) {
       replicator.requestRepair(shardId);
     }
   }
@@ -127,7 +129,13 @@ public final class Checkpointer {
             .anyMatch(segment -> ShardEncoder.hasDroppedView(cluster.lake().schema(), segment));
   }
 
-  /** Spreads the shards over the nodes that serve them; two writers at once are harmless. */
+  private BitSet listOwnShardIds() {
+ BitSet shardIds = new BitSet();
+ replicator.getServed().shardIds().stream().filter(this::isWriter).forEach(shardIds::set);
+ return shardIds;
+}
+
+/** Spreads the shards over the nodes that serve them; two writers at once are harmless. */
   private boolean isWriter(int shardId) {
     Membership membership = cluster.state().getMembership();
     List<Member> servers =

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
@@ -36,12 +37,13 @@ final class ParallelApplier {
       List<G> groups,
       BiConsumer<G, ChangeFeed.Chunks> applier,
       List<ChangeFeed.Chunks> batch,
-      Runnable callback) {
-    AtomicInteger remainingCount = new AtomicInteger(groups.size());
+      Runnable callback) { runTasks(groups, group -> batch.forEach(chunks -> applier.accept(group, chunks)), callback); }
+
+/** Runs {@code task} for each group, and then {@code callback} on any thread. */
+<G> void runTasks(List<G> groups, Consumer<G> task, Runnable callback) { AtomicInteger remainingCount = new AtomicInteger(groups.size());
     for (G group : groups) {
       executor.execute(
-          () -> {
-            batch.forEach(chunks -> applier.accept(group, chunks));
+          () -> { task.accept(group);
             if (remainingCount.decrementAndGet() == 0) {
               callback.run();
             }

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import java.util.function.LongPredicate;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Checkpoint}s in the lake, and what this instance has seen of them. A snapshot is
- * <em>covered</em> if the first checkpoint at or after it can be read at it. A checkpoint that is
+ * <em>covered</em> if the first checkpoint at or after it can be read at it, and has all its views if it is tagged. A checkpoint that is
  * corrupt or has lost a segment is deleted. Thread-safe; methods that throw IOException block.
  */
 final class ShardCheckpoints {
@@ -37,12 +38,12 @@ final class ShardCheckpoints {
    */
   record Stored(Checkpoint checkpoint, byte @Nullable [] legacyContent) {}
 
-  private final Lake lake;
+  private final Lake lake; private final LongPredicate isTagged;
 
   /** By shard, the listed snapshot ids, each with its checkpoint if that has been read. */
   private final List<ConcurrentNavigableMap<Long, Optional<Checkpoint>>> known = new ArrayList<>();
 
-  ShardCheckpoints(Lake lake) {
+  ShardCheckpoints(Lake lake, LongPredicate isTagged) { this.isTagged = isTagged;
     this.lake = lake;
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       known.add(
@@ -72,7 +73,32 @@ final class ShardCheckpoints {
     return getIds(shardId).headSet(snapshotId, true).last();
   }
 
-  /** Returns a checkpoint as it was last read or written, or null. */
+  /** Returns the newest checkpoint up to {@code maxId} that is not known to lack a view of {@code targetId}. */
+  long findFloorIdWithViews(int shardId, long maxId, long targetId) {
+    for (long id : getIds(shardId).headSet(maxId, true).descendingSet()) {
+      Checkpoint checkpoint = findKnown(shardId, id);
+      if (checkpoint == null || keepsViewsOf(checkpoint, targetId)) {
+        return id;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns whether a replay from {@code checkpoint} has every view of {@code snapshotId}. */
+  boolean keepsViewsOf(Checkpoint checkpoint, long snapshotId) {
+    return lake.catalog().getVersions().keepsViewsOf(checkpoint.schemaVersion(), snapshotId);
+  }
+
+  /** Returns whether a checkpoint of {@code schemaVersion} has the views that a snapshot is read with. */
+  boolean hasReadableViews(int schemaVersion, long snapshotId) {
+    return lake.catalog().getVersions().keepsViewsOf(schemaVersion, snapshotId) || !isTagged(snapshotId);
+  }
+
+  boolean isTagged(long snapshotId) {
+    return isTagged.test(snapshotId);
+  }
+
+/** Returns a checkpoint as it was last read or written, or null. */
   @Nullable Checkpoint findKnown(int shardId, long snapshotId) {
     return known.get(shardId).getOrDefault(snapshotId, Optional.empty()).orElse(null);
   }
@@ -89,23 +115,21 @@ final class ShardCheckpoints {
   boolean seemsCovered(int shardId, long snapshotId) {
     Map.Entry<Long, Optional<Checkpoint>> ceiling = known.get(shardId).ceilingEntry(snapshotId);
     return ceiling != null
-        && ceiling.getValue().map(Checkpoint::firstSnapshotId).orElse(0L) <= snapshotId;
+        && ceiling.getValue().map(checkpoint -> covers(checkpoint, snapshotId)).orElse(true);
   }
 
   /** Like {@link #seemsCovered}, but reads the checkpoint unless it is known to cover it. */
   boolean isCovered(int shardId, long snapshotId) throws IOException {
     for (long id : getIds(shardId).tailSet(snapshotId, true)) {
       Checkpoint checkpoint = findKnown(shardId, id);
-      if (checkpoint != null && checkpoint.firstSnapshotId() <= snapshotId) {
+      if (checkpoint != null && covers(checkpoint, snapshotId)) {
         return true;
       }
       Stored stored = read(shardId, id);
       if (stored != null) {
-        return stored.checkpoint.firstSnapshotId() <= snapshotId;
-      }
-    }
-    return false;
-  }
+        return covers(stored.checkpoint, snapshotId); } } return false; }
+
+private boolean covers(Checkpoint checkpoint, long snapshotId) { return checkpoint.firstSnapshotId() <= snapshotId && hasReadableViews(checkpoint.schemaVersion(), snapshotId); }
 
   /**
    * Returns null if it is missing or corrupt. The read is durable, because deletions follow from
@@ -131,15 +155,15 @@ final class ShardCheckpoints {
   }
 
   /**
-   * Leaves an intact checkpoint of the same snapshot in place, because the segments of a writer
+   * Leaves an intact checkpoint of the same snapshot in place unless it lacks a view of {@code targetId}, because the segments of a writer
    * that was paused may have been deleted as garbage.
    */
-  void write(Checkpoint checkpoint) throws IOException {
+  void write(Checkpoint checkpoint, long targetId) throws IOException {
     String key = getKey(checkpoint.shardId(), checkpoint.snapshotId());
     byte[] content = Json.encode(FORMAT, checkpoint);
     if (!lake.store().putIfAbsent(key, content)) {
       Stored existing = read(checkpoint.shardId(), checkpoint.snapshotId());
-      if (existing != null && existing.legacyContent == null) {
+      if (existing != null && existing.legacyContent == null && keepsViewsOf(existing.checkpoint, targetId)) {
         return;
       }
       lake.store().put(key, content);

@@ -40,7 +40,7 @@ final class ShardEvictor {
   private final Environment environment;
   private final Supplier<Retention> retentions;
   private final CheckpointCatalog catalog;
-  private final RollupMemory memory;
+  private final CheckpointWriter writer; private final long targetId; private final RollupMemory memory;
   private final List<Shard> shards;
   private final Runnable wakeReplay;
   private final MemoryAccount.Reservation reservation;
@@ -60,7 +60,7 @@ final class ShardEvictor {
     environment = context.cluster().environment();
     retentions = () -> context.cluster().state().getRetention();
     catalog = context.catalog();
-    memory = context.memory();
+    writer = context.createWriter(); targetId = context.targetId(); memory = context.memory();
     this.shards = shards;
     this.wakeReplay = wakeReplay;
     reservation = memory.openReservation();
@@ -74,7 +74,10 @@ final class ShardEvictor {
     return full;
   }
 
-  void recordChanges(long byteCount) {
+  /** Returns the size of the shards at their last measurement. */
+long getHeapBytes() { return Arrays.stream(sizesBytes).sum(); }
+
+void recordChanges(long byteCount) {
     unmeasuredBytes += byteCount;
   }
 
@@ -120,8 +123,7 @@ final class ShardEvictor {
       Retention retention = retentions.get();
       if (index < shards.size()) {
         Shard shard = shards.get(index);
-        long checkpointId =
-            catalog.getCheckpoints().findFloorId(shard.shardId(), shard.snapshotId());
+        long checkpointId = findLastCheckpointId(shard);
         shard.release(
             Math.min(retention.oldestSnapshotId(), checkpointId), listKeptIds(shard, retention));
       } else if (combinedTotals != null) {
@@ -130,7 +132,9 @@ final class ShardEvictor {
     }
   }
 
-  /** A pin stays in memory; a tag, which may last for years, only until it is covered. */
+  private long findLastCheckpointId(Shard shard) { return catalog.getCheckpoints().findFloorIdWithViews(shard.shardId(), shard.snapshotId(), targetId); }
+
+/** A pin stays in memory; a tag, which may last for years, only until it is covered. */
   private long[] listKeptIds(Shard shard, Retention retention) {
     return listHeldIds(
         retention, id -> !catalog.getCheckpoints().seemsCovered(shard.shardId(), id));
@@ -149,7 +153,7 @@ final class ShardEvictor {
       combinedBytes = combinedTotals.estimateSizeBytes();
     }
     Arrays.setAll(sizesBytes, index -> shards.get(index).estimateSizeBytes());
-    reservation.setSizeBytes(combinedBytes + Arrays.stream(sizesBytes).sum());
+    reservation.setSizeBytes(combinedBytes + getHeapBytes());
   }
 
   private void startEvictions() {
@@ -198,7 +202,7 @@ final class ShardEvictor {
       catalog.getCheckpoints().listShard(shard.shardId());
       Retention retention = retentions.get();
       Checkpoint checkpoint = findOrWriteCheckpoint(shard, retention);
-      var _ = catalog.getWriter().coverHolds(shard, retention);
+      var _ = writer.coverHolds(shard, retention);
       List<Segment> segments = catalog.getSegments().openShared(checkpoint);
       for (Segment segment : segments) {
         segment.loadAll();
@@ -218,10 +222,10 @@ final class ShardEvictor {
 
   /** Replicas run short at the same time, so each writes only if no checkpoint helps. */
   private Checkpoint findOrWriteCheckpoint(Shard shard, Retention retention) throws IOException {
-    long listedId = catalog.getCheckpoints().findFloorId(shard.shardId(), shard.snapshotId());
+    long listedId = findLastCheckpointId(shard);
     Checkpoint listed =
         listedId > shard.oldestSnapshotId()
-            ? catalog.getWriter().readAndMigrate(shard.shardId(), listedId)
+            ? writer.readWithViews(shard.shardId(), listedId)
             : null;
     if (listed != null) {
       return listed;
@@ -230,7 +234,7 @@ final class ShardEvictor {
     for (Segment segment : shard.listSegments()) {
       segment.loadAll();
     }
-    return catalog.getWriter().writeChanges(shard, shard.snapshotId(), retention);
+    return writer.writeChanges(shard, shard.snapshotId(), retention);
   }
 
   private void finishPreparation(Prepared prepared) {

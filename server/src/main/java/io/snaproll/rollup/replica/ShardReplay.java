@@ -48,9 +48,21 @@ public final class ShardReplay {
     void onReplaced(ShardReplay replay, List<Shard> shards);
   }
 
-  /** What all replays of a node share. */
+  /**
+ * What the replays of a node share.
+ *
+ * @param targetId the snapshot at which a replay stops, and whose views it has
+ */
   public record Context(
-      Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) {}
+      Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory, long targetId) {
+ public Context(Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) { this(cluster, feed, catalog, memory, ChangeFeed.END_OF_LOG); }
+
+ Context withTarget(long snapshotId) { return new Context(cluster, feed, catalog, memory, snapshotId); }
+
+ Schema getSchema() { return cluster.lake().catalog().getVersions().findSchema(targetId); }
+
+ CheckpointWriter createWriter() { return new CheckpointWriter(catalog.getWriter(), targetId); }
+}
 
   private final Context context;
   private final Cluster cluster;
@@ -122,7 +134,9 @@ public final class ShardReplay {
     return snapshotId;
   }
 
-  /** The first call at which all shards of the lake are level creates their combined totals. */
+  long getHeapBytes() { return evictor.getHeapBytes(); }
+
+/** The first call at which all shards of the lake are level creates their combined totals. */
   ServedShards toServedShards(SliceIndex slices, long commitTimeMillis) {
     if (combinedTotals == null
         && shards.size() == shardsById.length
@@ -202,7 +216,7 @@ public final class ShardReplay {
   }
 
   private Schema updateSchema() {
-    Schema schema = cluster.lake().schema();
+    Schema schema = context.getSchema();
     if (schema.version() > schemaVersion) {
       schemaVersion = schema.version();
       shards.forEach(shard -> shard.updateSchema(schema));
@@ -223,7 +237,7 @@ public final class ShardReplay {
     List<ChangeFeed.Chunks> batch = new ArrayList<>();
     hasChanges = subscription.canPoll();
     // The local log tells which snapshots are held, so the shards never run ahead of it.
-    long snapshotCount = cluster.state().getLatest().id() - snapshotId;
+    long snapshotCount = Math.min(cluster.state().getLatest().id(), context.targetId()) - snapshotId;
     for (Restoration restoration : cluster.lake().config().restorations()) {
       if (restoration.backupSnapshotId() > snapshotId) {
         snapshotCount = Math.min(snapshotCount, restoration.backupSnapshotId() - snapshotId);
@@ -350,13 +364,13 @@ public final class ShardReplay {
     if (closed || applying || snapshotId != gapSnapshotId) {
       return;
     }
-    if (shardIds.stream().allMatch(id -> catalog.chooseRestorePoint(id) > snapshotId)) {
+    if (shardIds.stream().allMatch(id -> catalog.chooseRestorePoint(id, context.targetId()) > snapshotId)) {
       LOG.atInfo()
           .addKeyValue("snapshot_id", snapshotId)
           .log("The next changes have expired; restoring checkpoints");
       listener.onSuperseded(this);
     } else {
-      subscription.requestRegeneration();
+      subscription.requestRegeneration(context.targetId());
     }
   }
 }

@@ -75,7 +75,9 @@ public final class ShardReplicator implements ShardReplay.Listener {
     cluster.environment().repeat(RECONCILE_INTERVAL_MILLIS, executor, this::reconcile);
   }
 
-  public ServedShards getServed() {
+  ShardReplay.Context getContext() { return context; }
+
+public ServedShards getServed() {
     return served;
   }
 

@@ -67,7 +67,7 @@ final class ShardRestorer {
           try {
             catalog.getCheckpoints().listAllShards();
             catalog.loadAll(
-                shardIds,
+                shardIds, context.targetId(),
                 mode == Mode.FINISH_COPY ? executor : catalog::executeIo,
                 (checkpoint, segments) -> loadShard(checkpoint, segments, mode, shareBytes),
                 shards -> executor.execute(() -> replay(shards, mode, callback)));

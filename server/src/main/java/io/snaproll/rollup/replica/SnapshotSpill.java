@@ -42,7 +42,7 @@ private static final int FRAME_EXPANSION = 128;
 
   private final ShardReplay.Context context;
   private final CheckpointCatalog catalog;
-  private final Schema schema;
+  private final CheckpointWriter writer; private final Schema schema;
   private final long snapshotId;
   private final long maxAppliedBytes;
   private final List<Shard> shards;
@@ -57,7 +57,7 @@ private static final int FRAME_EXPANSION = 128;
     this.snapshotId = snapshotId;
     this.maxAppliedBytes = maxAppliedBytes;
     catalog = context.catalog();
-    schema = context.cluster().lake().schema();
+    schema = context.getSchema(); writer = context.createWriter();
     this.shards = shards;
     changesByShardId = new SpilledChanges[context.cluster().lake().config().shardCount()];
     int frameBytes = Math.clamp(maxAppliedBytes / Math.max(FRAME_EXPANSION, 4L * shards.size()), 1, MAX_FRAME_BYTES);
@@ -114,7 +114,7 @@ private static final int FRAME_EXPANSION = 128;
     List<Run> inputs = runs.subList(Math.max(0, runs.size() - FAN_IN), runs.size());
     int level = inputs.getFirst().level() + 1;
     List<SegmentReference> merged =
-        catalog.getWriter().mergeLocalSegments(shardId, listSegments(inputs), snapshotId);
+        writer.mergeLocalSegments(shardId, listSegments(inputs), snapshotId);
     inputs.clear();
     merged.forEach(segment -> runs.add(new Run(level, segment)));
   }
@@ -126,16 +126,16 @@ private static final int FRAME_EXPANSION = 128;
     }
     Retention retention = context.cluster().state().getRetention();
     Checkpoint checkpoint =
-        catalog.getWriter().writeSuccessor(previous, snapshotId, listSegments(runs), retention);
+        writer.writeSuccessor(previous, snapshotId, listSegments(runs), retention);
     // The previous shard may have been replayed for a held snapshot that the lake has lost.
-    var _ = catalog.getWriter().coverHolds(previous, retention);
+    var _ = writer.coverHolds(previous, retention);
     List<Segment> segments = catalog.getSegments().openShared(checkpoint);
     for (Segment segment : segments) {
       segment.loadAll();
     }
     // Copying its tables to the heap would delay the snapshot, so that follows once it is served.
     return ShardLoader.mapShard(
-        context.cluster().lake().schema(), previous.shardId(), snapshotId, snapshotId, segments);
+        context.getSchema(), previous.shardId(), snapshotId, snapshotId, segments);
   }
 
   private static List<SegmentReference> listSegments(List<Run> runs) {
@@ -167,7 +167,7 @@ private static final int FRAME_EXPANSION = 128;
       staged = new StagedChanges();
       Shard scratch = requireNonNull(scratchShards[shardId]);
       scratchShards[shardId] = ShardLoader.createOverlayShard(schema, shardId);
-      for (SegmentReference segment : catalog.getWriter().writeLocalSegment(scratch, snapshotId)) {
+      for (SegmentReference segment : writer.writeLocalSegment(scratch, snapshotId)) {
         runs.add(new Run(0, segment));
       }
       while (runs.size() >= FAN_IN

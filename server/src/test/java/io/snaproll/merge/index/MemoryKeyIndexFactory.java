@@ -84,7 +84,9 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     disk.volumes.remove(bucketId);
   }
 
-  @Override
+  @Override public KeyIndexFactory createScratchFactory() { return new MemoryKeyIndexFactory(new Disk(), lake); }
+
+@Override
   public void close() {}
 
   private static State decodeState(long snapshotId, byte[] content) {

@@ -75,7 +75,7 @@ public final class CheckpointFixture {
   }
 
   static CheckpointWriter createWriter(Lake lake, Path localDirectory) {
-    ShardCheckpoints checkpoints = new ShardCheckpoints(lake);
+    ShardCheckpoints checkpoints = new ShardCheckpoints(lake, _ -> false);
     SegmentCache segments = new SegmentCache(localDirectory, lake.store(), checkpoints, () -> 0);
     return new CheckpointWriter(lake, checkpoints, segments, () -> 0, () -> 0);
   }
@@ -90,7 +90,7 @@ public final class CheckpointFixture {
   /** Continues as a new node with an empty disk. */
   public void replaceDisk() throws IOException {
     localDirectory = Files.createTempDirectory(directory, "node");
-    checkpoints = new ShardCheckpoints(lake);
+    checkpoints = new ShardCheckpoints(lake, _ -> false);
     segments = new SegmentCache(localDirectory, lake.store(), checkpoints, () -> 0);
     writer =
         new CheckpointWriter(

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.merge.ChangeFeed;
 import static io.snaproll.rollup.replica.CheckpointFixture.createRetention;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -322,7 +323,7 @@ class ShardCheckpointsTest {
     fixture.lake.store().delete(late.segments().getFirst().key());
     fixture.writeCheckpoints(id, id);
 
-    fixture.checkpoints.write(late);
+    fixture.checkpoints.write(late, ChangeFeed.END_OF_LOG);
 
     fixture.replaceDisk();
     assertArchivedTotal(id);
@@ -341,7 +342,7 @@ class ShardCheckpointsTest {
     String segmentKey = late.segments().getLast().key();
     assertThat(keys).contains(segmentKey);
 
-    fixture.checkpoints.write(late);
+    fixture.checkpoints.write(late, ChangeFeed.END_OF_LOG);
     keys.addAll(new CheckpointGarbage(fixture.lake).listExpiredKeys(retention, Set.of(segmentKey)));
     for (String key : keys) {
       fixture.lake.store().delete(key);

@@ -1,0 +1,88 @@
+package io.snaproll.merge;
+
+import java.util.Map;
+import io.snaproll.merge.index.KeyIndexFactory;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+/**
+ * Writes the change log of past snapshots again, for a replay that ends at a held snapshot. It merges their events in scratch indexes, so the
+ * live replicas keep their position. A scratch index survives a restart, and is deleted once no rebuild remains. The coordinator thread owns it.
+ */
+final class ChangeRegenerator {
+  /** Lets the replay for a later snapshot continue with the same indexes. */
+  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+
+  private final MergeContext context;
+  private final KeyIndexFactory factory;
+  private final List<ScratchBucket> buckets = new ArrayList<>();
+  private final List<MergePipeline> pipelines = new ArrayList<>();
+
+  /** By bucket, the first missing snapshot of its latest request. */
+  private final Map<Integer, Long> requestedSnapshotIds = new ConcurrentHashMap<>();
+
+  private long lastSnapshotId;
+  private long lastActiveMillis;
+
+  ChangeRegenerator(MergeContext context, KeyIndexFactory factory) {
+    this.context = context;
+    this.factory = factory;
+    lastActiveMillis = context.getNowMillis();
+  }
+
+  void addBucket() {
+    buckets.add(new ScratchBucket(buckets.size()));
+  }
+
+  void handleRequest(ChangeMessages.RegenerateChunks request) {
+    lastActiveMillis = context.getNowMillis();
+    lastSnapshotId = Math.max(lastSnapshotId, request.lastSnapshotId());
+    requestedSnapshotIds.put(request.bucketId(), request.position().snapshotId());
+    buckets.get(request.bucketId()).regenerate(request.position());
+  }
+
+  void advance() {
+    if (!requestedSnapshotIds.isEmpty()
+        && (isIdle() || context.cluster().state().findQueryableCommitTime(lastSnapshotId).isEmpty())) {
+      requestedSnapshotIds.clear();
+      lastSnapshotId = 0;
+    }
+    buckets.forEach(Bucket::advance);
+    MergePipeline.removeDissolved(pipelines);
+    for (MergePipeline pipeline : pipelines) {
+      if (!pipeline.hasMerged(lastSnapshotId)) {
+        lastActiveMillis = context.getNowMillis();
+        pipeline.advance(false, buckets.stream().anyMatch(Bucket::isOpening));
+      }
+    }
+  }
+
+  private boolean isIdle() {
+    return context.getNowMillis() - lastActiveMillis > IDLE_TIMEOUT_MILLIS
+        && context.cluster().state().getRebuilds().isEmpty();
+  }
+
+  final class ScratchBucket extends Bucket {
+    private final int bucketId;
+
+    ScratchBucket(int bucketId) {
+      super(context, factory, bucketId, replica -> pipelines.add(new MergePipeline(context, replica)));
+      this.bucketId = bucketId;
+    }
+
+    @Override
+    boolean isAssigned() {
+      return requestedSnapshotIds.containsKey(bucketId);
+    }
+
+    @Override
+    boolean isHandedOver() {
+      return !isAssigned() && isIdle();
+    }
+
+    @Override
+    long getMaxStartSnapshotId() {
+      return requestedSnapshotIds.getOrDefault(bucketId, 1L) - 1;
+    }
+  }
+}

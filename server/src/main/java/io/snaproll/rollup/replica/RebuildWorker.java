@@ -1,0 +1,183 @@
+package io.snaproll.rollup.replica;
+
+import java.util.concurrent.ConcurrentSkipListSet;
+import io.snaproll.runtime.Trigger;
+import io.snaproll.lake.Command;
+import java.util.Optional;
+import io.snaproll.rollup.ShardLoader;
+import io.snaproll.rollup.Shard;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import io.snaproll.cluster.Cluster;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import io.snaproll.rollup.segment.Segment;
+import io.snaproll.runtime.Environment;
+import java.io.IOException;
+import java.util.Set;
+import io.snaproll.runtime.FailureLog;
+import java.util.List;
+import java.util.concurrent.Executor;
+/**
+ * Writes the checkpoints of a held snapshot that has none with all its views. It works in steps: each maps the newest usable checkpoints, replays the
+ * changes after them under the held snapshot's schema for a bounded time and heap, and writes checkpoints again. So the lake has all the progress, and any
+ * node continues after a crash. Served shards are not involved. State belongs to its executor, which blocks on the store.
+ */
+final class RebuildWorker {
+  private static final long TICK_INTERVAL_MILLIS = 500;
+  private static final long STEP_DURATION_MILLIS = 10_000;
+
+  /** {@code onCovered} runs once all the shards have their checkpoint. */
+  record Task(long snapshotId, BitSet shardIds, Runnable onCovered) {}
+
+  private final ShardReplay.Context sharedContext;
+  private final Cluster cluster;
+  private final CheckpointCatalog catalog;
+  private final Supplier<Optional<Task>> tasks;
+  private final Executor executor;
+  private final ParallelApplier applier;
+  private final Trigger trigger;
+  private final FailureLog failureLog;
+  private @Nullable Step step;
+
+  RebuildWorker(ShardReplay.Context context, String name, Supplier<Optional<Task>> tasks) {
+    sharedContext = context;
+    this.tasks = tasks;
+    cluster = context.cluster();
+    catalog = context.catalog();
+    Environment environment = cluster.environment();
+    executor = environment.createBackgroundExecutor(name, 1);
+    applier = new ParallelApplier(name + "-apply", environment.processorCount(), environment::createBackgroundExecutor);
+    trigger = new Trigger(executor, this::advance);
+    failureLog = new FailureLog(environment);
+  }
+
+  void start() {
+    cluster.environment().repeat(TICK_INTERVAL_MILLIS, executor, this::advance);
+  }
+
+  /** Looks for a task now. Any thread may call. */
+  void wake() {
+    trigger.fire();
+  }
+
+  private void advance() {
+    if (step == null) {
+      step = tasks.get().map(Step::new).orElse(null);
+      if (step != null) {
+        step.loadShards();
+      }
+    } else if (step.replay != null) {
+      step.replay.wake();
+    }
+  }
+
+  private final class Step implements ShardReplay.Listener {
+    private final Task task;
+    private final ShardReplay.Context context;
+    private final SegmentCache.FileRetention fileRetention = catalog.getSegments().retainFiles();
+    private final long endMillis = cluster.environment().monotonicMillis() + STEP_DURATION_MILLIS;
+    private long startId;
+    private @Nullable ShardReplay replay;
+
+    Step(Task task) {
+      this.task = task;
+      context = sharedContext.withTarget(task.snapshotId());
+    }
+
+    void loadShards() {
+      List<Integer> coveredIds = new ArrayList<>();
+      try {
+        catalog.getCheckpoints().listAllShards();
+        for (int shardId : task.shardIds().stream().toArray()) {
+          if (catalog.getCheckpoints().isCovered(shardId, task.snapshotId())) {
+            coveredIds.add(shardId);
+          }
+        }
+      } catch (IOException e) {
+        failureLog.report("read the checkpoints of snapshot " + task.snapshotId(), e);
+        finishStep(List.of(), 0);
+        return;
+      }
+      BitSet missingIds = (BitSet) task.shardIds().clone();
+      coveredIds.forEach(missingIds::clear);
+      if (missingIds.isEmpty()) {
+        task.onCovered().run();
+        finishStep(coveredIds, task.snapshotId());
+      } else {
+        catalog.loadAll(missingIds, task.snapshotId(), catalog::executeIo, this::mapShard, shards -> executor.execute(() -> startReplay(shards)));
+      }
+    }
+
+    @Override
+    public void onProgress(ShardReplay current) {
+      boolean isDue = current.getSnapshotId() >= task.snapshotId()
+              || (current.getSnapshotId() > startId
+                  && (cluster.environment().monotonicMillis() >= endMillis || current.getHeapBytes() > context.memory().getRebuildBytes()));
+      if (isDue) {
+        onReplaced(current, current.getShards());
+      } else if (cluster.state().findQueryableCommitTime(task.snapshotId()).isEmpty()) {
+        onSuperseded(current);
+      }
+    }
+
+    @Override
+    public void onSuperseded(ShardReplay current) {
+      current.close();
+      finishStep(List.of(), 0);
+    }
+
+    @Override
+    public void onReplaced(ShardReplay current, List<Shard> shards) {
+      current.close();
+      Set<Integer> writtenIds = new ConcurrentSkipListSet<>();
+      // Only the next step, which finds the checkpoints in the lake, reports the completion.
+      long reachedId = Math.min(current.getSnapshotId(), task.snapshotId() - 1);
+      applier.runTasks(
+          shards,
+          shard -> writeCheckpoint(shard, writtenIds),
+          () -> executor.execute(() -> finishStep(List.copyOf(writtenIds), reachedId)));
+    }
+
+    private Shard mapShard(Checkpoint checkpoint, List<Segment> segments) {
+      long id = checkpoint.snapshotId();
+      return ShardLoader.mapShard(context.getSchema(), checkpoint.shardId(), id, id, segments);
+    }
+
+    private void startReplay(List<Shard> shards) {
+      if (shards.isEmpty()) {
+        finishStep(List.of(), 0);
+        return;
+      }
+      replay = new ShardReplay(context, shards, executor, applier, this);
+      startId = replay.getSnapshotId();
+      replay.wake();
+    }
+
+    private void writeCheckpoint(Shard shard, Set<Integer> writtenIds) {
+      try {
+        context.createWriter().writeChanges(shard, shard.snapshotId(), cluster.state().getRetention());
+        writtenIds.add(shard.shardId());
+      } catch (IOException e) {
+        failureLog.report("write a checkpoint for snapshot " + task.snapshotId(), e);
+      }
+    }
+
+    /** After a step without progress, the next waits for a tick. */
+    private void finishStep(List<Integer> shardIds, long reachedId) {
+      fileRetention.close();
+      if (shardIds.isEmpty()) {
+        step = null;
+      } else if (cluster.state().getRebuilds().findRebuild(task.snapshotId()) == null) {
+        startNextStep();
+      } else {
+        cluster.proposer().propose(new Command.ReportRebuild(task.snapshotId(), shardIds, reachedId), _ -> executor.execute(this::startNextStep));
+      }
+    }
+
+    private void startNextStep() {
+      step = null;
+      wake();
+    }
+  }
+}

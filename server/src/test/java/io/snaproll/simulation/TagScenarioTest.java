@@ -1,0 +1,73 @@
+package io.snaproll.simulation;
+
+import static io.snaproll.lake.LakeConfig.ALL_REPLICAS;
+import io.snaproll.schema.Schema;
+import io.snaproll.lake.Rebuilds;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.lake.Command;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.snaproll.simulation.Scheduler.MILLISECOND;
+import static io.snaproll.simulation.Scheduler.SECOND;
+import static io.snaproll.simulation.ScriptedCluster.createRequest;
+
+/** Tags of expired snapshots, and of views that were dropped since. */
+class TagScenarioTest {
+  private static final String VIEW_NAME = "orders_daily";
+
+  @ScriptedTest
+  void viewThatIsDroppedBeforeTheCheckpointOfItsTagStaysReadable(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.commitRequest(node);
+      long snapshotId = cluster.commitRequest(node);
+      cluster.commitCommand(node, new Command.CreateTag("close", snapshotId));
+
+      dropView(cluster);
+
+      long laterId = cluster.commitRequest(node); cluster.waitUntil("the shards have dropped the view", () -> node.getServedSnapshotId() >= laterId);
+
+cluster.readAnswer(node, createRequest(VIEW_NAME, 0, snapshotId));
+    }
+  }
+
+  @ScriptedTest
+  void rebuildSurvivesCrashesAndRewindsNoLiveBucket(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.commitRequest(node);
+      long snapshotId = cluster.commitRequest(node);
+      dropView(cluster);
+      long newestId = 0;
+      for (int i = 0; i < 3; i++) {
+        newestId = cluster.commitRequest(node);
+        cluster.scheduler.runFor(40 * SECOND);
+      }
+      long timeMillis = cluster.simulation.history.getSnapshot(snapshotId).commitTimeMillis();
+      Rebuilds rebuilds = cluster.simulation.history.getState().getRebuilds();
+
+      cluster.commitCommand(node, new Command.CreatePastTag("close", snapshotId, timeMillis));
+
+      ReadClients.Request request = createRequest(VIEW_NAME, 0, snapshotId);
+      assertThat(cluster.awaitResult(cluster.sendRead(node, request)).refusal()).hasMessageContaining("is being rebuilt");
+      long mergedId = newestId;
+      for (int attempt = 1; attempt <= 30 && !rebuilds.isEmpty(); attempt++) {
+        cluster.restartNode(node);
+        Cluster process = node.getCluster();
+        cluster.assertInvariant(
+            "the live bucket keeps its position",
+            attempt * 700 * MILLISECOND,
+            () -> process.peers().getMergeProgress(process.self()).getSnapshotId(0) >= mergedId);
+      }
+      cluster.readAnswer(node, request);
+      cluster.scheduler.runFor(65 * SECOND);
+      assertThat(node.getDisk().getDirectory().resolve("scratch-index")).isEmptyDirectory();
+    }
+  }
+
+  private static void dropView(ScriptedCluster cluster) {
+    Schema base = cluster.simulation.history.getSchemas().getLatest();
+    SchemaDefinition drop = SchemaDefinition.capture(base, "DROP MATERIALIZED VIEW " + VIEW_NAME);
+    cluster.commitCommand(cluster.getNode(0), Command.ChangeSchema.create(base, drop, 1));
+  }
+}
