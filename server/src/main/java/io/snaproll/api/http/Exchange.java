@@ -275,7 +275,7 @@ abstract class Exchange {
     }
   }
 
-  private void sendResponse(ApiResponse response) {
+  final void sendResponse(ApiResponse response) {
     getRouter().getRequestMetrics().recordResponse(head, response.status(), dispatchNanos);
     state = State.SENDING;
     int contentLength = response.getContentLength();
