@@ -410,7 +410,7 @@ case Command.DeleteTag(String name) -> { Outcome outcome = tags.delete(name); re
   private Outcome createPastTag(Command.CreatePastTag command, LogEntry entry) {
     long snapshotId = command.snapshotId();
     Outcome outcome = createTag(new Command.CreateTag(command.name(), snapshotId), entry);
-    if (outcome instanceof Outcome.Refused refused && refused.code() == ErrorCode.SNAPSHOT_EXPIRED) {
+    if (outcome instanceof Outcome.Refused refused && refused.code() == ErrorCode.SNAPSHOT_EXPIRED && config.findLoss(snapshotId) == null) {
       long timeMillis = commitTimes.correctTime(snapshotId, command.recordedTimeMillis());
       outcome = tags.put(new Hold(command.name(), snapshotId, timeMillis, entry.snapshotId(), Long.MAX_VALUE, Long.MAX_VALUE, null), rules);
       if (outcome instanceof Outcome.Held) {
