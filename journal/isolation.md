@@ -47,3 +47,27 @@ The two large worst cases were not profiled. One second after the scans' clients
 
 One cached 30-day tile with a token, alternately: release 1 took 20.3, 19.1 and 16.1 us of processor time, and this version 18.3, 17.5 and 17.1.
 The noise exceeds the difference.
+
+## The inputs that stopped release 1, at full size
+
+One node with tokens for each heap, one run each, on a busy machine (12 shared cores, load average 16 to 76). A seller read a tile every 20 ms while the node
+was ready, and every tile got 200.
+
+| input | heap | outcome | worst tile, s |
+| --- | --- | --- | --- |
+| 500,000 amended orders of 60,000 sellers in one request, 30 extra views | 2g | Exact, visible after 26 s | 0.51 |
+| Deleting 20,000 refunds with a 60,000-byte reason | 2g | Exact after 3.3 s | 0.15 |
+| A group for each of 2.9M orders | 1g | All counted, 16 s after the last commit | 1.36 |
+| A view with 950 `OR` terms; with 5,000 | 2g | 200, and the node restarted after its drop; 400 with the limit | 0.41 |
+| A tag of the 2.9M groups after a restart; `verify --tag` | 1800m | Counted in 8.8 s; equal. The rollups' size was not measured. | 0.08 |
+| 10 MB of CSV for 300 nullable columns | 2g | 413 | 0.11 |
+| Four abandoned pages of 1,000 scans on 2.4M groups | 8g | No refused tile | 0.27 |
+| 2,400 unfinished bodies | 8g | A write and another seller's page got 200 | 0.58 |
+| Eight long statements of one analyst | 8g | A seller's statement took 40 ms | 0.02 |
+| A page of 2.04 GB | 8g | Streamed in 41 s | 0.25 |
+| 4,000 idle connections, 2,048 descriptors | 8g | A write got 200 | 0.55 |
+| A restart while every write to the lake fails | 2g | Ready after 17 s, exact; writes get 503 | 0.42 |
+| 150 idle SQL transactions for 2 minutes, with 2 one-row commits a second | 8g | Checkpoints and segments stayed at 72 MB | 0.03 |
+
+With `rollups/` on a tmpfs of 48 MB and a heap of 512 MiB, a view with a group for each order failed at 15% with the remedy, and writes resumed 5.6 s later. Ordinary growth
+then got 503 with the remedy, while `snaproll_rollup_missing_disk_bytes` was positive. Writes resumed 0.5 s after the mount was enlarged. All 1,179 tiles got 200.

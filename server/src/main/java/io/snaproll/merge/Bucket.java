@@ -150,7 +150,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
    */
   void regenerate(ChangePosition position) {
     long snapshotId = position.snapshotId();
-    BucketReplica checked = replica;
+    BucketReplica checked = replica; if (checked != null) { checked.recordWaitingSubscriber(); }
     if (checked == null || checkingGap || !position.isBefore(checked.getAvailableStart())) {
       return;
     }

@@ -64,7 +64,7 @@ final class BucketReplica {
   private boolean checkpointing;
   private boolean downloading;
   private boolean stopped;
-  private boolean reporting;
+  private boolean reporting; private boolean hasWaitingSubscriber;
   private @Nullable IOException indexFailure;
 
   BucketReplica(MergeContext context, int bucketId, KeyIndex index) {
@@ -123,7 +123,12 @@ ChangePosition getAvailableStart() { return context.purpose() == MergeContext.Pu
     return entries.getSealedBytes();
   }
 
-  boolean isFlushing() {
+  /** A subscriber needs changes that no other replica and no segment has. */
+void recordWaitingSubscriber() { hasWaitingSubscriber = true; }
+
+boolean hasWaitingSubscriber() { return hasWaitingSubscriber; }
+
+boolean isFlushing() {
     return flushing;
   }
 

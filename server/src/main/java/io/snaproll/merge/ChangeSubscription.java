@@ -205,16 +205,16 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     return false;
   }
 
-  /** Picks the last live owner, because the first one writes the index checkpoints. */
+  /** Picks an owner that is replaying those changes, or else the last live one, because the first one writes the index checkpoints. */
   private void requestRegeneration(int bucketId, ChangePosition position, long lastSnapshotId) {
     long snapshotId = position.snapshotId();
     List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);
-    boolean isReplaying =
-        owners.stream()
-            .map(owner -> cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId))
-            .anyMatch(mergedSnapshotId -> mergedSnapshotId >= 0 && mergedSnapshotId < snapshotId);
-    if (!owners.isEmpty() && !isReplaying) {
-      cluster.transport().send(owners.getLast(), new RegenerateChunks(bucketId, position, lastSnapshotId));
+    for (Member owner : owners) {
+      long mergedId = cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId);
+      if ((mergedId >= 0 && mergedId < snapshotId) || owner.equals(owners.getLast())) {
+        cluster.transport().send(owner, new RegenerateChunks(bucketId, position, lastSnapshotId));
+        return;
+      }
     }
   }
 

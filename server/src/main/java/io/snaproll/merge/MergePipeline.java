@@ -147,7 +147,7 @@ final class MergePipeline {
   private boolean shouldAwaitDownloads() {
     long missingBytes = replicas.stream().mapToLong(BucketReplica::getMissingBytes).sum();
     return missingBytes > 0
-        && missingBytes <= MAX_AWAITED_DOWNLOAD_BYTES
+        && missingBytes <= MAX_AWAITED_DOWNLOAD_BYTES && replicas.stream().noneMatch(BucketReplica::hasWaitingSubscriber)
         && replicas.stream()
             .allMatch(replica -> context.countRestoredOwners(replica.getBucketId()) > 0);
   }

@@ -13,7 +13,7 @@ class NodeHeapTest {
     Launcher.Result result =
         Launcher.runCommandWithEnvironment(
             Map.of("JAVA_OPTS", "-Xmx192m"),
-            List.of("node", "--lake", directory.resolve("lake"), "--node-id", "n0", "--data-dir", directory));
+            List.of("node", "--lake", directory.resolve("lake"), "--node-id", "n0", "--port", 8400, "--data-dir", directory));
 
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.getOutput()).contains("192 MiB", "-Xmx512m");

@@ -27,8 +27,7 @@ final class SnapshotSelector {
   /**
    * Selects a snapshot, given the newest that the needed shards have.
    *
-   * @throws RequestException UNAVAILABLE or NOT_FOUND, which a newer state may change, or
-   *     SNAPSHOT_EXPIRED, which is final
+   * @throws RequestException UNAVAILABLE, NOT_FOUND or SNAPSHOT_EXPIRED, which a newer state may change
    */
   static Selection select(Cluster cluster, ReadOptions options, long appliedSnapshotId) {
     checkSessionToken(cluster, options);
