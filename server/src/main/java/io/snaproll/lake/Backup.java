@@ -75,6 +75,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
         membership,
         Stream.concat(manifest.pins().stream(), Stream.of(pin)).toList(),
         manifest.tags(),
+        manifest.rebuilds(),
         manifest.lastVerification(),
         manifest.schemaHistory(),
         manifest.cursors(),
