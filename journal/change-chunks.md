@@ -73,3 +73,17 @@ The earlier exits were not reproduced, so their cause is not established.
 
 One request of 500,000 orders, each amended once, over 60,000 sellers and 100 extra views changes 6M groups. On one node with 8 GiB and 8 shared cores it
 was not visible after 71 s. The node was then killed, and showed the right totals 71 s after its restart. One run, without a profile.
+
+## Partitioning before summing
+
+A profile of that commit showed 50M records for its 6M groups. The scratch shards were full before a group came again, so every record was interned, sorted
+and merged. The spill now appends the records to a file for each shard, and sums one shard at a time. One run each, on 12 shared cores of a busy machine:
+
+| version | visible after, s | spill threads, CPU s | node, CPU s | load average |
+| --- | --- | --- | --- | --- |
+| Before, with the profiler | 115 | 211 | 312 | 50 |
+| Partitioned by shard, with the profiler | 15.0 | 56 | 139 | 39 |
+| Also mapped first, and copied to the heap once served | 15.3 | 38 | 105 | 24 |
+
+The 10 s are still missed here, and no quiet run was made. The merge takes 19 CPU s on 12 threads and the spill 38 on 8, which bounds the delay at about 6.4 s on idle cores.
+The files take the size of the records, not of the groups. The first version did not create their directory, which three simulation seeds showed as an endless retry.

@@ -62,7 +62,7 @@ final class SpilledChanges {
     }
   }
 
-  private void writeFrame() throws IOException {
+  private void writeFrame() throws IOException { if (frames.isEmpty()) { Files.createDirectories(path.getParent()); }
     try (OutputStream output = Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       output.write(buffer.array(), 0, buffer.size());
     }
