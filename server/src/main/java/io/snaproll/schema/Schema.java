@@ -41,6 +41,16 @@ public final class Schema {
     declaredSellerViews = Set.copyOf(sellerViews);
   }
 
+  private Schema(Schema other, Set<DeclaredView> sellerViews) {
+    version = other.version;
+    tables = other.tables;
+    declaredViews = other.declaredViews;
+    declaredSellerViews = Set.copyOf(sellerViews);
+    nextViewId = other.nextViewId;
+    zones = other.zones;
+    zoneDatabase = other.zoneDatabase;
+  }
+
   /** Returns the number of changes since the lake was created. */
   public int version() {
     return version;
@@ -116,7 +126,7 @@ public final class Schema {
       schema.declaredViews.forEach(granted::remove);
       granted.addAll(schema.declaredSellerViews);
     }
-    return new Schema(version, tables, declaredViews, granted, nextViewId, zones);
+    return new Schema(this, granted);
   }
 
 List<DeclaredView> declaredViews() {
