@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.DeletePin.class, name = "delete_pin"),
   @JsonSubTypes.Type(value = Command.CreateTag.class, name = "create_tag"),
   @JsonSubTypes.Type(value = Command.CreatePastTag.class, name = "create_past_tag"),
-@JsonSubTypes.Type(value = Command.ReportRebuild.class, name = "report_rebuild"),
-@JsonSubTypes.Type(value = Command.DeleteTag.class, name = "delete_tag"),
+  @JsonSubTypes.Type(value = Command.ReportRebuild.class, name = "report_rebuild"),
+  @JsonSubTypes.Type(value = Command.DeleteTag.class, name = "delete_tag"),
   @JsonSubTypes.Type(value = Command.AddPack.class, name = "add_pack"),
   @JsonSubTypes.Type(value = Command.MergePacks.class, name = "merge_packs"),
   @JsonSubTypes.Type(value = Command.RaiseOrphanBoundary.class, name = "raise_orphan_boundary"),
@@ -89,14 +89,18 @@ public sealed interface Command {
   record CreateTag(String name, @Nullable Long snapshotId) implements Command {}
 
   /**
-   * Like {@link CreateTag}, but starts a {@link Rebuild} if the snapshot has expired. {@code recordedTimeMillis} is the time in its entry.
+   * Like {@link CreateTag}, but starts a {@link Rebuild} if the snapshot has expired. {@code
+   * recordedTimeMillis} is the time in its entry.
    */
   record CreatePastTag(String name, long snapshotId, long recordedTimeMillis) implements Command {}
 
-  /** Records that some shards of a {@link Rebuild} have a checkpoint of {@code reachedSnapshotId}. */
-  record ReportRebuild(long snapshotId, List<Integer> shardIds, long reachedSnapshotId) implements Command {}
+  /**
+   * Records that some shards of a {@link Rebuild} have a checkpoint of {@code reachedSnapshotId}.
+   */
+  record ReportRebuild(long snapshotId, List<Integer> shardIds, long reachedSnapshotId)
+      implements Command {}
 
-record DeleteTag(String name) implements Command {}
+  record DeleteTag(String name) implements Command {}
 
   /** Replaces the small files of the snapshots that follow the last pack. */
   record AddPack(Pack pack) implements Command {}

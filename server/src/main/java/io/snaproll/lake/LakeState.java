@@ -1,11 +1,11 @@
 package io.snaproll.lake;
 
-import io.snaproll.schema.Schema;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.snaproll.access.Principal;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -32,7 +32,9 @@ public final class LakeState {
   private final IdempotencyKeys idempotencyKeys;
   private final Cursors cursors;
   private final Holds pins;
-  private final Holds tags; private final Rebuilds rebuilds; private final SchemaCatalog catalog;
+  private final Holds tags;
+  private final Rebuilds rebuilds;
+  private final SchemaCatalog catalog;
   private final SchemaChanges schemaChanges;
   private volatile LogRules rules;
   private volatile CommitTimes commitTimes;
@@ -54,7 +56,9 @@ public final class LakeState {
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors());
     pins = new Holds("pin", manifest.pins());
-    tags = new Holds("tag", manifest.tags()); rebuilds = new Rebuilds(manifest.rebuilds()); this.catalog = catalog;
+    tags = new Holds("tag", manifest.tags());
+    rebuilds = new Rebuilds(manifest.rebuilds());
+    this.catalog = catalog;
     orphanBoundary = manifest.orphanBoundary();
     expiredSegments = manifest.expiredSegments();
     oldestRetainedSnapshotId = manifest.oldestRetainedSnapshotId();
@@ -81,7 +85,9 @@ public final class LakeState {
         leader,
         membership,
         pins.list(),
-        tags.list(), rebuilds.listRebuilds(), lastVerification,
+        tags.list(),
+        rebuilds.listRebuilds(),
+        lastVerification,
         schemaChanges.getHistory(),
         cursors.copyPositions(),
         new LinkedHashMap<>(appliedProposals),
@@ -133,16 +139,22 @@ public final class LakeState {
     return tags.findByName(name);
   }
 
-public synchronized boolean isTagged(long snapshotId) { return tags.findBySnapshot(snapshotId) != null; }
+  public synchronized boolean isTagged(long snapshotId) {
+    return tags.findBySnapshot(snapshotId) != null;
+  }
 
-public Rebuilds getRebuilds() { return rebuilds; }
+  public Rebuilds getRebuilds() {
+    return rebuilds;
+  }
 
-/** Returns the schema under which a snapshot is read. Only a tag keeps dropped views. */
-public Schema findReadSchema(long snapshotId) {
-  SchemaCatalog.Versions versions = catalog.getVersions();
-  Schema newest = versions.getLatest();
-  return versions.history().findVersion(snapshotId) < newest.version() && isTagged(snapshotId) ? catalog.findTaggedSchema(snapshotId) : newest;
-}
+  /** Returns the schema under which a snapshot is read. Only a tag keeps dropped views. */
+  public Schema findReadSchema(long snapshotId) {
+    SchemaCatalog.Versions versions = catalog.getVersions();
+    Schema newest = versions.getLatest();
+    return versions.history().findVersion(snapshotId) < newest.version() && isTagged(snapshotId)
+        ? catalog.findTaggedSchema(snapshotId)
+        : newest;
+  }
 
   /**
    * Returns a snapshot that is retained or not yet packed. Its files may be read only while {@link
@@ -327,8 +339,12 @@ public Schema findReadSchema(long snapshotId) {
           pins.change(pinId, caller, _ -> pins.delete(pinId));
       case Command.CreateTag tag -> createTag(tag, entry);
       case Command.CreatePastTag tag -> createPastTag(tag, entry);
-case Command.ReportRebuild report -> rebuilds.addReport(report);
-case Command.DeleteTag(String name) -> { Outcome outcome = tags.delete(name); rebuilds.retainTagged(tags); yield outcome; }
+      case Command.ReportRebuild report -> rebuilds.addReport(report);
+      case Command.DeleteTag(String name) -> {
+        Outcome outcome = tags.delete(name);
+        rebuilds.retainTagged(tags);
+        yield outcome;
+      }
       case Command.AddPack(Pack pack) ->
           packs.addPack(
               pack,
@@ -410,9 +426,21 @@ case Command.DeleteTag(String name) -> { Outcome outcome = tags.delete(name); re
   private Outcome createPastTag(Command.CreatePastTag command, LogEntry entry) {
     long snapshotId = command.snapshotId();
     Outcome outcome = createTag(new Command.CreateTag(command.name(), snapshotId), entry);
-    if (outcome instanceof Outcome.Refused refused && refused.code() == ErrorCode.SNAPSHOT_EXPIRED && config.findLoss(snapshotId) == null) {
+    if (outcome instanceof Outcome.Refused refused
+        && refused.code() == ErrorCode.SNAPSHOT_EXPIRED
+        && config.findLoss(snapshotId) == null) {
       long timeMillis = commitTimes.correctTime(snapshotId, command.recordedTimeMillis());
-      outcome = tags.put(new Hold(command.name(), snapshotId, timeMillis, entry.snapshotId(), Long.MAX_VALUE, Long.MAX_VALUE, null), rules);
+      outcome =
+          tags.put(
+              new Hold(
+                  command.name(),
+                  snapshotId,
+                  timeMillis,
+                  entry.snapshotId(),
+                  Long.MAX_VALUE,
+                  Long.MAX_VALUE,
+                  null),
+              rules);
       if (outcome instanceof Outcome.Held) {
         rebuilds.startRebuild(snapshotId, config.shardCount());
       }
@@ -420,7 +448,7 @@ case Command.DeleteTag(String name) -> { Outcome outcome = tags.delete(name); re
     return outcome;
   }
 
-private Outcome putHold(
+  private Outcome putHold(
       Holds holds,
       String name,
       @Nullable Long requestedSnapshotId,
@@ -436,8 +464,10 @@ private Outcome putHold(
       return new Outcome.Refused(ErrorCode.SNAPSHOT_EXPIRED, describeExpiry(snapshotId));
     }
     Rebuild rebuild = rebuilds.findRebuild(snapshotId);
-if (rebuild != null && ttlMillis != null) { return new Outcome.Refused(ErrorCode.UNAVAILABLE, rebuild.describeProgress()); }
-Hold existing = holds.findByName(name);
+    if (rebuild != null && ttlMillis != null) {
+      return new Outcome.Refused(ErrorCode.UNAVAILABLE, rebuild.describeProgress());
+    }
+    Hold existing = holds.findByName(name);
     return holds.put(
         new Hold(
             name,

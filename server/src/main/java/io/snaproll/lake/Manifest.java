@@ -26,7 +26,8 @@ public record Manifest(
     @Nullable Member leader,
     Membership membership,
     List<Hold> pins,
-    List<Hold> tags, List<Rebuild> rebuilds,
+    List<Hold> tags,
+    List<Rebuild> rebuilds,
     @Nullable Verification lastVerification,
     SchemaHistory schemaHistory,
     Map<String, String> cursors,
@@ -35,7 +36,8 @@ public record Manifest(
 
   public Manifest {
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
-    commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY); rebuilds = Objects.requireNonNullElse(rebuilds, List.of());
+    commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY);
+    rebuilds = Objects.requireNonNullElse(rebuilds, List.of());
     expiredSegments = Objects.requireNonNullElse(expiredSegments, ExpiredSegments.NONE);
   }
 
@@ -54,7 +56,8 @@ public record Manifest(
         Membership.createEmpty(config),
         List.of(),
         List.of(),
-        List.of(), null,
+        List.of(),
+        null,
         SchemaHistory.EMPTY,
         Map.of(),
         Map.of(),

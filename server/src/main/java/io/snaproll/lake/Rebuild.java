@@ -1,10 +1,12 @@
 package io.snaproll.lake;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Collections;
+import java.util.List;
+
 /**
- * The progress of the rollups of a snapshot that was tagged after it had expired. It leaves the state once every shard has a checkpoint of the snapshot.
+ * The progress of the rollups of a snapshot that was tagged after it had expired. It leaves the
+ * state once every shard has a checkpoint of the snapshot.
  *
  * @param reachedSnapshotIds by shard, the newest checkpoint that was reported on the way
  */

@@ -1,11 +1,15 @@
 package io.snaproll.lake;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import java.util.Collections;
-/** The unfinished {@link Rebuild}s of a {@link LakeState}, whose lock guards their changes. Any thread reads. */
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished {@link Rebuild}s of a {@link LakeState}, whose lock guards their changes. Any
+ * thread reads.
+ */
 public final class Rebuilds {
   private final Map<Long, Rebuild> rebuildsBySnapshotId = new ConcurrentSkipListMap<>();
 
@@ -18,9 +22,11 @@ public final class Rebuilds {
     return List.copyOf(rebuildsBySnapshotId.values());
   }
 
-  public boolean isEmpty() { return rebuildsBySnapshotId.isEmpty(); }
+  public boolean isEmpty() {
+    return rebuildsBySnapshotId.isEmpty();
+  }
 
-public @Nullable Rebuild findRebuild(long snapshotId) {
+  public @Nullable Rebuild findRebuild(long snapshotId) {
     return rebuildsBySnapshotId.get(snapshotId);
   }
 
@@ -41,6 +47,7 @@ public @Nullable Rebuild findRebuild(long snapshotId) {
   }
 
   private void putRebuild(Rebuild rebuild) {
-    rebuildsBySnapshotId.compute(rebuild.snapshotId(), (_, _) -> rebuild.isComplete() ? null : rebuild);
+    rebuildsBySnapshotId.compute(
+        rebuild.snapshotId(), (_, _) -> rebuild.isComplete() ? null : rebuild);
   }
 }

@@ -1,13 +1,13 @@
 package io.snaproll.lake;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The versions of a lake's schema that this process has read from the log. A state publishes a
@@ -28,13 +28,17 @@ public final class SchemaCatalog {
 
     /** Returns the views of {@code schema} that are ready at {@code snapshotId}. */
     public List<View> listReadyViews(Schema schema, long snapshotId) {
-      return schema.views().stream().filter(view -> history.getReadySnapshotId(view) <= snapshotId).toList();
+      return schema.views().stream()
+          .filter(view -> history.getReadySnapshotId(view) <= snapshotId)
+          .toList();
     }
 
-/** Returns whether no view of {@code snapshotId} is known to be dropped by {@code version}. */
+    /** Returns whether no view of {@code snapshotId} is known to be dropped by {@code version}. */
     public boolean keepsViewsOf(int version, long snapshotId) {
       Schema original = findSchema(snapshotId);
-      return version <= original.version() || version >= schemas.size() || schemas.get(version).hasViewsOf(original);
+      return version <= original.version()
+          || version >= schemas.size()
+          || schemas.get(version).hasViewsOf(original);
     }
 
     /** Returns the backfills of the views that are neither ready nor dropped, oldest first. */
@@ -51,9 +55,9 @@ public final class SchemaCatalog {
 
   private record TaggedVersion(int version, int latestVersion) {}
 
-private final List<Schema> compiledSchemas = new ArrayList<>();
+  private final List<Schema> compiledSchemas = new ArrayList<>();
   private final Map<TaggedVersion, Schema> taggedSchemas = new ConcurrentHashMap<>();
-private volatile Versions versions;
+  private volatile Versions versions;
   private boolean compilesEagerly;
 
   public SchemaCatalog(Schema initial) {
@@ -67,8 +71,9 @@ private volatile Versions versions;
   }
 
   /**
-   * Returns the schema under which a tagged snapshot is read: the newest, unless that lacks one of its views. Each view has its last grant, so a REVOKE covers
-   * the past too. The instance stays the same until the schema changes.
+   * Returns the schema under which a tagged snapshot is read: the newest, unless that lacks one of
+   * its views. Each view has its last grant, so a REVOKE covers the past too. The instance stays
+   * the same until the schema changes.
    */
   public Schema findTaggedSchema(long snapshotId) {
     Versions current = versions;
@@ -104,7 +109,8 @@ private volatile Versions versions;
       if (compilesEagerly) {
         var _ = compiledSchemas.get(version).views();
       }
-      versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1))); taggedSchemas.keySet().removeIf(key -> key.latestVersion() < version);
+      versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1)));
+      taggedSchemas.keySet().removeIf(key -> key.latestVersion() < version);
     }
   }
 }

@@ -150,7 +150,10 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
    */
   void regenerate(ChangePosition position) {
     long snapshotId = position.snapshotId();
-    BucketReplica checked = replica; if (checked != null) { checked.recordWaitingSubscriber(); }
+    BucketReplica checked = replica;
+    if (checked != null) {
+      checked.recordWaitingSubscriber();
+    }
     if (checked == null || checkingGap || !position.isBefore(checked.getAvailableStart())) {
       return;
     }
@@ -201,9 +204,11 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
   }
 
   /** Returns the newest snapshot whose checkpoint a new replica may start from. */
-long getMaxStartSnapshotId() { return context.getLatestSnapshotId(); }
+  long getMaxStartSnapshotId() {
+    return context.getLatestSnapshotId();
+  }
 
-private void handleIndexFailure(@Nullable IOException failure) {
+  private void handleIndexFailure(@Nullable IOException failure) {
     if (failure != null) {
       LOG.atWarn()
           .addKeyValue("bucket_id", bucketId)

@@ -64,7 +64,8 @@ final class BucketReplica {
   private boolean checkpointing;
   private boolean downloading;
   private boolean stopped;
-  private boolean reporting; private boolean hasWaitingSubscriber;
+  private boolean reporting;
+  private boolean hasWaitingSubscriber;
   private @Nullable IOException indexFailure;
 
   BucketReplica(MergeContext context, int bucketId, KeyIndex index) {
@@ -100,10 +101,15 @@ final class BucketReplica {
     return tail;
   }
 
-  /** Returns the position from which subscribers get the changes even if the lake has lost its segments. */
-ChangePosition getAvailableStart() { return context.purpose() == MergeContext.Purpose.LIVE ? tail.getStart() : durableEnd; }
+  /**
+   * Returns the position from which subscribers get the changes even if the lake has lost its
+   * segments.
+   */
+  ChangePosition getAvailableStart() {
+    return context.purpose() == MergeContext.Purpose.LIVE ? tail.getStart() : durableEnd;
+  }
 
-/** Returns the last merged snapshot. */
+  /** Returns the last merged snapshot. */
   long getSnapshotId() {
     return tail.getLastSnapshotId();
   }
@@ -124,11 +130,15 @@ ChangePosition getAvailableStart() { return context.purpose() == MergeContext.Pu
   }
 
   /** A subscriber needs changes that no other replica and no segment has. */
-void recordWaitingSubscriber() { hasWaitingSubscriber = true; }
+  void recordWaitingSubscriber() {
+    hasWaitingSubscriber = true;
+  }
 
-boolean hasWaitingSubscriber() { return hasWaitingSubscriber; }
+  boolean hasWaitingSubscriber() {
+    return hasWaitingSubscriber;
+  }
 
-boolean isFlushing() {
+  boolean isFlushing() {
     return flushing;
   }
 
@@ -257,7 +267,9 @@ boolean isFlushing() {
         && !context.shouldYieldToShards(bucketId)) {
       startDownload();
     }
-    if (context.purpose() == MergeContext.Purpose.LIVE && !checkpointing && nowMillis >= nextCheckpointMillis) {
+    if (context.purpose() == MergeContext.Purpose.LIVE
+        && !checkpointing
+        && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
       List<Member> owners = MergeContext.listLiveOwners(context.cluster(), bucketId);
       // The first checkpoint of a new bucket uploads every run.
@@ -308,10 +320,10 @@ boolean isFlushing() {
 
   private boolean isFlushDue(long nowMillis) {
     // No subscriber reads the tail of a regeneration.
-long maxEmptyCount = context.purpose() == MergeContext.Purpose.LIVE ? MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT : 1;
-boolean hasWork =
-        countFlushableBytes() > 0
-            || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
+    long maxEmptyCount =
+        context.purpose() == MergeContext.Purpose.LIVE ? MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT : 1;
+    boolean hasWork =
+        countFlushableBytes() > 0 || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
     return isFull() || (hasWork && nowMillis >= nextFlushMillis);
   }
 

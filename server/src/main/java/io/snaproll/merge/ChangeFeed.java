@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** A serving node's source of changes: routes replies to its subscriptions. Thread-safe. */
 public final class ChangeFeed {
   /** The last snapshot of a subscriber that follows the log. */
-public static final long END_OF_LOG = Long.MAX_VALUE;
+  public static final long END_OF_LOG = Long.MAX_VALUE;
 
-private static final int READ_THREAD_COUNT = 12;
+  private static final int READ_THREAD_COUNT = 12;
 
   /**
    * At most one chunk of each bucket, all of one snapshot. The arrays may hold records of other
@@ -54,7 +54,10 @@ private static final int READ_THREAD_COUNT = 12;
      */
     boolean hasGap();
 
-    /** Asks one replica of each bucket with a gap to merge it again, up to {@code lastSnapshotId}. Repeat while the gap lasts. */
+    /**
+     * Asks one replica of each bucket with a gap to merge it again, up to {@code lastSnapshotId}.
+     * Repeat while the gap lasts.
+     */
     void requestRegeneration(long lastSnapshotId);
 
     void close();

@@ -48,5 +48,6 @@ final class ChangeMessages {
     }
   }
 
-  record RegenerateChunks(int bucketId, ChangePosition position, long lastSnapshotId) implements Message {}
+  record RegenerateChunks(int bucketId, ChangePosition position, long lastSnapshotId)
+      implements Message {}
 }

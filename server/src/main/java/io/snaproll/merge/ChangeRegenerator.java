@@ -1,13 +1,15 @@
 package io.snaproll.merge;
 
-import java.util.Map;
 import io.snaproll.merge.index.KeyIndexFactory;
 import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
- * Writes the change log of past snapshots again, for a replay that ends at a held snapshot. It merges their events in scratch indexes, so the
- * live replicas keep their position. A scratch index survives a restart, and is deleted once no rebuild remains. The coordinator thread owns it.
+ * Writes the change log of past snapshots again, for a replay that ends at a held snapshot. It
+ * merges their events in scratch indexes, so the live replicas keep their position. A scratch index
+ * survives a restart, and is deleted once no rebuild remains. The coordinator thread owns it.
  */
 final class ChangeRegenerator {
   /** Lets the replay for a later snapshot continue with the same indexes. */
@@ -43,7 +45,8 @@ final class ChangeRegenerator {
 
   void advance() {
     if (!requestedSnapshotIds.isEmpty()
-        && (isIdle() || context.cluster().state().findQueryableCommitTime(lastSnapshotId).isEmpty())) {
+        && (isIdle()
+            || context.cluster().state().findQueryableCommitTime(lastSnapshotId).isEmpty())) {
       requestedSnapshotIds.clear();
       lastSnapshotId = 0;
     }
@@ -66,7 +69,11 @@ final class ChangeRegenerator {
     private final int bucketId;
 
     ScratchBucket(int bucketId) {
-      super(context, factory, bucketId, replica -> pipelines.add(new MergePipeline(context, replica)));
+      super(
+          context,
+          factory,
+          bucketId,
+          replica -> pipelines.add(new MergePipeline(context, replica)));
       this.bucketId = bucketId;
     }
 

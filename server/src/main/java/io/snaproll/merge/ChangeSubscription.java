@@ -113,7 +113,9 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   @Override
   public void requestRegeneration(long lastSnapshotId) {
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
-      BucketBuffer buffer = buffers.get(bucketId); if (buffer.hasGap() && buffer.getEnd().snapshotId() <= lastSnapshotId) { requestRegeneration(bucketId, buffer.getEnd(), lastSnapshotId);
+      BucketBuffer buffer = buffers.get(bucketId);
+      if (buffer.hasGap() && buffer.getEnd().snapshotId() <= lastSnapshotId) {
+        requestRegeneration(bucketId, buffer.getEnd(), lastSnapshotId);
       }
     }
   }
@@ -205,7 +207,10 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     return false;
   }
 
-  /** Picks an owner that is replaying those changes, or else the last live one, because the first one writes the index checkpoints. */
+  /**
+   * Picks an owner that is replaying those changes, or else the last live one, because the first
+   * one writes the index checkpoints.
+   */
   private void requestRegeneration(int bucketId, ChangePosition position, long lastSnapshotId) {
     long snapshotId = position.snapshotId();
     List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);

@@ -21,7 +21,10 @@ import java.util.function.BiFunction;
  * @param largeCompactionExecutor one thread, so that the disk holds one large temporary file
  */
 record MergeContext(
-    Cluster cluster, Purpose purpose, Executor coordinator, Workers liveWorkers,
+    Cluster cluster,
+    Purpose purpose,
+    Executor coordinator,
+    Workers liveWorkers,
     Workers replayWorkers,
     Executor lazyMergeExecutor,
     Executor flushExecutor,
@@ -42,13 +45,13 @@ record MergeContext(
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 1_000;
 
   enum Purpose {
- LIVE,
+    LIVE,
 
- /** Merges past snapshots only for their change log segments. */
- REGENERATION
-}
+    /** Merges past snapshots only for their change log segments. */
+    REGENERATION
+  }
 
-record Workers(Executor readExecutor, Executor mergeExecutor) {
+  record Workers(Executor readExecutor, Executor mergeExecutor) {
     static Workers create(
         BiFunction<String, Integer, Executor> executorFactory, String name, int processorCount) {
       return new Workers(
@@ -61,7 +64,8 @@ record Workers(Executor readExecutor, Executor mergeExecutor) {
       Cluster cluster, Executor coordinator, long checkpointIntervalMillis, long maxBucketBytes) {
     Environment environment = cluster.environment();
     return new MergeContext(
-        cluster, Purpose.LIVE,
+        cluster,
+        Purpose.LIVE,
         coordinator,
         Workers.create(environment::createExecutor, "merge-live", environment.processorCount()),
         Workers.create(
@@ -79,9 +83,27 @@ record Workers(Executor readExecutor, Executor mergeExecutor) {
         new FailureLog(environment));
   }
 
-  MergeContext toRegenerationContext() { return new MergeContext(cluster, Purpose.REGENERATION, coordinator, replayWorkers, replayWorkers, lazyMergeExecutor, flushExecutor, compactionExecutor, largeCompactionExecutor, restoreExecutor, downloadExecutor, checkpointExecutor, checkpointIntervalMillis, maxBucketBytes, new LongAdder(), failureLog); }
+  MergeContext toRegenerationContext() {
+    return new MergeContext(
+        cluster,
+        Purpose.REGENERATION,
+        coordinator,
+        replayWorkers,
+        replayWorkers,
+        lazyMergeExecutor,
+        flushExecutor,
+        compactionExecutor,
+        largeCompactionExecutor,
+        restoreExecutor,
+        downloadExecutor,
+        checkpointExecutor,
+        checkpointIntervalMillis,
+        maxBucketBytes,
+        new LongAdder(),
+        failureLog);
+  }
 
-/** Returns the assigned owners of a bucket that are live, in placement order. */
+  /** Returns the assigned owners of a bucket that are live, in placement order. */
   static List<Member> listLiveOwners(Cluster cluster, int bucketId) {
     Membership membership = cluster.state().getMembership();
     List<Member> owners = new ArrayList<>();

@@ -147,23 +147,28 @@ final class MergePipeline {
   private boolean shouldAwaitDownloads() {
     long missingBytes = replicas.stream().mapToLong(BucketReplica::getMissingBytes).sum();
     return missingBytes > 0
-        && missingBytes <= MAX_AWAITED_DOWNLOAD_BYTES && replicas.stream().noneMatch(BucketReplica::hasWaitingSubscriber)
+        && missingBytes <= MAX_AWAITED_DOWNLOAD_BYTES
+        && replicas.stream().noneMatch(BucketReplica::hasWaitingSubscriber)
         && replicas.stream()
             .allMatch(replica -> context.countRestoredOwners(replica.getBucketId()) > 0);
   }
 
-  boolean hasMerged(long snapshotId) { return replicas.stream().allMatch(replica -> replica.getSnapshotId() >= snapshotId); }
+  boolean hasMerged(long snapshotId) {
+    return replicas.stream().allMatch(replica -> replica.getSnapshotId() >= snapshotId);
+  }
 
-/** Newest first: between equal positions the older pipeline survives, with its prefetched reads. */
-static void removeDissolved(List<MergePipeline> pipelines) {
+  /**
+   * Newest first: between equal positions the older pipeline survives, with its prefetched reads.
+   */
+  static void removeDissolved(List<MergePipeline> pipelines) {
     for (int i = pipelines.size() - 1; i >= 0; i--) {
       if (pipelines.get(i).tryDissolve(pipelines)) {
         pipelines.remove(i);
       }
     }
-}
+  }
 
-private boolean isLazy() {
+  private boolean isLazy() {
     for (BucketReplica replica : replicas) {
       if (replica.getMissingBytes() > 0) {
         return true;

@@ -28,7 +28,7 @@ public final class MergeService implements AutoCloseable {
   private final MergeContext context;
   private final ChangeServer changeServer;
   private final RowServer rowServer;
-private final ChangeRegenerator regenerator;
+  private final ChangeRegenerator regenerator;
   private final List<Bucket> buckets = new ArrayList<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
   private boolean starting = true;
@@ -48,7 +48,9 @@ private final ChangeRegenerator regenerator;
     context =
         MergeContext.create(
             cluster, this::executeThenAdvance, checkpointIntervalMillis, maxBucketBytes);
-    regenerator = new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory()); addNewBuckets();
+    regenerator =
+        new ChangeRegenerator(context.toRegenerationContext(), factory.createScratchFactory());
+    addNewBuckets();
     changeServer = new ChangeServer(cluster, this::findTail);
     changeServer.start(executor);
     rowServer =
@@ -101,7 +103,8 @@ private final ChangeRegenerator regenerator;
     int placedCount = cluster.state().getMembership().bucketOwners().size();
     while (buckets.size() < placedCount
         && buckets.size() < cluster.lake().getBucketLayout().countBuckets()) {
-      buckets.add(new Bucket(context, factory, buckets.size(), this::addPipeline)); regenerator.addBucket();
+      buckets.add(new Bucket(context, factory, buckets.size(), this::addPipeline));
+      regenerator.addBucket();
     }
   }
 
@@ -111,8 +114,14 @@ private final ChangeRegenerator regenerator;
   }
 
   private void regenerateChunks(RegenerateChunks request) {
-    if (request.bucketId() >= buckets.size()) { return; }
-if (request.lastSnapshotId() == ChangeFeed.END_OF_LOG) { buckets.get(request.bucketId()).regenerate(request.position()); } else { regenerator.handleRequest(request); }
+    if (request.bucketId() >= buckets.size()) {
+      return;
+    }
+    if (request.lastSnapshotId() == ChangeFeed.END_OF_LOG) {
+      buckets.get(request.bucketId()).regenerate(request.position());
+    } else {
+      regenerator.handleRequest(request);
+    }
   }
 
   private List<Integer> listLazyBucketIds() {
@@ -137,6 +146,6 @@ if (request.lastSnapshotId() == ChangeFeed.END_OF_LOG) { buckets.get(request.buc
     cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds, listLazyBucketIds()));
     caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
     starting &= !caughtUp && cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0;
- regenerator.advance();
+    regenerator.advance();
   }
 }

@@ -1,7 +1,7 @@
 package io.snaproll.schema;
 
-import java.util.HashSet;
 import com.google.common.base.Suppliers;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -119,7 +119,10 @@ public final class Schema {
     return declaredViews.size() < nextViewId;
   }
 
-  /** Returns this version with the grant that each view has in the last of {@code versions} that has the view. */
+  /**
+   * Returns this version with the grant that each view has in the last of {@code versions} that has
+   * the view.
+   */
   public Schema withLastGrants(List<Schema> versions) {
     Set<DeclaredView> granted = new HashSet<>();
     for (Schema schema : versions) {
@@ -129,7 +132,7 @@ public final class Schema {
     return new Schema(this, granted);
   }
 
-List<DeclaredView> declaredViews() {
+  List<DeclaredView> declaredViews() {
     return declaredViews;
   }
 

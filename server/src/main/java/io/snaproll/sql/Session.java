@@ -106,9 +106,11 @@ public final class Session {
   }
 
   /** Returns the options of the first read of a transaction. */
-public ReadOptions getReadOptions() { return settings.toReadOptions(getMinSnapshotId()); }
+  public ReadOptions getReadOptions() {
+    return settings.toReadOptions(getMinSnapshotId());
+  }
 
-/** Returns the snapshot of the latest SELECT, or -1. */
+  /** Returns the snapshot of the latest SELECT, or -1. */
   public long lastSnapshotId() {
     return lastSnapshotId;
   }
@@ -187,8 +189,7 @@ public ReadOptions getReadOptions() { return settings.toReadOptions(getMinSnapsh
     ReadOptions options;
     if (pin == null) {
       transactionTimeMillis = service.cluster().environment().currentTimeMillis();
-      options =
-          getReadOptions();
+      options = getReadOptions();
     } else {
       options =
           new ReadOptions(

@@ -1,12 +1,12 @@
 package io.snaproll.sql;
 
-import io.snaproll.query.plan.ReadOptions;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
+import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.schema.ValueText;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -113,9 +113,11 @@ record Settings(
     };
   }
 
-  ReadOptions toReadOptions(long minSnapshotId) { return new ReadOptions(minSnapshotId, snapshot(), tag(), maxStalenessMillis(), false); }
+  ReadOptions toReadOptions(long minSnapshotId) {
+    return new ReadOptions(minSnapshotId, snapshot(), tag(), maxStalenessMillis(), false);
+  }
 
-String show(String name) {
+  String show(String name) {
     return switch (name) {
       case "snaproll.snapshot" -> format(snapshot);
       case "snaproll.tag" -> tag.orElse("");

@@ -1,6 +1,5 @@
 package io.snaproll.sql;
 
-import io.snaproll.sql.Expression.Literal;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -25,6 +24,7 @@ import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
+import io.snaproll.sql.Expression.Literal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,8 @@ public final class SqlService {
   private static final int MAX_STATEMENT_LENGTH = 64 * 1024;
   private static final int MAX_STATEMENT_COUNT = 256;
   private static final int MAX_CACHED_CHARACTER_COUNT = 1 << 20;
-  private static final long EVALUATION_TIMEOUT_MILLIS = 10_000; private static final int MAX_TAGGED_SCHEMA_COUNT = 2;
+  private static final long EVALUATION_TIMEOUT_MILLIS = 10_000;
+  private static final int MAX_TAGGED_SCHEMA_COUNT = 2;
 
   private record CacheKey(Catalog catalog, String text, List<ParameterType> declaredTypes) {}
 
@@ -71,8 +72,9 @@ public final class SqlService {
   private final FairExecutor parseExecutor;
   private final MemoryAccount memory;
   private final SchemaRetry schemaRetry;
-  private final Cache<Schema, PlanCache> taggedPlanCaches = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_SCHEMA_COUNT).build();
-private volatile PlanCache planCache;
+  private final Cache<Schema, PlanCache> taggedPlanCaches =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_SCHEMA_COUNT).build();
+  private volatile PlanCache planCache;
 
   /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */
   public SqlService(Cluster cluster, Supplier<ServeService> serveSupplier) {
@@ -106,11 +108,16 @@ private volatile PlanCache planCache;
   }
 
   /**
-   * Prepares each statement of {@code text} for the views that {@code caller} now sees at the snapshot of {@code options}. A view is
-   * unknown only once this node has applied every earlier commit.
+   * Prepares each statement of {@code text} for the views that {@code caller} now sees at the
+   * snapshot of {@code options}. A view is unknown only once this node has applied every earlier
+   * commit.
    */
   public CompletableFuture<List<Prepared>> prepare(
-      Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options, Executor executor) {
+      Caller caller,
+      String text,
+      List<ParameterType> declaredTypes,
+      ReadOptions options,
+      Executor executor) {
     if (text.length() > MAX_STATEMENT_LENGTH) {
       throw SqlState.STATEMENT_TOO_COMPLEX.createError(
           "the SQL has %d characters; the limit is %d"
@@ -138,7 +145,9 @@ private volatile PlanCache planCache;
                 }));
   }
 
-  private @Nullable List<Prepared> findCached(Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) { PlanCache cache = getPlanCache(options);
+  private @Nullable List<Prepared> findCached(
+      Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) {
+    PlanCache cache = getPlanCache(options);
     return cache
         .statements()
         .getIfPresent(new CacheKey(cache.getCatalog(caller), text, declaredTypes));
@@ -146,7 +155,8 @@ private volatile PlanCache planCache;
 
   /** Returns false if the schema has changed, so that the text must be prepared again. */
   @SuppressWarnings("ReferenceEquality")
-  public boolean isCurrent(Prepared prepared, ReadOptions options) { return prepared.schema == findSchema(options);
+  public boolean isCurrent(Prepared prepared, ReadOptions options) {
+    return prepared.schema == findSchema(options);
   }
 
   /**
@@ -211,7 +221,12 @@ private volatile PlanCache planCache;
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private PlanCache getPlanCache(ReadOptions options) { Schema schema = findSchema(options); if (schema != cluster.lake().schema()) { return taggedPlanCaches.get(schema, PlanCache::new); } PlanCache cache = planCache;
+  private PlanCache getPlanCache(ReadOptions options) {
+    Schema schema = findSchema(options);
+    if (schema != cluster.lake().schema()) {
+      return taggedPlanCaches.get(schema, PlanCache::new);
+    }
+    PlanCache cache = planCache;
     if (cache.catalog().schema() != schema) {
       cache = new PlanCache(schema);
       planCache = cache;
@@ -219,9 +234,13 @@ private volatile PlanCache planCache;
     return cache;
   }
 
-  private Schema findSchema(ReadOptions options) { return cluster.state().findReadSchema(options.findFixedSnapshotId(cluster.state())); }
+  private Schema findSchema(ReadOptions options) {
+    return cluster.state().findReadSchema(options.findFixedSnapshotId(cluster.state()));
+  }
 
-private List<Prepared> parse(Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) { PlanCache cache = getPlanCache(options);
+  private List<Prepared> parse(
+      Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) {
+    PlanCache cache = getPlanCache(options);
     CacheKey key = new CacheKey(cache.getCatalog(caller), text, declaredTypes);
     List<List<Token>> texts = Lexer.split(key.text());
     if (texts.size() > MAX_STATEMENT_COUNT) {
@@ -230,15 +249,26 @@ private List<Prepared> parse(Caller caller, String text, List<ParameterType> dec
               .formatted(texts.size(), MAX_STATEMENT_COUNT));
     }
     List<Prepared> statements = new ArrayList<>();
-    Catalog assignedCatalog = null; for (List<Token> tokens : texts) {
+    Catalog assignedCatalog = null;
+    for (List<Token> tokens : texts) {
       Statement statement = StatementParser.parse(ClientQueries.translate(tokens));
-      statements.add(new Prepared(statement, assignedCatalog == null ? key.catalog() : assignedCatalog, key.declaredTypes()));
- if (statements.size() < texts.size() && statement instanceof Statement.Assign assign && assign.name().matches("snaproll\\.(tag|snapshot)")) {
-   String value = assign.value() instanceof Literal literal ? (String) literal.value() : null;
-   assignedCatalog = getPlanCache(Settings.DEFAULT.assign(assign.name(), value).toReadOptions(0)).getCatalog(caller);
- }
-}
-if (assignedCatalog == null) { cache.statements().put(key, statements); }
+      statements.add(
+          new Prepared(
+              statement,
+              assignedCatalog == null ? key.catalog() : assignedCatalog,
+              key.declaredTypes()));
+      if (statements.size() < texts.size()
+          && statement instanceof Statement.Assign assign
+          && assign.name().matches("snaproll\\.(tag|snapshot)")) {
+        String value = assign.value() instanceof Literal literal ? (String) literal.value() : null;
+        assignedCatalog =
+            getPlanCache(Settings.DEFAULT.assign(assign.name(), value).toReadOptions(0))
+                .getCatalog(caller);
+      }
+    }
+    if (assignedCatalog == null) {
+      cache.statements().put(key, statements);
+    }
     return statements;
   }
 

@@ -74,9 +74,11 @@ class SchemaChangesTest {
     apply(new Command.AdvanceBackfill(0, 0));
     apply(new Command.AdvanceBackfill(0, 1));
     apply(new Command.ReportBackfill(0, 1, null), new Command.ReportBackfill(0, 1, null));
-    assertThat(catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 4)).isEmpty();
+    assertThat(catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 4))
+        .isEmpty();
     apply(new Command.ReportBackfill(0, 0, null));
-    assertThat(catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 4)).isEmpty();
+    assertThat(catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 4))
+        .isEmpty();
     List<View> views = catalog.getVersions().listReadyViews(catalog.getVersions().getLatest(), 5);
     assertThat(views).hasSize(1);
 

@@ -118,7 +118,8 @@ final class MergeServiceTest {
     MergeFixture fixture = createHistory("a");
     List<String> readKeys = recordEventReads(fixture);
     fixture.client.send(
-        getNode(fixture, "a").cluster.self(), new RegenerateChunks(0, ChangePosition.startOf(1), ChangeFeed.END_OF_LOG));
+        getNode(fixture, "a").cluster.self(),
+        new RegenerateChunks(0, ChangePosition.startOf(1), ChangeFeed.END_OF_LOG));
     fixture.cluster.runFor(2_000);
     assertThat(readKeys).isEmpty();
   }
@@ -146,7 +147,9 @@ final class MergeServiceTest {
     fixture.cluster.mergeStoreInterceptor = (_, key) -> failIf(oldKeys.contains(key));
     fixture.deleteAll("changelog/0/");
     Node node = getNode(fixture, "a");
-    fixture.client.send(node.cluster.self(), new RegenerateChunks(0, ChangePosition.startOf(1), ChangeFeed.END_OF_LOG));
+    fixture.client.send(
+        node.cluster.self(),
+        new RegenerateChunks(0, ChangePosition.startOf(1), ChangeFeed.END_OF_LOG));
     fixture.cluster.waitUntil(() -> !node.isCaughtUp());
     long snapshotId = fixture.commitRandomRows(10);
     fixture.cluster.waitUntil(() -> node.getMergedSnapshotId(1) == snapshotId, LIVE_TIMEOUT_MILLIS);

@@ -86,8 +86,8 @@ final class DerivedDataCheck implements Storage.Listener {
         successor == null ? Long.MAX_VALUE : successor.path("first_snapshot_id").asLong();
     scheduler.check(
         Arrays.stream(history.getState().getRetention().listHeldSnapshotIds())
-// A collection may have begun before the snapshot was tagged.
-.filter(id -> !history.wasRebuilt(id))
+            // A collection may have begun before the snapshot was tagged.
+            .filter(id -> !history.wasRebuilt(id))
             .noneMatch(id -> id > previousId && id <= deletedId && id < coveredId),
         "%s was deleted while a pin or a tag holds one of its snapshots",
         key);

@@ -51,7 +51,8 @@ final class History implements Storage.Listener {
   private final List<Commit> commits = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private final Set<Long> proposalIds = new HashSet<>();
-  private final Set<Long> rebuiltIds = new HashSet<>(); private final DataFileCheck dataFiles;
+  private final Set<Long> rebuiltIds = new HashSet<>();
+  private final DataFileCheck dataFiles;
 
   History(Scheduler scheduler, Scenario scenario, Storage storage, CommitListener commitListener) {
     this.scheduler = scheduler;
@@ -160,7 +161,8 @@ final class History implements Storage.Listener {
     scheduler.trace("committed %s", entry);
     Member leader = state.getLeader();
     Map<Long, Outcome> outcomes = state.apply(entry);
-    checkCommitTimes(entry); state.getRebuilds().listRebuilds().forEach(rebuild -> rebuiltIds.add(rebuild.snapshotId()));
+    checkCommitTimes(entry);
+    state.getRebuilds().listRebuilds().forEach(rebuild -> rebuiltIds.add(rebuild.snapshotId()));
     for (Proposal proposal : entry.proposals()) {
       Outcome outcome = outcomes.get(proposal.id());
       countProposal(proposal, outcome, leader);
@@ -201,9 +203,11 @@ final class History implements Storage.Listener {
   }
 
   /** Returns whether a snapshot was tagged after it had expired. */
-boolean wasRebuilt(long snapshotId) { return rebuiltIds.contains(snapshotId); }
+  boolean wasRebuilt(long snapshotId) {
+    return rebuiltIds.contains(snapshotId);
+  }
 
-BucketLayout getBucketLayout() {
+  BucketLayout getBucketLayout() {
     return lake.getBucketLayout();
   }
 

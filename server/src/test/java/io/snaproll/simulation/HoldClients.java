@@ -104,7 +104,10 @@ final class HoldClients {
   private void create() {
     boolean isTag = scheduler.drawChance(0.4);
     String name = (isTag ? "tag-" : "pin-") + createCount++;
-    Long snapshotId = scheduler.drawChance(0.3) ? null : (Long) (drawSnapshotId() / (isTag && createCount % 4 == 1 ? 2 : 1));
+    Long snapshotId =
+        scheduler.drawChance(0.3)
+            ? null
+            : (Long) (drawSnapshotId() / (isTag && createCount % 4 == 1 ? 2 : 1));
     long ttlMillis = scheduler.drawDuration(SECOND, 300 * SECOND) / MILLISECOND;
     long sendMicros = scheduler.getNowMicros();
     propose(
@@ -135,11 +138,14 @@ final class HoldClients {
   }
 
   /** Every second tag is accepted even if its snapshot has expired. */
-private Command createTagCommand(String name, Long snapshotId) {
- return snapshotId == null || createCount % 2 == 0 ? new Command.CreateTag(name, snapshotId) : new Command.CreatePastTag(name, snapshotId, simulation.history.getSnapshot(snapshotId).commitTimeMillis());
-}
+  private Command createTagCommand(String name, Long snapshotId) {
+    return snapshotId == null || createCount % 2 == 0
+        ? new Command.CreateTag(name, snapshotId)
+        : new Command.CreatePastTag(
+            name, snapshotId, simulation.history.getSnapshot(snapshotId).commitTimeMillis());
+  }
 
-private void renew(Grant grant) {
+  private void renew(Grant grant) {
     long sendMicros = scheduler.getNowMicros();
     propose(
         new Command.RenewPin(

@@ -188,9 +188,13 @@ final class ReadClients {
             snapshotId);
         return;
       }
-      if (history.getSchemas().getLatest().findView(view.id()).isEmpty() && request.tag() != null) { scheduler.count(Coverage.ANSWER_FROM_DROPPED_VIEW); }
-if (history.wasRebuilt(snapshotId)) { scheduler.count(Coverage.ANSWER_AT_REBUILT_SNAPSHOT); }
-if (readyId > 0) {
+      if (history.getSchemas().getLatest().findView(view.id()).isEmpty() && request.tag() != null) {
+        scheduler.count(Coverage.ANSWER_FROM_DROPPED_VIEW);
+      }
+      if (history.wasRebuilt(snapshotId)) {
+        scheduler.count(Coverage.ANSWER_AT_REBUILT_SNAPSHOT);
+      }
+      if (readyId > 0) {
         scheduler.count(Coverage.ANSWER_FROM_BACKFILLED_VIEW);
       }
       String expected =
@@ -252,16 +256,21 @@ if (readyId > 0) {
 
   /**
    * Returns whether the view was absent at {@code sendSnapshotId}, the lake's newest snapshot when
-   * the request was sent, or was dropped since, or begins after the requested snapshot. A tag has all the views that were ready at its snapshot.
+   * the request was sent, or was dropped since, or begins after the requested snapshot. A tag has
+   * all the views that were ready at its snapshot.
    */
   private boolean wasViewMissing(String name, Request request, long sendSnapshotId) {
     scheduler.count(Coverage.MISSING_VIEW_REFUSAL);
     SchemaCatalog.Versions schemas = simulation.history.getSchemas();
     Long requestedSnapshotId = request.snapshotId();
-if (request.tag() != null && !request.tag().deleted) {
- return schemas.findSchema(requestedSnapshotId).findView(name).filter(tagged -> schemas.history().getReadySnapshotId(tagged) <= requestedSnapshotId).isEmpty();
-}
-View view = schemas.findSchema(sendSnapshotId).findView(name).orElse(null);
+    if (request.tag() != null && !request.tag().deleted) {
+      return schemas
+          .findSchema(requestedSnapshotId)
+          .findView(name)
+          .filter(tagged -> schemas.history().getReadySnapshotId(tagged) <= requestedSnapshotId)
+          .isEmpty();
+    }
+    View view = schemas.findSchema(sendSnapshotId).findView(name).orElse(null);
     if (view == null || schemas.getLatest().findView(view.id()).isEmpty()) {
       return true;
     }

@@ -1,11 +1,11 @@
 package io.snaproll.simulation;
 
-import io.snaproll.lake.SchemaCatalog;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Member.Role;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.schema.View;
 import io.snaproll.simulation.EventModel.Question;
 import java.util.ArrayList;
@@ -150,8 +150,7 @@ final class RecoveryCheck {
 
   private ReadClients.Request createRequest(long minSnapshotId, Long snapshotId) {
     List<Question> fullViews =
-        listReadableViews(minSnapshotId, snapshotId)
-            .stream()
+        listReadableViews(minSnapshotId, snapshotId).stream()
             .map(view -> new Question(view.name(), null, true, true))
             .toList();
     return new ReadClients.Request(fullViews, minSnapshotId, snapshotId, null, null);
@@ -160,21 +159,23 @@ final class RecoveryCheck {
   /** A schema change that was delayed may drop a view after its probe was made. */
   private boolean isOutdated(ReadClients.Request request) {
     List<String> names =
-        listReadableViews(request.minSnapshotId(), request.snapshotId())
-            .stream()
+        listReadableViews(request.minSnapshotId(), request.snapshotId()).stream()
             .map(View::name)
             .toList();
     return !names.containsAll(request.questions().stream().map(Question::viewName).toList());
   }
 
   private List<View> listReadableViews(long minSnapshotId, Long snapshotId) {
- SchemaCatalog.Versions versions = simulation.history.getSchemas();
- if (snapshotId == null) { return versions.listReadyViews(versions.getLatest(), minSnapshotId); }
- boolean isTagged = simulation.history.getState().isTagged(snapshotId);
- return versions.listReadyViews(isTagged ? versions.findSchema(snapshotId) : versions.getLatest(), snapshotId);
-}
+    SchemaCatalog.Versions versions = simulation.history.getSchemas();
+    if (snapshotId == null) {
+      return versions.listReadyViews(versions.getLatest(), minSnapshotId);
+    }
+    boolean isTagged = simulation.history.getState().isTagged(snapshotId);
+    return versions.listReadyViews(
+        isTagged ? versions.findSchema(snapshotId) : versions.getLatest(), snapshotId);
+  }
 
-private void waitUntil(
+  private void waitUntil(
       BooleanSupplier condition, Runnable attempt, long timeoutMicros, Object description) {
     for (long waited = 0; waited < timeoutMicros; waited += RETRY_INTERVAL_MICROS) {
       attempt.run();

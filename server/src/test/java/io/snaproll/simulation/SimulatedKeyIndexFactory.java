@@ -33,11 +33,18 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     diskReadCount = scheduler.drawChance(0.3) ? 1 : 0;
   }
 
-  private SimulatedKeyIndexFactory(SimulatedKeyIndexFactory parent) { scheduler = parent.scheduler; delegate = parent.delegate.createScratchFactory(); diskReadCount = parent.diskReadCount; }
+  private SimulatedKeyIndexFactory(SimulatedKeyIndexFactory parent) {
+    scheduler = parent.scheduler;
+    delegate = parent.delegate.createScratchFactory();
+    diskReadCount = parent.diskReadCount;
+  }
 
-@Override public KeyIndexFactory createScratchFactory() { return new SimulatedKeyIndexFactory(this); }
+  @Override
+  public KeyIndexFactory createScratchFactory() {
+    return new SimulatedKeyIndexFactory(this);
+  }
 
-@Override
+  @Override
   public KeyIndex open(int bucketId) throws IOException {
     return new DeterministicIndex(delegate.open(bucketId), diskReadCount, scheduler);
   }

@@ -1,15 +1,16 @@
 package io.snaproll.simulation;
 
 import static io.snaproll.lake.LakeConfig.ALL_REPLICAS;
-import io.snaproll.schema.Schema;
-import io.snaproll.lake.Rebuilds;
-import io.snaproll.cluster.Cluster;
-import io.snaproll.schema.SchemaDefinition;
-import io.snaproll.lake.Command;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Rebuilds;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
 
 /** Tags of expired snapshots, and of views that were dropped since. */
 class TagScenarioTest {
@@ -25,9 +26,11 @@ class TagScenarioTest {
 
       dropView(cluster);
 
-      long laterId = cluster.commitRequest(node); cluster.waitUntil("the shards have dropped the view", () -> node.getServedSnapshotId() >= laterId);
+      long laterId = cluster.commitRequest(node);
+      cluster.waitUntil(
+          "the shards have dropped the view", () -> node.getServedSnapshotId() >= laterId);
 
-cluster.readAnswer(node, createRequest(VIEW_NAME, 0, snapshotId));
+      cluster.readAnswer(node, createRequest(VIEW_NAME, 0, snapshotId));
     }
   }
 
@@ -49,14 +52,15 @@ cluster.readAnswer(node, createRequest(VIEW_NAME, 0, snapshotId));
       cluster.commitCommand(node, new Command.CreatePastTag("close", snapshotId, timeMillis));
 
       ReadClients.Request request = createRequest(VIEW_NAME, 0, snapshotId);
-      assertThat(cluster.awaitResult(cluster.sendRead(node, request)).refusal()).hasMessageContaining("is being rebuilt");
+      assertThat(cluster.awaitResult(cluster.sendRead(node, request)).refusal())
+          .hasMessageContaining("is being rebuilt");
       long mergedId = newestId;
       for (int attempt = 1; attempt <= 30 && !rebuilds.isEmpty(); attempt++) {
         cluster.restartNode(node);
         Cluster process = node.getCluster();
         cluster.assertInvariant(
             "the live bucket keeps its position",
-            attempt * 700 * MILLISECOND,
+            attempt * 700L * MILLISECOND,
             () -> process.peers().getMergeProgress(process.self()).getSnapshotId(0) >= mergedId);
       }
       cluster.readAnswer(node, request);

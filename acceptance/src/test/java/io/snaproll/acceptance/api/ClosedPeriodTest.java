@@ -1,23 +1,5 @@
 package io.snaproll.acceptance.api;
 
-import org.junit.jupiter.api.Order;
-import io.snaproll.acceptance.harness.Launcher;
-import io.snaproll.acceptance.harness.ApiClient;
-import io.snaproll.acceptance.harness.Cluster;
-import io.snaproll.acceptance.harness.Waiting;
-import java.sql.DriverManager;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.snaproll.acceptance.harness.Directories;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import java.net.URI;
-import java.sql.Connection;
 import static io.snaproll.acceptance.Fixtures.assertProblem;
 import static io.snaproll.acceptance.Fixtures.assertRows;
 import static io.snaproll.acceptance.Fixtures.changeSchema;
@@ -26,8 +8,26 @@ import static io.snaproll.acceptance.Fixtures.createSellerToken;
 import static io.snaproll.acceptance.Fixtures.createToken;
 import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Directories;
+import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Waiting;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A tag keeps the views of its snapshot, and can name any past snapshot. */
 @Order(3)
@@ -46,13 +46,16 @@ class ClosedPeriodTest {
                 .enableFrequentMaintenance()
                 .addNodes(2)
                 .startCluster();
-        ApiClient seller = new ApiClient(cluster.getClient(1).getUrl(), createSellerToken(secretFile, 1))) {
+        ApiClient seller =
+            new ApiClient(cluster.getClient(1).getUrl(), createSellerToken(secretFile, 1))) {
       ApiClient admin = cluster.getClient(0);
-      changeSchema(admin, formatViews("SUM(amount_cents) AS cents") + "GRANT SELECT ON payouts TO seller");
+      changeSchema(
+          admin, formatViews("SUM(amount_cents) AS cents") + "GRANT SELECT ON payouts TO seller");
       admin.queryRollup("payouts").requireStatus(200);
       admin.queryRollup("margins").requireStatus(200);
       long firstId = commitOrders(admin, formatOrder("a", 1, 1, 100), formatOrder("b", 1, 2, 7));
-      String firstTime = admin.queryRollup("payouts?min_snapshot=" + firstId).getField("committed_at").asString();
+      String firstTime =
+          admin.queryRollup("payouts?min_snapshot=" + firstId).getField("committed_at").asString();
       long secondId = commitOrders(admin, formatOrder("a", 2, 1, 200));
       commitOrders(admin, formatOrder("a", 3, 1, 300));
       admin.sendWithRetries("PUT", "/v1/tags/third", "{}").requireStatus(201);
@@ -66,20 +69,31 @@ class ClosedPeriodTest {
           "the snapshots expire",
           () -> admin.queryRollup("seller_daily_revenue?snapshot=" + secondId).status() == 410);
 
-      admin.sendWithRetries("PUT", "/v1/tags/first", formatJson("{'as_of':'%s'}", firstTime)).requireStatus(201);
-      admin.sendWithRetries("PUT", "/v1/tags/second", formatJson("{'snapshot_id':%d}", secondId)).requireStatus(201);
+      admin
+          .sendWithRetries("PUT", "/v1/tags/first", formatJson("{'as_of':'%s'}", firstTime))
+          .requireStatus(201);
+      admin
+          .sendWithRetries("PUT", "/v1/tags/second", formatJson("{'snapshot_id':%d}", secondId))
+          .requireStatus(201);
 
-      assertProblem(admin.sendWithRetries("PUT", "/v1/tags/future", formatJson("{'as_of':'2100-01-01T00:00:00Z'}")), 400, "future");
+      assertProblem(
+          admin.sendWithRetries(
+              "PUT", "/v1/tags/future", formatJson("{'as_of':'2100-01-01T00:00:00Z'}")),
+          400,
+          "future");
       assertTag(admin, seller, "first", 100);
       assertTag(admin, seller, "second", 200);
-      assertThat(admin.getPath("/v1/tags").getField("tags").findValuesAsString("state")).containsOnly("ready");
+      assertThat(admin.getPath("/v1/tags").getField("tags").findValuesAsString("state"))
+          .containsOnly("ready");
       assertRows(admin.queryRollup("payouts"), "[[1,1],[2,1]]");
       assertSqlSession(admin, createToken(secretFile, "--role=analyst"));
 
-      for (List<String> lostDirectories : List.of(List.<String>of(), List.of("changelog", "index", "checkpoints", "rollups"))) {
+      for (List<String> lostDirectories :
+          List.of(List.<String>of(), List.of("changelog", "index", "checkpoints", "rollups"))) {
         cluster.killAllNodes();
         cluster.getNodes().forEach(node -> Directories.deleteDirectory(node.getDataDirectory()));
-        lostDirectories.forEach(name -> Directories.deleteDirectory(cluster.getLakeDirectory().resolve(name)));
+        lostDirectories.forEach(
+            name -> Directories.deleteDirectory(cluster.getLakeDirectory().resolve(name)));
         cluster.startAllNodes();
         assertTag(admin, seller, "first", 100);
         assertTag(admin, seller, "third", 300);
@@ -95,7 +109,8 @@ class ClosedPeriodTest {
   }
 
   private static void assertTag(ApiClient admin, ApiClient seller, String tag, int cents) {
-    assertRows(admin.queryRollup("margins?order_by=cents&tag=" + tag), "[[2,7],[1,%d]]".formatted(cents));
+    assertRows(
+        admin.queryRollup("margins?order_by=cents&tag=" + tag), "[[2,7],[1,%d]]".formatted(cents));
     String rows = "[[1,%d]]".formatted(cents);
     assertRows(seller.queryRollup("payouts?tag=" + tag), rows);
     String page = formatJson("{'queries':['payouts'],'tag':'%s'}", tag);
@@ -104,13 +119,15 @@ class ClosedPeriodTest {
     assertRows(seller.sendWithRetries("POST", "/v1/sql", sql), rows);
 
     assertProblem(seller.queryRollup("margins?tag=" + tag), 404, "not granted");
-    assertProblem(seller.sendWithRetries("POST", "/v1/sql", sql.replace("payouts", "margins")), 404);
+    assertProblem(
+        seller.sendWithRetries("POST", "/v1/sql", sql.replace("payouts", "margins")), 404);
   }
 
   private static void assertSqlSession(ApiClient client, String token) throws SQLException {
     int port = URI.create(client.getUrl()).getPort() + 2;
     for (String mode : List.of("simple", "extended")) {
-      String url = "jdbc:postgresql://127.0.0.1:%d/snaproll?preferQueryMode=%s".formatted(port, mode);
+      String url =
+          "jdbc:postgresql://127.0.0.1:%d/snaproll?preferQueryMode=%s".formatted(port, mode);
       try (Connection connection = DriverManager.getConnection(url, "analyst", token);
           Statement statement = connection.createStatement()) {
         statement.execute(

@@ -59,7 +59,6 @@ class RetentionTest {
     assertTotal(querySellerTotal(client, sellerId, "min_snapshot=" + snapshotId), 1, 200);
     assertProblem(
         sendJson("POST", "/v1/pins", "{'snapshot_id':" + snapshotId + ",'ttl_seconds':60}"), 410);
-    
   }
 
   @Test

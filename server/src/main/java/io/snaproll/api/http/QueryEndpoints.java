@@ -66,7 +66,8 @@ final class QueryEndpoints {
       ServeService serve, ApiRequest request, JsonNode body) {
     List<String> queryTexts = readQueryTexts(body.path("queries"));
     List<Query> queries = new ArrayList<>();
-    ReadOptions pageOptions = readOptions(body, 0); long minSnapshot = 0;
+    ReadOptions pageOptions = readOptions(body, 0);
+    long minSnapshot = 0;
     for (String queryText : queryTexts) {
       try {
         queries.add(serve.parseForPage(request.caller(), queryText, pageOptions));

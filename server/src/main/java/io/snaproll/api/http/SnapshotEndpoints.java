@@ -1,8 +1,7 @@
 package io.snaproll.api.http;
 
-import io.snaproll.lake.Rebuild;
-import io.snaproll.lake.LakeState;
 import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.Cluster;
@@ -10,8 +9,10 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.PinLimits;
+import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
@@ -41,9 +42,14 @@ final class SnapshotEndpoints {
   }
 
   /** {@code state} is ready or rebuilding. */
-record TagBody(String name, long snapshotId, String committedAt, String state, int rebuildPercent) {}
+  record TagBody(
+      String name, long snapshotId, String committedAt, String state, int rebuildPercent) {}
 
-  record SnapshotBody(long snapshotId, String committedAt) { SnapshotBody(SnapshotTimeline.Commit commit) { this(commit.snapshotId(), AnswerEncoder.formatTime(commit.commitTimeMillis())); } }
+  record SnapshotBody(long snapshotId, String committedAt) {
+    SnapshotBody(SnapshotTimeline.Commit commit) {
+      this(commit.snapshotId(), AnswerEncoder.formatTime(commit.commitTimeMillis()));
+    }
+  }
 
   private final Cluster cluster;
   private final Executor timelineExecutor;
@@ -89,7 +95,14 @@ record TagBody(String name, long snapshotId, String committedAt, String state, i
       return propose(new Command.CreateTag(name, null), this::describeTag);
     }
     return syncLog()
-        .thenApplyAsync(_ -> createTagCommand(name, asOfMillis == null ? requireNonNull(snapshotId) : findCommit(asOfMillis).snapshotId()), timelineExecutor)
+        .thenApplyAsync(
+            _ ->
+                createTagCommand(
+                    name,
+                    asOfMillis == null
+                        ? requireNonNull(snapshotId)
+                        : findCommit(asOfMillis).snapshotId()),
+            timelineExecutor)
         .thenCompose(command -> propose(command, this::describeTag));
   }
 
@@ -98,7 +111,10 @@ record TagBody(String name, long snapshotId, String committedAt, String state, i
     try {
       return snapshotId > state.getLatest().id()
           ? new Command.CreateTag(name, snapshotId)
-          : new Command.CreatePastTag(name, snapshotId, SnapshotTimeline.readRecordedTime(cluster.lake(), state, snapshotId));
+          : new Command.CreatePastTag(
+              name,
+              snapshotId,
+              SnapshotTimeline.readRecordedTime(cluster.lake(), state, snapshotId));
     } catch (IOException e) {
       throw refuseUnreadableTimes(e);
     }
@@ -112,9 +128,14 @@ record TagBody(String name, long snapshotId, String committedAt, String state, i
     }
     try {
       long timeMillis = parseTimeMillis(asOf.isString() ? asOf.stringValue() : asOf.toString());
-      long nowMillis = Math.max(cluster.environment().currentTimeMillis(), cluster.state().getLatest().commitTimeMillis());
+      long nowMillis =
+          Math.max(
+              cluster.environment().currentTimeMillis(),
+              cluster.state().getLatest().commitTimeMillis());
       if (timeMillis > nowMillis) {
-        throw RequestException.invalid("as_of=%s is in the future; it is now %s".formatted(asOf, AnswerEncoder.formatTime(nowMillis)));
+        throw RequestException.invalid(
+            "as_of=%s is in the future; it is now %s"
+                .formatted(asOf, AnswerEncoder.formatTime(nowMillis)));
       }
       return timeMillis;
     } catch (IllegalArgumentException e) {
@@ -124,7 +145,12 @@ record TagBody(String name, long snapshotId, String committedAt, String state, i
 
   private TagBody describeTag(Hold tag) {
     Rebuild rebuild = cluster.state().getRebuilds().findRebuild(tag.snapshotId());
-    return new TagBody(tag.name(), tag.snapshotId(), AnswerEncoder.formatTime(tag.commitTimeMillis()), rebuild == null ? "ready" : "rebuilding", rebuild == null ? 100 : rebuild.computePercent());
+    return new TagBody(
+        tag.name(),
+        tag.snapshotId(),
+        AnswerEncoder.formatTime(tag.commitTimeMillis()),
+        rebuild == null ? "ready" : "rebuilding",
+        rebuild == null ? 100 : rebuild.computePercent());
   }
 
   CompletableFuture<ApiResponse> deleteTag(String name) {
@@ -133,7 +159,8 @@ record TagBody(String name, long snapshotId, String committedAt, String state, i
 
   CompletableFuture<ApiResponse> listTags() {
     return syncLog()
-        .thenApply(_ -> cluster.state().getRetention().tags().stream().map(this::describeTag).toList())
+        .thenApply(
+            _ -> cluster.state().getRetention().tags().stream().map(this::describeTag).toList())
         .thenApply(tags -> ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("tags", tags)));
   }
 
@@ -149,7 +176,9 @@ record TagBody(String name, long snapshotId, String committedAt, String state, i
 
   CompletableFuture<ApiResponse> findAsOf(ApiRequest request) {
     long timeMillis = readAsOfMillis(request);
-    return syncLog().thenApplyAsync(_ -> findCommit(timeMillis), timelineExecutor).thenApply(commit -> ApiResponse.ofJson(HttpResponseStatus.OK, new SnapshotBody(commit)));
+    return syncLog()
+        .thenApplyAsync(_ -> findCommit(timeMillis), timelineExecutor)
+        .thenApply(commit -> ApiResponse.ofJson(HttpResponseStatus.OK, new SnapshotBody(commit)));
   }
 
   private SnapshotTimeline.Commit findCommit(long timeMillis) {
@@ -164,9 +193,12 @@ record TagBody(String name, long snapshotId, String committedAt, String state, i
           ErrorCode.NOT_FOUND,
           "as_of=" + AnswerEncoder.formatTime(timeMillis) + " is before the lake was created");
     }
-    return commit; }
+    return commit;
+  }
 
-private static RequestException refuseUnreadableTimes(IOException cause) { return RequestException.unavailable("cannot read the commit times: " + cause.getMessage()); }
+  private static RequestException refuseUnreadableTimes(IOException cause) {
+    return RequestException.unavailable("cannot read the commit times: " + cause.getMessage());
+  }
 
   private static long readAsOfMillis(ApiRequest request) {
     try {
@@ -186,9 +218,11 @@ private static RequestException refuseUnreadableTimes(IOException cause) { retur
     }
   }
 
-  private static long parseTimeMillis(String text) { return Math.floorDiv(ValueText.parse(ColumnType.TIMESTAMPTZ, text), 1_000); }
+  private static long parseTimeMillis(String text) {
+    return Math.floorDiv(ValueText.parse(ColumnType.TIMESTAMPTZ, text), 1_000);
+  }
 
-private CompletableFuture<Boolean> syncLog() {
+  private CompletableFuture<Boolean> syncLog() {
     CompletableFuture<Boolean> synced = new CompletableFuture<>();
     cluster
         .log()

@@ -51,7 +51,9 @@ final class SqlEndpoint {
     RequestContext context = request.context().get();
     return completedFuture(body.path("query"))
         .thenCompose(
-            query -> sql.prepare(request.caller(), readText(query), List.of(), options, request.eventLoop()))
+            query ->
+                sql.prepare(
+                    request.caller(), readText(query), List.of(), options, request.eventLoop()))
         .thenCompose(
             statements -> select(request, context, statements, body.path("parameters"), options))
         .exceptionally(SqlEndpoint::encodeRefusal);

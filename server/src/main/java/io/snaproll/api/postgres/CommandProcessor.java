@@ -126,7 +126,9 @@ final class CommandProcessor {
   }
 
   private CompletableFuture<List<Prepared>> prepare(String text, List<ParameterType> types) {
-    return settings.sql().prepare(caller, text, types, session.getReadOptions(), settings.eventLoop());
+    return settings
+        .sql()
+        .prepare(caller, text, types, session.getReadOptions(), settings.eventLoop());
   }
 
   private void startSimpleQuery(List<Prepared> statements) {
@@ -215,7 +217,8 @@ final class CommandProcessor {
 
   /** Plans a statement again after the schema has changed. */
   private CompletableFuture<Statement> refresh(String name, Statement statement) {
-    if (statement.prepared() == null || settings.sql().isCurrent(statement.prepared(), session.getReadOptions())) {
+    if (statement.prepared() == null
+        || settings.sql().isCurrent(statement.prepared(), session.getReadOptions())) {
       return completedFuture(statement);
     }
     return prepare(statement.text(), statement.declaredTypes())

@@ -1,7 +1,5 @@
 package io.snaproll.merge.index;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
@@ -10,8 +8,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A {@link FileKeyIndex} for each bucket, in {@code <dataDirectory>/index/<bucket>/}. */
 public final class FileKeyIndexFactory implements KeyIndexFactory {
@@ -23,7 +23,8 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   private final DirectoryCache directoryCache;
   private final DownloadSettings downloadSettings;
   private final Path rootDirectory;
-  private final Lake lake; private final List<KeyIndexFactory> scratchFactories = new CopyOnWriteArrayList<>();
+  private final Lake lake;
+  private final List<KeyIndexFactory> scratchFactories = new CopyOnWriteArrayList<>();
   private final Map<Integer, FileKeyIndex> openIndexes = new ConcurrentHashMap<>();
 
   public FileKeyIndexFactory(Path dataDirectory, Lake lake) {
@@ -52,12 +53,19 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   }
 
   private FileKeyIndexFactory(FileKeyIndexFactory parent) {
- downloadSettings = parent.downloadSettings; directoryCache = parent.directoryCache; lake = parent.lake; rootDirectory = parent.rootDirectory.resolveSibling("scratch-index");
-}
+    downloadSettings = parent.downloadSettings;
+    directoryCache = parent.directoryCache;
+    lake = parent.lake;
+    rootDirectory = parent.rootDirectory.resolveSibling("scratch-index");
+  }
 
-@Override public KeyIndexFactory createScratchFactory() { scratchFactories.add(new FileKeyIndexFactory(this)); return scratchFactories.getLast(); }
+  @Override
+  public KeyIndexFactory createScratchFactory() {
+    scratchFactories.add(new FileKeyIndexFactory(this));
+    return scratchFactories.getLast();
+  }
 
-@Override
+  @Override
   public KeyIndex open(int bucketId) throws IOException {
     closeIndex(bucketId);
     FileKeyIndex index =
@@ -74,7 +82,8 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   }
 
   @Override
-  public void close() { scratchFactories.forEach(KeyIndexFactory::close);
+  public void close() {
+    scratchFactories.forEach(KeyIndexFactory::close);
     openIndexes.keySet().forEach(this::closeIndex);
   }
 

@@ -14,9 +14,9 @@ public interface KeyIndexFactory extends AutoCloseable {
   void destroy(int bucketId) throws IOException;
 
   /** Returns a factory of separate indexes for replays of the past, which closes with this one. */
-KeyIndexFactory createScratchFactory();
+  KeyIndexFactory createScratchFactory();
 
-/** Closes all open indexes. */
+  /** Closes all open indexes. */
   @Override
   void close();
 }

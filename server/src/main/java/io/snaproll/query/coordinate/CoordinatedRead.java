@@ -292,16 +292,19 @@ final class CoordinatedRead {
     }
   }
 
-  /** A missing tag, an expired snapshot or a stale answer may only mean that this node has not seen the log's end. */
+  /**
+   * A missing tag, an expired snapshot or a stale answer may only mean that this node has not seen
+   * the log's end.
+   */
   private void onSelectionRefused(RequestException refusal) {
-    boolean mayLackTag = refusal.code() == ErrorCode.SNAPSHOT_EXPIRED || refusal.code() == ErrorCode.NOT_FOUND;
-if (mayLackTag && synced) {
+    boolean mayLackTag =
+        refusal.code() == ErrorCode.SNAPSHOT_EXPIRED || refusal.code() == ErrorCode.NOT_FOUND;
+    if (mayLackTag && synced) {
       fail(refusal);
       return;
     }
     lastRefusal = RequestException.unavailable(refusal.detail());
-    if (!syncRequested
-        && (mayLackTag || options.maxStalenessMillis().isPresent())) {
+    if (!syncRequested && (mayLackTag || options.maxStalenessMillis().isPresent())) {
       syncRequested = true;
       cluster.log().sync(succeeded -> executor.execute(() -> onSynced(succeeded)));
     }

@@ -1,6 +1,5 @@
 package io.snaproll.query.coordinate;
 
-import io.snaproll.lake.Rebuild;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.snaproll.cluster.Cluster;
@@ -8,6 +7,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Hold;
+import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryParser;
@@ -19,15 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which views a query may name, and at which snapshots: a view that a schema change created
- * is exact only from the end of its backfill, and a dropped view remains at tagged snapshots. Thread-safe.
+ * is exact only from the end of its backfill, and a dropped view remains at tagged snapshots.
+ * Thread-safe.
  */
 final class ReadableViews {
   private static final int MAX_TAGGED_PARSER_COUNT = 32;
 
-private final Cluster cluster;
+  private final Cluster cluster;
   private final SchemaCatalog catalog;
-  private final Cache<Schema, QueryParser> taggedParsers = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_PARSER_COUNT).build();
-private volatile QueryParser parser;
+  private final Cache<Schema, QueryParser> taggedParsers =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_PARSER_COUNT).build();
+  private volatile QueryParser parser;
 
   ReadableViews(Cluster cluster) {
     this.cluster = cluster;
@@ -47,13 +49,17 @@ private volatile QueryParser parser;
   }
 
   QueryParser getParser(Schema schema) {
-    return schema.equals(catalog.getVersions().getLatest()) ? getParser() : taggedParsers.get(schema, QueryParser::new);
+    return schema.equals(catalog.getVersions().getLatest())
+        ? getParser()
+        : taggedParsers.get(schema, QueryParser::new);
   }
 
   /** Returns the parser for the snapshot that a request names; each argument may be absent. */
   QueryParser findParser(@Nullable Long snapshotId, @Nullable String tagName) {
     if (tagName == null) {
-      return snapshotId == null ? getParser() : getParser(cluster.state().findReadSchema(snapshotId));
+      return snapshotId == null
+          ? getParser()
+          : getParser(cluster.state().findReadSchema(snapshotId));
     }
     Hold tag = cluster.state().findTag(tagName);
     if (tag == null) {
@@ -84,7 +90,11 @@ private volatile QueryParser parser;
       if (refusal != null) {
         throw refusal;
       }
-    } Rebuild rebuild = cluster.state().getRebuilds().findRebuild(snapshotId); if (rebuild != null) { throw RequestException.unavailable(rebuild.describeProgress()); }
+    }
+    Rebuild rebuild = cluster.state().getRebuilds().findRebuild(snapshotId);
+    if (rebuild != null) {
+      throw RequestException.unavailable(rebuild.describeProgress());
+    }
   }
 
   /**
@@ -111,7 +121,11 @@ private volatile QueryParser parser;
 
   private @Nullable RequestException findRefusal(
       SchemaCatalog.Versions versions, Query query, long snapshotId) {
-    View view = query.view(); Schema schema = versions.getLatest().views().contains(view) ? versions.getLatest() : cluster.state().findReadSchema(snapshotId);
+    View view = query.view();
+    Schema schema =
+        versions.getLatest().views().contains(view)
+            ? versions.getLatest()
+            : cluster.state().findReadSchema(snapshotId);
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
     if (query.requiresGrant() && !schema.isGrantedToSellers(view)) {
       return QueryParser.createMissingGrantError(view.name(), schema);
@@ -120,7 +134,11 @@ private volatile QueryParser parser;
       return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped");
     }
     Backfill backfill = versions.history().backfills().get(view.id());
-    if (backfill != null && !backfill.isReady()) { if (versions.history().droppedViewIds().contains(view.id())) { return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped before it was ready"); }
+    if (backfill != null && !backfill.isReady()) {
+      if (versions.history().droppedViewIds().contains(view.id())) {
+        return new RequestException(
+            ErrorCode.NOT_FOUND, "view=" + view + " was dropped before it was ready");
+      }
       return RequestException.unavailable(
           "view=%s is being backfilled and is %d%% complete; GET /v1/schema reports its progress"
               .formatted(view, backfill.computePercent()));

@@ -1,8 +1,6 @@
 package io.snaproll.query.coordinate;
 
 import com.google.common.primitives.Longs;
-import io.snaproll.query.plan.QueryParser;
-import io.snaproll.schema.Schema;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
@@ -11,6 +9,7 @@ import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryBuilder;
+import io.snaproll.query.plan.QueryParser;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.replica.ArchivedShards;
@@ -24,6 +23,7 @@ import io.snaproll.rollup.replica.ShardReplay;
 import io.snaproll.rollup.replica.ShardReplicator;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.BitSet;
 import java.util.List;
@@ -100,17 +100,27 @@ public final class ServeService {
    */
   public Query parse(Caller caller, String queryText) {
     caller.checkPermission(Permission.QUERY);
-    if (!cluster.lake().schema().hasDroppedViews()) { return views.getParser().parse(queryText, caller.filter()); }
- String snapshot = QueryParser.findParameter(queryText, "snapshot");
- return views.findParser(snapshot == null ? null : Longs.tryParse(snapshot), QueryParser.findParameter(queryText, "tag")).parse(queryText, caller.filter());
-}
+    if (!cluster.lake().schema().hasDroppedViews()) {
+      return views.getParser().parse(queryText, caller.filter());
+    }
+    String snapshot = QueryParser.findParameter(queryText, "snapshot");
+    return views
+        .findParser(
+            snapshot == null ? null : Longs.tryParse(snapshot),
+            QueryParser.findParameter(queryText, "tag"))
+        .parse(queryText, caller.filter());
+  }
 
-/** Like {@link #parse}, for a query of a page that has {@code options}. */
-public Query parseForPage(Caller caller, String queryText, ReadOptions options) {
- if (!options.fixesSnapshot() || !cluster.lake().schema().hasDroppedViews()) { return parse(caller, queryText); }
- caller.checkPermission(Permission.QUERY);
- return views.findParser(options.snapshot().orElse(0), options.tag().orElse(null)).parse(queryText, caller.filter());
-}
+  /** Like {@link #parse}, for a query of a page that has {@code options}. */
+  public Query parseForPage(Caller caller, String queryText, ReadOptions options) {
+    if (!options.fixesSnapshot() || !cluster.lake().schema().hasDroppedViews()) {
+      return parse(caller, queryText);
+    }
+    caller.checkPermission(Permission.QUERY);
+    return views
+        .findParser(options.snapshot().orElse(0), options.tag().orElse(null))
+        .parse(queryText, caller.filter());
+  }
 
   /** Starts a query of typed parts, which reads only what {@code caller} may. */
   public QueryBuilder startQuery(Caller caller, Schema schema, String viewName) {

@@ -27,7 +27,8 @@ final class SnapshotSelector {
   /**
    * Selects a snapshot, given the newest that the needed shards have.
    *
-   * @throws RequestException UNAVAILABLE, NOT_FOUND or SNAPSHOT_EXPIRED, which a newer state may change
+   * @throws RequestException UNAVAILABLE, NOT_FOUND or SNAPSHOT_EXPIRED, which a newer state may
+   *     change
    */
   static Selection select(Cluster cluster, ReadOptions options, long appliedSnapshotId) {
     checkSessionToken(cluster, options);

@@ -94,7 +94,7 @@ public final class QueryParser {
     return null;
   }
 
-/** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
+  /** Returns a seller's refusal, which does not reveal whether {@code viewName} exists. */
   public static RequestException createMissingGrantError(String viewName, Schema schema) {
     return new RequestException(
         ErrorCode.NOT_FOUND,

@@ -20,7 +20,10 @@ public record ReadOptions(
     return snapshot.isPresent() || tag.isPresent();
   }
 
-  /** Returns the snapshot that these name, or {@code Long.MAX_VALUE} for the newest or an unknown tag. */
+  /**
+   * Returns the snapshot that these name, or {@code Long.MAX_VALUE} for the newest or an unknown
+   * tag.
+   */
   public long findFixedSnapshotId(LakeState state) {
     Hold hold = tag.isPresent() ? state.findTag(tag.get()) : null;
     return hold == null ? snapshot.orElse(Long.MAX_VALUE) : hold.snapshotId();

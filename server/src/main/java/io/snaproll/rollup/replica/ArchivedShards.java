@@ -1,6 +1,5 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.schema.Schema;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.snaproll.common.CorruptDataException;
@@ -13,6 +12,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.runtime.Environment;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -78,7 +78,9 @@ public final class ArchivedShards {
 
   /** Returns whether {@code shard} has a snapshot, and all that {@code filters} select is local. */
   public static boolean isReady(Shard shard, List<SeriesFilter> filters, long snapshotId) {
-    return shard.canRead(snapshotId) && filters.stream().allMatch(filter -> shard.hasView(filter.view()) && shard.isLoaded(filter));
+    return shard.canRead(snapshotId)
+        && filters.stream()
+            .allMatch(filter -> shard.hasView(filter.view()) && shard.isLoaded(filter));
   }
 
   /**
@@ -87,7 +89,10 @@ public final class ArchivedShards {
    */
   public CompletableFuture<@Nullable Shard> prepareShard(
       Shard served, List<Query> queries, List<SeriesFilter> filters, long snapshotId) {
-    Shard open = canRead(served, queries, snapshotId) ? served : findCached(served.shardId(), queries, snapshotId);
+    Shard open =
+        canRead(served, queries, snapshotId)
+            ? served
+            : findCached(served.shardId(), queries, snapshotId);
     if (open != null && isReady(open, filters, snapshotId)) {
       return CompletableFuture.<@Nullable Shard>completedFuture(open);
     }
@@ -131,7 +136,11 @@ public final class ArchivedShards {
   private @Nullable Shard loadPages(Shard served, List<Query> queries, long snapshotId)
       throws IOException {
     int shardId = served.shardId();
-    Shard shard = needsArchive(served, queries, snapshotId) ? openArchived(shardId, queries, snapshotId) : served; if (shard == null || !canRead(shard, queries, snapshotId)) {
+    Shard shard =
+        needsArchive(served, queries, snapshotId)
+            ? openArchived(shardId, queries, snapshotId)
+            : served;
+    if (shard == null || !canRead(shard, queries, snapshotId)) {
       return null;
     }
     try {
@@ -150,21 +159,23 @@ public final class ArchivedShards {
   }
 
   /** Only the checkpoint of a tag is sure to have a view that the served shard has dropped. */
-private boolean needsArchive(Shard served, List<Query> queries, long snapshotId) {
- return !served.canRead(snapshotId) || (!canRead(served, queries, snapshotId) && checkpoints.isTagged(snapshotId));
-}
+  private boolean needsArchive(Shard served, List<Query> queries, long snapshotId) {
+    return !served.canRead(snapshotId)
+        || (!canRead(served, queries, snapshotId) && checkpoints.isTagged(snapshotId));
+  }
 
-private static boolean canRead(Shard shard, List<Query> queries, long snapshotId) {
- return shard.canRead(snapshotId) && queries.stream().map(Query::view).allMatch(shard::hasView);
-}
+  private static boolean canRead(Shard shard, List<Query> queries, long snapshotId) {
+    return shard.canRead(snapshotId) && queries.stream().map(Query::view).allMatch(shard::hasView);
+  }
 
-private @Nullable Shard findCached(int shardId, List<Query> queries, long snapshotId) {
+  private @Nullable Shard findCached(int shardId, List<Query> queries, long snapshotId) {
     Long checkpointId = checkpoints.getIds(shardId).ceiling(snapshotId);
     Shard shard = checkpointId == null ? null : cache.getIfPresent(new Key(shardId, checkpointId));
     return shard != null && canRead(shard, queries, snapshotId) ? shard : null;
   }
 
-  private @Nullable Shard openArchived(int shardId, List<Query> queries, long snapshotId) throws IOException {
+  private @Nullable Shard openArchived(int shardId, List<Query> queries, long snapshotId)
+      throws IOException {
     Shard cached = findCached(shardId, queries, snapshotId);
     Long checkpointId = checkpoints.getIds(shardId).ceiling(snapshotId);
     if (cached != null || checkpointId == null) {
@@ -176,8 +187,10 @@ private @Nullable Shard findCached(int shardId, List<Query> queries, long snapsh
         return null;
       }
       // Under an earlier schema, a view that the checkpoint lacks would seem empty.
-Schema schema = lake.catalog().getVersions().schemas().get(checkpoint.schemaVersion());
-Shard shard = ShardLoader.mapShard(schema,
+      Schema schema = lake.catalog().getVersions().schemas().get(checkpoint.schemaVersion());
+      Shard shard =
+          ShardLoader.mapShard(
+              schema,
               shardId,
               checkpoint.firstSnapshotId(),
               checkpointId,

@@ -1,9 +1,9 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.merge.ChangeFeed;
 import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Retention;
+import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.Segment;
@@ -88,9 +88,13 @@ public final class CheckpointCatalog {
   }
 
   /**
-   * Returns the newest listed checkpoint that this node's log has, or one before a lost snapshot, from which a replay reaches {@code targetId} with all its views.
+   * Returns the newest listed checkpoint that this node's log has, or one before a lost snapshot,
+   * from which a replay reaches {@code targetId} with all its views.
    */
-  long chooseRestorePoint(int shardId, long targetId) { if (targetId != ChangeFeed.END_OF_LOG) { return checkpoints.findFloorIdWithViews(shardId, targetId, targetId); }
+  long chooseRestorePoint(int shardId, long targetId) {
+    if (targetId != ChangeFeed.END_OF_LOG) {
+      return checkpoints.findFloorIdWithViews(shardId, targetId, targetId);
+    }
     Long lostId = lostSnapshotIds.get(shardId);
     return checkpoints.findFloorId(
         shardId,
@@ -99,7 +103,11 @@ public final class CheckpointCatalog {
 
   /** Loads the restore point of each shard and passes on those that could be loaded. */
   void loadAll(
-      BitSet shardIds, long targetId, Executor executor, ShardFactory factory, Consumer<List<Shard>> callback) {
+      BitSet shardIds,
+      long targetId,
+      Executor executor,
+      ShardFactory factory,
+      Consumer<List<Shard>> callback) {
     AtomicReferenceArray<@Nullable Shard> shards = new AtomicReferenceArray<>(shardIds.length());
     AtomicInteger remainingCount = new AtomicInteger(shardIds.cardinality());
     for (int shardId : shardIds.stream().toArray()) {
@@ -124,9 +132,11 @@ public final class CheckpointCatalog {
             || Longs.contains(retention.listHeldSnapshotIds(), snapshotId));
   }
 
-  private @Nullable Shard tryLoad(int shardId, long targetId, ShardFactory factory) { long snapshotId = chooseRestorePoint(shardId, targetId);
+  private @Nullable Shard tryLoad(int shardId, long targetId, ShardFactory factory) {
+    long snapshotId = chooseRestorePoint(shardId, targetId);
     try {
-      Checkpoint checkpoint = new CheckpointWriter(writer, targetId).readWithViews(shardId, snapshotId);
+      Checkpoint checkpoint =
+          new CheckpointWriter(writer, targetId).readWithViews(shardId, snapshotId);
       return checkpoint == null
           ? null
           : factory.createShard(checkpoint, segments.openShared(checkpoint));

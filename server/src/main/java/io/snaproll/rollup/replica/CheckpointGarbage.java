@@ -24,7 +24,8 @@ final class CheckpointGarbage {
   /** Bounds the log entry of one collection. */
   private static final int MAX_SEGMENT_COUNT = 4_096;
 
-  private final Lake lake; private final Set<Long> taggedIds = new HashSet<>();
+  private final Lake lake;
+  private final Set<Long> taggedIds = new HashSet<>();
   private final ShardCheckpoints checkpoints;
 
   CheckpointGarbage(Lake lake) {
@@ -38,7 +39,9 @@ final class CheckpointGarbage {
    */
   List<String> listExpiredKeys(Retention retention, Set<String> expiredSegmentKeys)
       throws IOException {
-    taggedIds.clear(); retention.tags().forEach(tag -> taggedIds.add(tag.snapshotId())); checkpoints.listAllShards();
+    taggedIds.clear();
+    retention.tags().forEach(tag -> taggedIds.add(tag.snapshotId()));
+    checkpoints.listAllShards();
     List<String> listedKeys = lake.store().list(SegmentKey.PREFIX);
     List<String> segmentKeys = new ArrayList<>(listedKeys);
     segmentKeys.retainAll(expiredSegmentKeys);
@@ -113,7 +116,9 @@ final class CheckpointGarbage {
   private long chooseSpareId(int shardId, long oldestId, long[] heldIds) throws IOException {
     long limitId = oldestId;
     for (long heldId : heldIds) {
-      if (!checkpoints.isCovered(shardId, heldId)) { limitId = Math.min(limitId, checkpoints.findFloorIdWithViews(shardId, heldId, heldId)); }
+      if (!checkpoints.isCovered(shardId, heldId)) {
+        limitId = Math.min(limitId, checkpoints.findFloorIdWithViews(shardId, heldId, heldId));
+      }
     }
     return checkpoints.findFloorId(
         shardId, Math.max(0, checkpoints.findFloorId(shardId, limitId) - 1));

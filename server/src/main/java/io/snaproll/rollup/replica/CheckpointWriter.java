@@ -1,17 +1,17 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.schema.Schema;
-import io.snaproll.merge.ChangeFeed;
 import com.github.luben.zstd.Zstd;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Retention;
+import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.LegacyCheckpoint;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.rollup.segment.SegmentWriter;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
@@ -50,9 +50,8 @@ final class CheckpointWriter {
   private final LongSupplier latestSnapshotId;
   private final LongSupplier nonces;
 
-/** The checkpoints have the views of this snapshot. */
-private final long targetId;
-
+  /** The checkpoints have the views of this snapshot. */
+  private final long targetId;
 
   /** A conversion has a whole shard on the heap. No permit is held while the store blocks. */
   private final Semaphore conversionPermits;
@@ -67,18 +66,29 @@ private final long targetId;
     this.checkpoints = checkpoints;
     this.segments = segments;
     this.latestSnapshotId = latestSnapshotId;
-    this.nonces = nonces; targetId = ChangeFeed.END_OF_LOG; conversionPermits = new Semaphore(MAX_CONCURRENT_CONVERSION_COUNT); }
+    this.nonces = nonces;
+    targetId = ChangeFeed.END_OF_LOG;
+    conversionPermits = new Semaphore(MAX_CONCURRENT_CONVERSION_COUNT);
+  }
 
-/** Creates a writer for shards that have the schema of {@code targetId}, and no later snapshot. */
-CheckpointWriter(CheckpointWriter other, long targetId) {
- lake = other.lake; checkpoints = other.checkpoints; segments = other.segments; latestSnapshotId = other.latestSnapshotId; nonces = other.nonces; conversionPermits = other.conversionPermits; this.targetId = targetId;
-}
+  /**
+   * Creates a writer for shards that have the schema of {@code targetId}, and no later snapshot.
+   */
+  CheckpointWriter(CheckpointWriter other, long targetId) {
+    lake = other.lake;
+    checkpoints = other.checkpoints;
+    segments = other.segments;
+    latestSnapshotId = other.latestSnapshotId;
+    nonces = other.nonces;
+    conversionPermits = other.conversionPermits;
+    this.targetId = targetId;
+  }
 
-/** Like {@link #readAndMigrate}, but returns null too if it lacks one of this writer's views. */
-@Nullable Checkpoint readWithViews(int shardId, long snapshotId) throws IOException {
-  Checkpoint checkpoint = readAndMigrate(shardId, snapshotId);
-  return checkpoint != null && checkpoints.keepsViewsOf(checkpoint, targetId) ? checkpoint : null;
-}
+  /** Like {@link #readAndMigrate}, but returns null too if it lacks one of this writer's views. */
+  @Nullable Checkpoint readWithViews(int shardId, long snapshotId) throws IOException {
+    Checkpoint checkpoint = readAndMigrate(shardId, snapshotId);
+    return checkpoint != null && checkpoints.keepsViewsOf(checkpoint, targetId) ? checkpoint : null;
+  }
 
   /**
    * Returns a checkpoint for this node to read, or null if it is missing or corrupt. One of the
@@ -209,7 +219,8 @@ CheckpointWriter(CheckpointWriter other, long targetId) {
       for (int i = from; shared != null && i < to; i++) {
         if (heldIds[i] >= shared.checkpoint().firstSnapshotId()) {
           boolean keepsViews = checkpoints.keepsViewsOf(shared.checkpoint(), heldIds[i]);
-new CheckpointWriter(this, keepsViews ? heldIds[i] : ChangeFeed.END_OF_LOG).writeEarlier(shared.checkpoint(), heldIds[i]);
+          new CheckpointWriter(this, keepsViews ? heldIds[i] : ChangeFeed.END_OF_LOG)
+              .writeEarlier(shared.checkpoint(), heldIds[i]);
         }
       }
     }
@@ -232,8 +243,13 @@ new CheckpointWriter(this, keepsViews ? heldIds[i] : ChangeFeed.END_OF_LOG).writ
           id < shard.oldestSnapshotId() ? null : readStored(shardId, id);
       if (stored != null) {
         byte[] legacyContent = stored.legacyContent();
-        Checkpoint parent = legacyContent == null ? stored.checkpoint() : convertLegacy(shardId, id, legacyContent).publish(id);
-if (checkpoints.keepsViewsOf(parent, targetId)) { return parent; }
+        Checkpoint parent =
+            legacyContent == null
+                ? stored.checkpoint()
+                : convertLegacy(shardId, id, legacyContent).publish(id);
+        if (checkpoints.keepsViewsOf(parent, targetId)) {
+          return parent;
+        }
       }
     }
     return null;
@@ -260,9 +276,11 @@ if (checkpoints.keepsViewsOf(parent, targetId)) { return parent; }
     return stored;
   }
 
-  private Schema getSchema() { return lake.catalog().getVersions().findSchema(targetId); }
+  private Schema getSchema() {
+    return lake.catalog().getVersions().findSchema(targetId);
+  }
 
-/** A checkpoint lacks any view that was dropped, which this node would take for an empty one. */
+  /** A checkpoint lacks any view that was dropped, which this node would take for an empty one. */
   private void checkSchemaVersion(int version) throws IOException {
     if (version > lake.schema().version()) {
       throw new IOException(
@@ -289,9 +307,12 @@ if (checkpoints.keepsViewsOf(parent, targetId)) { return parent; }
         throw new CorruptDataException("the checkpoint is of another shard or snapshot");
       }
       int version = LegacyCheckpoint.readSchemaVersion(payload);
-checkSchemaVersion(version);
-draft.legacySchema = checkpoints.isTagged(draft.snapshotId) ? lake.catalog().getVersions().schemas().get(version) : lake.schema();
-LegacyCheckpoint.convertTables(payload, draft.legacySchema, writer);
+      checkSchemaVersion(version);
+      draft.legacySchema =
+          checkpoints.isTagged(draft.snapshotId)
+              ? lake.catalog().getVersions().schemas().get(version)
+              : lake.schema();
+      LegacyCheckpoint.convertTables(payload, draft.legacySchema, writer);
     } finally {
       conversionPermits.release();
     }
@@ -302,7 +323,8 @@ LegacyCheckpoint.convertTables(payload, draft.legacySchema, writer);
     private final int shardId;
     private final long snapshotId;
     private final List<SegmentReference> inherited;
-    private final List<SegmentReference> chain; private @Nullable Schema legacySchema;
+    private final List<SegmentReference> chain;
+    private @Nullable Schema legacySchema;
 
     Draft(int shardId, long snapshotId, List<SegmentReference> inherited) {
       this.shardId = shardId;
@@ -330,8 +352,7 @@ LegacyCheckpoint.convertTables(payload, draft.legacySchema, writer);
         chain.addAll(
             from,
             createSegment(
-                lastSnapshotId,
-                writer -> ShardEncoder.mergeSegments(getSchema(), inputs, writer)));
+                lastSnapshotId, writer -> ShardEncoder.mergeSegments(getSchema(), inputs, writer)));
       }
     }
 
@@ -356,7 +377,8 @@ LegacyCheckpoint.convertTables(payload, draft.legacySchema, writer);
     /** The schema is read last, so it is at least the one by which any view was left out. */
     Checkpoint toCheckpoint(long firstSnapshotId) {
       Schema schema = legacySchema == null ? getSchema() : legacySchema;
-return new Checkpoint(shardId, firstSnapshotId, snapshotId, schema.version(), List.copyOf(chain));
+      return new Checkpoint(
+          shardId, firstSnapshotId, snapshotId, schema.version(), List.copyOf(chain));
     }
 
     Checkpoint publish(long firstSnapshotId) throws IOException {

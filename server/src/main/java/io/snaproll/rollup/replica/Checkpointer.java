@@ -1,7 +1,6 @@
 package io.snaproll.rollup.replica;
 
 import com.google.common.primitives.Longs;
-import java.util.BitSet;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
@@ -12,6 +11,7 @@ import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,9 +38,10 @@ public final class Checkpointer {
   private final CheckpointCatalog catalog;
   private final ShardCheckpoints checkpoints;
   private final ShardReplicator replicator;
-  private final HoldRebuilder rebuilder; private final FailureLog failureLog;
+  private final HoldRebuilder rebuilder;
+  private final FailureLog failureLog;
   private final long[] checkpointedRowCounts;
-  private long visitedRowCount; 
+  private long visitedRowCount;
   private int remainingCheckCount;
 
   public Checkpointer(Cluster cluster, CheckpointCatalog catalog, ShardReplicator replicator) {
@@ -49,10 +50,12 @@ public final class Checkpointer {
     this.replicator = replicator;
     checkpoints = catalog.getCheckpoints();
     failureLog = new FailureLog(cluster.environment());
-    checkpointedRowCounts = new long[cluster.lake().config().shardCount()]; rebuilder = new HoldRebuilder(replicator.getContext(), this::listOwnShardIds);
+    checkpointedRowCounts = new long[cluster.lake().config().shardCount()];
+    rebuilder = new HoldRebuilder(replicator.getContext(), this::listOwnShardIds);
   }
 
-  public void start(long intervalMillis) { rebuilder.start();
+  public void start(long intervalMillis) {
+    rebuilder.start();
     cluster
         .environment()
         .repeat(
@@ -63,7 +66,9 @@ public final class Checkpointer {
 
   /** Recovers a snapshot that is neither in memory nor in the lake. */
   void repairSnapshot(int shardId, long snapshotId) {
-    if (Longs.contains(cluster.state().getRetention().listHeldSnapshotIds(), snapshotId)) { rebuilder.requestRepair(shardId, snapshotId); } else if (catalog.recordLostSnapshot(shardId, snapshotId)) {
+    if (Longs.contains(cluster.state().getRetention().listHeldSnapshotIds(), snapshotId)) {
+      rebuilder.requestRepair(shardId, snapshotId);
+    } else if (catalog.recordLostSnapshot(shardId, snapshotId)) {
       replicator.requestRepair(shardId);
     }
   }
@@ -130,12 +135,12 @@ public final class Checkpointer {
   }
 
   private BitSet listOwnShardIds() {
- BitSet shardIds = new BitSet();
- replicator.getServed().shardIds().stream().filter(this::isWriter).forEach(shardIds::set);
- return shardIds;
-}
+    BitSet shardIds = new BitSet();
+    replicator.getServed().shardIds().stream().filter(this::isWriter).forEach(shardIds::set);
+    return shardIds;
+  }
 
-/** Spreads the shards over the nodes that serve them; two writers at once are harmless. */
+  /** Spreads the shards over the nodes that serve them; two writers at once are harmless. */
   private boolean isWriter(int shardId) {
     Membership membership = cluster.state().getMembership();
     List<Member> servers =

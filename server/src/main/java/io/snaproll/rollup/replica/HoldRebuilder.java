@@ -1,18 +1,20 @@
 package io.snaproll.rollup.replica;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.ConcurrentSkipListMap;
 import io.snaproll.cluster.Cluster;
-import java.util.Optional;
-import java.util.NavigableMap;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.Map;
-import java.util.BitSet;
 import io.snaproll.lake.Rebuild;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Supplier;
+
 /**
- * Chooses the held snapshots that this node rebuilds: those that were tagged after their expiry, and those whose checkpoints are lost or lack
- * a dropped view. Each kind has its own {@link RebuildWorker}, because the first can take hours. Thread-safe.
+ * Chooses the held snapshots that this node rebuilds: those that were tagged after their expiry,
+ * and those whose checkpoints are lost or lack a dropped view. Each kind has its own {@link
+ * RebuildWorker}, because the first can take hours. Thread-safe.
  */
 final class HoldRebuilder {
   private final Cluster cluster;
@@ -37,7 +39,9 @@ final class HoldRebuilder {
   /** The caller repeats the request for as long as the checkpoint is missing. */
   void requestRepair(int shardId, long snapshotId) {
     if (cluster.state().getRebuilds().findRebuild(snapshotId) == null
-        && requestedShardIds.computeIfAbsent(snapshotId, _ -> new ConcurrentSkipListSet<>()).add(shardId)) {
+        && requestedShardIds
+            .computeIfAbsent(snapshotId, _ -> new ConcurrentSkipListSet<>())
+            .add(shardId)) {
       repairWorker.wake();
     }
   }
@@ -55,13 +59,17 @@ final class HoldRebuilder {
 
   /** Includes this node's own shards, because a replay reads the changes of all of them anyway. */
   private Optional<RebuildWorker.Task> findRepair() {
-    requestedShardIds.keySet().removeIf(id -> cluster.state().findQueryableCommitTime(id).isEmpty());
+    requestedShardIds
+        .keySet()
+        .removeIf(id -> cluster.state().findQueryableCommitTime(id).isEmpty());
     Map.Entry<Long, Set<Integer>> oldest = requestedShardIds.firstEntry();
     if (oldest == null) {
       return Optional.empty();
     }
     BitSet shardIds = ownShardIds.get();
     oldest.getValue().forEach(shardIds::set);
-    return Optional.of(new RebuildWorker.Task(oldest.getKey(), shardIds, () -> requestedShardIds.remove(oldest.getKey())));
+    return Optional.of(
+        new RebuildWorker.Task(
+            oldest.getKey(), shardIds, () -> requestedShardIds.remove(oldest.getKey())));
   }
 }

@@ -1,6 +1,5 @@
 package io.snaproll.rollup.replica;
 
-import java.util.function.Consumer;
 import com.google.common.collect.Lists;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
@@ -9,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /**
  * Applies a batch of chunks to disjoint groups of shards on threads of its own. The groups pass
@@ -37,13 +37,17 @@ final class ParallelApplier {
       List<G> groups,
       BiConsumer<G, ChangeFeed.Chunks> applier,
       List<ChangeFeed.Chunks> batch,
-      Runnable callback) { runTasks(groups, group -> batch.forEach(chunks -> applier.accept(group, chunks)), callback); }
+      Runnable callback) {
+    runTasks(groups, group -> batch.forEach(chunks -> applier.accept(group, chunks)), callback);
+  }
 
-/** Runs {@code task} for each group, and then {@code callback} on any thread. */
-<G> void runTasks(List<G> groups, Consumer<G> task, Runnable callback) { AtomicInteger remainingCount = new AtomicInteger(groups.size());
+  /** Runs {@code task} for each group, and then {@code callback} on any thread. */
+  <G> void runTasks(List<G> groups, Consumer<G> task, Runnable callback) {
+    AtomicInteger remainingCount = new AtomicInteger(groups.size());
     for (G group : groups) {
       executor.execute(
-          () -> { task.accept(group);
+          () -> {
+            task.accept(group);
             if (remainingCount.decrementAndGet() == 0) {
               callback.run();
             }

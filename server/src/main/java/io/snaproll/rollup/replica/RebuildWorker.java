@@ -1,27 +1,30 @@
 package io.snaproll.rollup.replica;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import io.snaproll.runtime.Trigger;
-import io.snaproll.lake.Command;
-import java.util.Optional;
-import io.snaproll.rollup.ShardLoader;
-import io.snaproll.rollup.Shard;
-import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 import io.snaproll.cluster.Cluster;
-import java.util.ArrayList;
-import java.util.function.Supplier;
+import io.snaproll.lake.Command;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.runtime.Environment;
-import java.io.IOException;
-import java.util.Set;
 import io.snaproll.runtime.FailureLog;
+import io.snaproll.runtime.Trigger;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Writes the checkpoints of a held snapshot that has none with all its views. It works in steps: each maps the newest usable checkpoints, replays the
- * changes after them under the held snapshot's schema for a bounded time and heap, and writes checkpoints again. So the lake has all the progress, and any
- * node continues after a crash. Served shards are not involved. State belongs to its executor, which blocks on the store.
+ * Writes the checkpoints of a held snapshot that has none with all its views. It works in steps:
+ * each maps the newest usable checkpoints, replays the changes after them under the held snapshot's
+ * schema for a bounded time and heap, and writes checkpoints again. So the lake has all the
+ * progress, and any node continues after a crash. Served shards are not involved. State belongs to
+ * its executor, which blocks on the store.
  */
 final class RebuildWorker {
   private static final long TICK_INTERVAL_MILLIS = 500;
@@ -47,7 +50,9 @@ final class RebuildWorker {
     catalog = context.catalog();
     Environment environment = cluster.environment();
     executor = environment.createBackgroundExecutor(name, 1);
-    applier = new ParallelApplier(name + "-apply", environment.processorCount(), environment::createBackgroundExecutor);
+    applier =
+        new ParallelApplier(
+            name + "-apply", environment.processorCount(), environment::createBackgroundExecutor);
     trigger = new Trigger(executor, this::advance);
     failureLog = new FailureLog(environment);
   }
@@ -105,15 +110,22 @@ final class RebuildWorker {
         task.onCovered().run();
         finishStep(coveredIds, task.snapshotId());
       } else {
-        catalog.loadAll(missingIds, task.snapshotId(), catalog::executeIo, this::mapShard, shards -> executor.execute(() -> startReplay(shards)));
+        catalog.loadAll(
+            missingIds,
+            task.snapshotId(),
+            catalog::executeIo,
+            this::mapShard,
+            shards -> executor.execute(() -> startReplay(shards)));
       }
     }
 
     @Override
     public void onProgress(ShardReplay current) {
-      boolean isDue = current.getSnapshotId() >= task.snapshotId()
+      boolean isDue =
+          current.getSnapshotId() >= task.snapshotId()
               || (current.getSnapshotId() > startId
-                  && (cluster.environment().monotonicMillis() >= endMillis || current.getHeapBytes() > context.memory().getRebuildBytes()));
+                  && (cluster.environment().monotonicMillis() >= endMillis
+                      || current.getHeapBytes() > context.memory().getRebuildBytes()));
       if (isDue) {
         onReplaced(current, current.getShards());
       } else if (cluster.state().findQueryableCommitTime(task.snapshotId()).isEmpty()) {
@@ -156,7 +168,9 @@ final class RebuildWorker {
 
     private void writeCheckpoint(Shard shard, Set<Integer> writtenIds) {
       try {
-        context.createWriter().writeChanges(shard, shard.snapshotId(), cluster.state().getRetention());
+        context
+            .createWriter()
+            .writeChanges(shard, shard.snapshotId(), cluster.state().getRetention());
         writtenIds.add(shard.shardId());
       } catch (IOException e) {
         failureLog.report("write a checkpoint for snapshot " + task.snapshotId(), e);
@@ -171,7 +185,11 @@ final class RebuildWorker {
       } else if (cluster.state().getRebuilds().findRebuild(task.snapshotId()) == null) {
         startNextStep();
       } else {
-        cluster.proposer().propose(new Command.ReportRebuild(task.snapshotId(), shardIds, reachedId), _ -> executor.execute(this::startNextStep));
+        cluster
+            .proposer()
+            .propose(
+                new Command.ReportRebuild(task.snapshotId(), shardIds, reachedId),
+                _ -> executor.execute(this::startNextStep));
       }
     }
 

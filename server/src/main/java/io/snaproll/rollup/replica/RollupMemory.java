@@ -13,7 +13,8 @@ public final class RollupMemory {
   private static final int EVICTION_START_PERCENT = 85;
   private static final int SHARDS_PERCENT = 70;
   private static final int COMBINED_TOTALS_PERCENT = 10;
-  private static final int SNAPSHOT_PERCENT = 35; private static final int REBUILD_PERCENT = 10;
+  private static final int SNAPSHOT_PERCENT = 35;
+  private static final int REBUILD_PERCENT = 10;
 
   /** A byte of changes adds at most about 50 to the heap, so this allows a tenth of the budget. */
   private static final int CHANGE_BYTES_DIVISOR = 512;
@@ -68,10 +69,15 @@ public final class RollupMemory {
     return maxBytes / 100 * SNAPSHOT_PERCENT;
   }
 
-  /** Returns the heap at which a {@link RebuildWorker} writes its shards, so that it evicts no served one. */
-long getRebuildBytes() { return maxBytes / 100 * REBUILD_PERCENT; }
+  /**
+   * Returns the heap at which a {@link RebuildWorker} writes its shards, so that it evicts no
+   * served one.
+   */
+  long getRebuildBytes() {
+    return maxBytes / 100 * REBUILD_PERCENT;
+  }
 
-long getCombinedTotalsBytes() {
+  long getCombinedTotalsBytes() {
     return maxBytes / 100 * COMBINED_TOTALS_PERCENT;
   }
 

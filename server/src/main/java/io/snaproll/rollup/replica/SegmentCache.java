@@ -39,7 +39,7 @@ final class SegmentCache {
 
   private static final String SCRATCH_PREFIX = "scratch-";
 
-private final Path directory;
+  private final Path directory;
   private final ObjectStore store;
   private final ShardCheckpoints checkpoints;
   private final LongSupplier clockMillis;
@@ -121,12 +121,17 @@ private final Path directory;
   }
 
   void recordUse(SegmentReference reference) {
-    recordUse(getPath(reference.key())); }
+    recordUse(getPath(reference.key()));
+  }
 
-void recordUse(Path path) { lastUseMillis.put(path, clockMillis.getAsLong()); }
+  void recordUse(Path path) {
+    lastUseMillis.put(path, clockMillis.getAsLong());
+  }
 
-/** Returns the path for a file that is no segment, and is deleted like one once it is idle. */
-Path getScratchPath(long nonce) { return directory.resolve(SCRATCH_PREFIX + Long.toHexString(nonce)); }
+  /** Returns the path for a file that is no segment, and is deleted like one once it is idle. */
+  Path getScratchPath(long nonce) {
+    return directory.resolve(SCRATCH_PREFIX + Long.toHexString(nonce));
+  }
 
   /**
    * No file becomes idle until the result is closed. A merge or a transfer can outlast any idle
@@ -155,7 +160,12 @@ Path getScratchPath(long nonce) { return directory.resolve(SCRATCH_PREFIX + Long
           lastUseMillis.remove(path);
         }
       }
-    } lastUseMillis.keySet().removeIf(path -> path.getFileName().toString().startsWith(SCRATCH_PREFIX) && Files.notExists(path));
+    }
+    lastUseMillis
+        .keySet()
+        .removeIf(
+            path ->
+                path.getFileName().toString().startsWith(SCRATCH_PREFIX) && Files.notExists(path));
   }
 
   /** Makes the next {@link #openShared} map the files again, after a read of them has failed. */

@@ -1,6 +1,5 @@
 package io.snaproll.rollup.replica;
 
-import java.util.function.LongPredicate;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,8 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link Checkpoint}s in the lake, and what this instance has seen of them. A snapshot is
- * <em>covered</em> if the first checkpoint at or after it can be read at it, and has all its views if it is tagged. A checkpoint that is
- * corrupt or has lost a segment is deleted. Thread-safe; methods that throw IOException block.
+ * <em>covered</em> if the first checkpoint at or after it can be read at it, and has all its views
+ * if it is tagged. A checkpoint that is corrupt or has lost a segment is deleted. Thread-safe;
+ * methods that throw IOException block.
  */
 final class ShardCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCheckpoints.class);
@@ -38,12 +39,14 @@ final class ShardCheckpoints {
    */
   record Stored(Checkpoint checkpoint, byte @Nullable [] legacyContent) {}
 
-  private final Lake lake; private final LongPredicate isTagged;
+  private final Lake lake;
+  private final LongPredicate isTagged;
 
   /** By shard, the listed snapshot ids, each with its checkpoint if that has been read. */
   private final List<ConcurrentNavigableMap<Long, Optional<Checkpoint>>> known = new ArrayList<>();
 
-  ShardCheckpoints(Lake lake, LongPredicate isTagged) { this.isTagged = isTagged;
+  ShardCheckpoints(Lake lake, LongPredicate isTagged) {
+    this.isTagged = isTagged;
     this.lake = lake;
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       known.add(
@@ -73,7 +76,10 @@ final class ShardCheckpoints {
     return getIds(shardId).headSet(snapshotId, true).last();
   }
 
-  /** Returns the newest checkpoint up to {@code maxId} that is not known to lack a view of {@code targetId}. */
+  /**
+   * Returns the newest checkpoint up to {@code maxId} that is not known to lack a view of {@code
+   * targetId}.
+   */
   long findFloorIdWithViews(int shardId, long maxId, long targetId) {
     for (long id : getIds(shardId).headSet(maxId, true).descendingSet()) {
       Checkpoint checkpoint = findKnown(shardId, id);
@@ -89,16 +95,20 @@ final class ShardCheckpoints {
     return lake.catalog().getVersions().keepsViewsOf(checkpoint.schemaVersion(), snapshotId);
   }
 
-  /** Returns whether a checkpoint of {@code schemaVersion} has the views that a snapshot is read with. */
+  /**
+   * Returns whether a checkpoint of {@code schemaVersion} has the views that a snapshot is read
+   * with.
+   */
   boolean hasReadableViews(int schemaVersion, long snapshotId) {
-    return lake.catalog().getVersions().keepsViewsOf(schemaVersion, snapshotId) || !isTagged(snapshotId);
+    return lake.catalog().getVersions().keepsViewsOf(schemaVersion, snapshotId)
+        || !isTagged(snapshotId);
   }
 
   boolean isTagged(long snapshotId) {
     return isTagged.test(snapshotId);
   }
 
-/** Returns a checkpoint as it was last read or written, or null. */
+  /** Returns a checkpoint as it was last read or written, or null. */
   @Nullable Checkpoint findKnown(int shardId, long snapshotId) {
     return known.get(shardId).getOrDefault(snapshotId, Optional.empty()).orElse(null);
   }
@@ -127,9 +137,16 @@ final class ShardCheckpoints {
       }
       Stored stored = read(shardId, id);
       if (stored != null) {
-        return covers(stored.checkpoint, snapshotId); } } return false; }
+        return covers(stored.checkpoint, snapshotId);
+      }
+    }
+    return false;
+  }
 
-private boolean covers(Checkpoint checkpoint, long snapshotId) { return checkpoint.firstSnapshotId() <= snapshotId && hasReadableViews(checkpoint.schemaVersion(), snapshotId); }
+  private boolean covers(Checkpoint checkpoint, long snapshotId) {
+    return checkpoint.firstSnapshotId() <= snapshotId
+        && hasReadableViews(checkpoint.schemaVersion(), snapshotId);
+  }
 
   /**
    * Returns null if it is missing or corrupt. The read is durable, because deletions follow from
@@ -155,15 +172,17 @@ private boolean covers(Checkpoint checkpoint, long snapshotId) { return checkpoi
   }
 
   /**
-   * Leaves an intact checkpoint of the same snapshot in place unless it lacks a view of {@code targetId}, because the segments of a writer
-   * that was paused may have been deleted as garbage.
+   * Leaves an intact checkpoint of the same snapshot in place unless it lacks a view of {@code
+   * targetId}, because the segments of a writer that was paused may have been deleted as garbage.
    */
   void write(Checkpoint checkpoint, long targetId) throws IOException {
     String key = getKey(checkpoint.shardId(), checkpoint.snapshotId());
     byte[] content = Json.encode(FORMAT, checkpoint);
     if (!lake.store().putIfAbsent(key, content)) {
       Stored existing = read(checkpoint.shardId(), checkpoint.snapshotId());
-      if (existing != null && existing.legacyContent == null && keepsViewsOf(existing.checkpoint, targetId)) {
+      if (existing != null
+          && existing.legacyContent == null
+          && keepsViewsOf(existing.checkpoint, targetId)) {
         return;
       }
       lake.store().put(key, content);

@@ -40,7 +40,9 @@ final class ShardEvictor {
   private final Environment environment;
   private final Supplier<Retention> retentions;
   private final CheckpointCatalog catalog;
-  private final CheckpointWriter writer; private final long targetId; private final RollupMemory memory;
+  private final CheckpointWriter writer;
+  private final long targetId;
+  private final RollupMemory memory;
   private final List<Shard> shards;
   private final Runnable wakeReplay;
   private final MemoryAccount.Reservation reservation;
@@ -60,7 +62,9 @@ final class ShardEvictor {
     environment = context.cluster().environment();
     retentions = () -> context.cluster().state().getRetention();
     catalog = context.catalog();
-    writer = context.createWriter(); targetId = context.targetId(); memory = context.memory();
+    writer = context.createWriter();
+    targetId = context.targetId();
+    memory = context.memory();
     this.shards = shards;
     this.wakeReplay = wakeReplay;
     reservation = memory.openReservation();
@@ -75,9 +79,11 @@ final class ShardEvictor {
   }
 
   /** Returns the size of the shards at their last measurement. */
-long getHeapBytes() { return Arrays.stream(sizesBytes).sum(); }
+  long getHeapBytes() {
+    return Arrays.stream(sizesBytes).sum();
+  }
 
-void recordChanges(long byteCount) {
+  void recordChanges(long byteCount) {
     unmeasuredBytes += byteCount;
   }
 
@@ -132,9 +138,13 @@ void recordChanges(long byteCount) {
     }
   }
 
-  private long findLastCheckpointId(Shard shard) { return catalog.getCheckpoints().findFloorIdWithViews(shard.shardId(), shard.snapshotId(), targetId); }
+  private long findLastCheckpointId(Shard shard) {
+    return catalog
+        .getCheckpoints()
+        .findFloorIdWithViews(shard.shardId(), shard.snapshotId(), targetId);
+  }
 
-/** A pin stays in memory; a tag, which may last for years, only until it is covered. */
+  /** A pin stays in memory; a tag, which may last for years, only until it is covered. */
   private long[] listKeptIds(Shard shard, Retention retention) {
     return listHeldIds(
         retention, id -> !catalog.getCheckpoints().seemsCovered(shard.shardId(), id));

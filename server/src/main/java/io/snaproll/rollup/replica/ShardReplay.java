@@ -49,20 +49,33 @@ public final class ShardReplay {
   }
 
   /**
- * What the replays of a node share.
- *
- * @param targetId the snapshot at which a replay stops, and whose views it has
- */
+   * What the replays of a node share.
+   *
+   * @param targetId the snapshot at which a replay stops, and whose views it has
+   */
   public record Context(
-      Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory, long targetId) {
- public Context(Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) { this(cluster, feed, catalog, memory, ChangeFeed.END_OF_LOG); }
+      Cluster cluster,
+      ChangeFeed feed,
+      CheckpointCatalog catalog,
+      RollupMemory memory,
+      long targetId) {
+    public Context(
+        Cluster cluster, ChangeFeed feed, CheckpointCatalog catalog, RollupMemory memory) {
+      this(cluster, feed, catalog, memory, ChangeFeed.END_OF_LOG);
+    }
 
- Context withTarget(long snapshotId) { return new Context(cluster, feed, catalog, memory, snapshotId); }
+    Context withTarget(long snapshotId) {
+      return new Context(cluster, feed, catalog, memory, snapshotId);
+    }
 
- Schema getSchema() { return cluster.lake().catalog().getVersions().findSchema(targetId); }
+    Schema getSchema() {
+      return cluster.lake().catalog().getVersions().findSchema(targetId);
+    }
 
- CheckpointWriter createWriter() { return new CheckpointWriter(catalog.getWriter(), targetId); }
-}
+    CheckpointWriter createWriter() {
+      return new CheckpointWriter(catalog.getWriter(), targetId);
+    }
+  }
 
   private final Context context;
   private final Cluster cluster;
@@ -134,9 +147,11 @@ public final class ShardReplay {
     return snapshotId;
   }
 
-  long getHeapBytes() { return evictor.getHeapBytes(); }
+  long getHeapBytes() {
+    return evictor.getHeapBytes();
+  }
 
-/** The first call at which all shards of the lake are level creates their combined totals. */
+  /** The first call at which all shards of the lake are level creates their combined totals. */
   ServedShards toServedShards(SliceIndex slices, long commitTimeMillis) {
     if (combinedTotals == null
         && shards.size() == shardsById.length
@@ -237,7 +252,8 @@ public final class ShardReplay {
     List<ChangeFeed.Chunks> batch = new ArrayList<>();
     hasChanges = subscription.canPoll();
     // The local log tells which snapshots are held, so the shards never run ahead of it.
-    long snapshotCount = Math.min(cluster.state().getLatest().id(), context.targetId()) - snapshotId;
+    long snapshotCount =
+        Math.min(cluster.state().getLatest().id(), context.targetId()) - snapshotId;
     for (Restoration restoration : cluster.lake().config().restorations()) {
       if (restoration.backupSnapshotId() > snapshotId) {
         snapshotCount = Math.min(snapshotCount, restoration.backupSnapshotId() - snapshotId);
@@ -364,7 +380,8 @@ public final class ShardReplay {
     if (closed || applying || snapshotId != gapSnapshotId) {
       return;
     }
-    if (shardIds.stream().allMatch(id -> catalog.chooseRestorePoint(id, context.targetId()) > snapshotId)) {
+    if (shardIds.stream()
+        .allMatch(id -> catalog.chooseRestorePoint(id, context.targetId()) > snapshotId)) {
       LOG.atInfo()
           .addKeyValue("snapshot_id", snapshotId)
           .log("The next changes have expired; restoring checkpoints");

@@ -75,9 +75,11 @@ public final class ShardReplicator implements ShardReplay.Listener {
     cluster.environment().repeat(RECONCILE_INTERVAL_MILLIS, executor, this::reconcile);
   }
 
-  ShardReplay.Context getContext() { return context; }
+  ShardReplay.Context getContext() {
+    return context;
+  }
 
-public ServedShards getServed() {
+  public ServedShards getServed() {
     return served;
   }
 
@@ -123,7 +125,10 @@ public ServedShards getServed() {
   }
 
   @Override
-  public void onReplaced(ShardReplay current, List<Shard> replacements) { replacements.stream().filter(shard -> !current.getShards().contains(shard)).forEach(shard -> uncopiedShardIds.set(shard.shardId()));
+  public void onReplaced(ShardReplay current, List<Shard> replacements) {
+    replacements.stream()
+        .filter(shard -> !current.getShards().contains(shard))
+        .forEach(shard -> uncopiedShardIds.set(shard.shardId()));
     replaceShards(replacements);
   }
 
@@ -220,7 +225,8 @@ public ServedShards getServed() {
   private void adopt(List<Shard> restored) {
     restoring = false;
     restored.forEach(shard -> uncopiedShardIds.clear(shard.shardId()));
-    uncopiedShardIds.or(foregroundRestorer.takeDeferredIds()); uncopiedShardIds.or(backgroundRestorer.takeDeferredIds());
+    uncopiedShardIds.or(foregroundRestorer.takeDeferredIds());
+    uncopiedShardIds.or(backgroundRestorer.takeDeferredIds());
     if (!restored.isEmpty()) {
       Map<Integer, Shard> shards = getShardsById();
       restored.forEach(shard -> shards.put(shard.shardId(), shard));

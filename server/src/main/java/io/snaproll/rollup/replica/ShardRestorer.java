@@ -67,7 +67,8 @@ final class ShardRestorer {
           try {
             catalog.getCheckpoints().listAllShards();
             catalog.loadAll(
-                shardIds, context.targetId(),
+                shardIds,
+                context.targetId(),
                 mode == Mode.FINISH_COPY ? executor : catalog::executeIo,
                 (checkpoint, segments) -> loadShard(checkpoint, segments, mode, shareBytes),
                 shards -> executor.execute(() -> replay(shards, mode, callback)));
@@ -84,9 +85,11 @@ final class ShardRestorer {
     return shardIds;
   }
 
-  private synchronized void deferCopy(int shardId) { deferredIds.set(shardId); }
+  private synchronized void deferCopy(int shardId) {
+    deferredIds.set(shardId);
+  }
 
-private Shard loadShard(Checkpoint checkpoint, List<Segment> segments, Mode mode, long shareBytes)
+  private Shard loadShard(Checkpoint checkpoint, List<Segment> segments, Mode mode, long shareBytes)
       throws IOException {
     Schema schema = cluster.lake().schema();
     long copiedBytes = mode == Mode.DEFER_COPY ? shareBytes / EAGER_COPY_DIVISOR : shareBytes;
@@ -132,7 +135,9 @@ private Shard loadShard(Checkpoint checkpoint, List<Segment> segments, Mode mode
 
           @Override
           public void onReplaced(ShardReplay current, List<Shard> replacements) {
-            current.close(); replacements.forEach(shard -> deferCopy(shard.shardId())); replay(replacements, mode, callback);
+            current.close();
+            replacements.forEach(shard -> deferCopy(shard.shardId()));
+            replay(replacements, mode, callback);
           }
 
           private void finish(ShardReplay current, List<Shard> restored) {

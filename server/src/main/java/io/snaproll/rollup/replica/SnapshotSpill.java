@@ -1,9 +1,8 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.change.ChangeReader;
-import java.nio.file.Path;
 import static java.util.Objects.requireNonNull;
 
+import io.snaproll.change.ChangeReader;
 import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.Shard;
@@ -16,24 +15,25 @@ import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.Schema;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies a snapshot whose groups do not fit the heap. It partitions the records by shard on the local disk, which
- * is cheap, and then sums one shard at a time, so that a group is usually sorted once however many records it has. Sums that still
- * do not fit are written as several local segments and merged. The result extends the shard's checkpoint, from which it loads a new
- * shard. The old shards are only read, so they serve meanwhile. One thread at a time uses it, and blocks on the store.
+ * Applies a snapshot whose groups do not fit the heap. It partitions the records by shard on the
+ * local disk, which is cheap, and then sums one shard at a time, so that a group is usually sorted
+ * once however many records it has. Sums that still do not fit are written as several local
+ * segments and merged. The result extends the shard's checkpoint, from which it loads a new shard.
+ * The old shards are only read, so they serve meanwhile. One thread at a time uses it, and blocks
+ * on the store.
  */
 final class SnapshotSpill {
-  private static final int FAN_IN = 16; private static final int MAX_FRAME_BYTES = 1 << 20;
+  private static final int FAN_IN = 16;
+  private static final int MAX_FRAME_BYTES = 1 << 20;
 
-/** The sums of a frame rarely take more than this multiple of its size. */
-private static final int FRAME_EXPANSION = 128;
-
+  /** The sums of a frame rarely take more than this multiple of its size. */
+  private static final int FRAME_EXPANSION = 128;
 
   private static final long SCRATCH_SNAPSHOT_ID = 1;
 
@@ -42,7 +42,8 @@ private static final int FRAME_EXPANSION = 128;
 
   private final ShardReplay.Context context;
   private final CheckpointCatalog catalog;
-  private final CheckpointWriter writer; private final Schema schema;
+  private final CheckpointWriter writer;
+  private final Schema schema;
   private final long snapshotId;
   private final long maxAppliedBytes;
   private final List<Shard> shards;
@@ -57,12 +58,16 @@ private static final int FRAME_EXPANSION = 128;
     this.snapshotId = snapshotId;
     this.maxAppliedBytes = maxAppliedBytes;
     catalog = context.catalog();
-    schema = context.getSchema(); writer = context.createWriter();
+    schema = context.getSchema();
+    writer = context.createWriter();
     this.shards = shards;
     changesByShardId = new SpilledChanges[context.cluster().lake().config().shardCount()];
-    int frameBytes = Math.clamp(maxAppliedBytes / Math.max(FRAME_EXPANSION, 4L * shards.size()), 1, MAX_FRAME_BYTES);
+    int frameBytes =
+        Math.clamp(
+            maxAppliedBytes / Math.max(FRAME_EXPANSION, 4L * shards.size()), 1, MAX_FRAME_BYTES);
     for (Shard shard : shards) {
-      Path path = catalog.getSegments().getScratchPath(context.cluster().environment().nextRandomLong());
+      Path path =
+          catalog.getSegments().getScratchPath(context.cluster().environment().nextRandomLong());
       changesByShardId[shard.shardId()] = new SpilledChanges(path, frameBytes);
     }
   }

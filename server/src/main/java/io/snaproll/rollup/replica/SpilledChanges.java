@@ -1,20 +1,21 @@
 package io.snaproll.rollup.replica;
 
-import java.util.zip.CRC32C;
-import io.snaproll.common.CorruptDataException;
 import io.snaproll.change.ChangeReader;
+import io.snaproll.common.ByteWriter;
+import io.snaproll.common.CorruptDataException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.InputStream;
-import java.io.IOException;
-import io.snaproll.common.ByteWriter;
-import java.io.OutputStream;
 import java.util.List;
+import java.util.zip.CRC32C;
+
 /**
- * The change records of one shard in one snapshot, in a local file of checksummed frames. The {@link
- * SegmentCache} deletes an abandoned file. One thread at a time uses it.
+ * The change records of one shard in one snapshot, in a local file of checksummed frames. The
+ * {@link SegmentCache} deletes an abandoned file. One thread at a time uses it.
  */
 final class SpilledChanges {
   interface FrameConsumer {
@@ -62,8 +63,12 @@ final class SpilledChanges {
     }
   }
 
-  private void writeFrame() throws IOException { if (frames.isEmpty()) { Files.createDirectories(path.getParent()); }
-    try (OutputStream output = Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+  private void writeFrame() throws IOException {
+    if (frames.isEmpty()) {
+      Files.createDirectories(path.getParent());
+    }
+    try (OutputStream output =
+        Files.newOutputStream(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
       output.write(buffer.array(), 0, buffer.size());
     }
     frames.add(describeFrame(buffer.array(), buffer.size()));

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
 @Command(name = "node", description = "Runs one node in the foreground.")
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand extends BaseCommand {
-  private static final int MIN_HEAP_MIB = 256; private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final int MIN_HEAP_MIB = 256;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   @Mixin private final LakeOption lakeOption = new LakeOption();
 
@@ -61,7 +62,8 @@ final class NodeCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    checkHeap(); checkName("--node-id", nodeId);
+    checkHeap();
+    checkName("--node-id", nodeId);
     checkName("--region", region);
     if (roles.isEmpty()) {
       throw new IllegalArgumentException("--roles must name ingest, merge or serve");
@@ -90,14 +92,16 @@ final class NodeCommand extends BaseCommand {
   }
 
   /** Some collectors report up to a ninth less than -Xmx. */
-private static void checkHeap() {
- long heapMib = Runtime.getRuntime().maxMemory() >> 20;
- if (heapMib < MIN_HEAP_MIB * 7 / 8) {
-  throw new IllegalArgumentException("the heap has %d MiB, and a node needs at least %d; set JAVA_OPTS=-Xmx512m or more".formatted(heapMib, MIN_HEAP_MIB));
- }
-}
+  private static void checkHeap() {
+    long heapMib = Runtime.getRuntime().maxMemory() >> 20;
+    if (heapMib < MIN_HEAP_MIB * 7 / 8) {
+      throw new IllegalArgumentException(
+          "the heap has %d MiB, and a node needs at least %d; set JAVA_OPTS=-Xmx512m or more"
+              .formatted(heapMib, MIN_HEAP_MIB));
+    }
+  }
 
-private static void checkName(String optionName, String value) {
+  private static void checkName(String optionName, String value) {
     if (!NAME.matcher(value).matches()) {
       throw new IllegalArgumentException(
           "%s '%s' must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter or digit"

@@ -63,8 +63,8 @@ public final class SnapshotSql {
   /** Returns the views that a cluster answers for at the snapshot. */
   List<View> listReadableViews() {
     boolean isTagged = manifest.tags().stream().anyMatch(tag -> tag.snapshotId() == snapshotId);
-Schema schema = isTagged ? lake.catalog().findTaggedSchema(snapshotId) : lake.schema();
-return lake.catalog().getVersions().listReadyViews(schema, snapshotId);
+    Schema schema = isTagged ? lake.catalog().findTaggedSchema(snapshotId) : lake.schema();
+    return lake.catalog().getVersions().listReadyViews(schema, snapshotId);
   }
 
   /** Returns one statement that defines a view with the table's name, columns and live rows. */

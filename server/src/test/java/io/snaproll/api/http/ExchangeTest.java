@@ -1,21 +1,22 @@
 package io.snaproll.api.http;
 
-import io.snaproll.runtime.FairExecutor;
-import io.snaproll.node.TestNode;
-import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.netty.handler.codec.http.HttpVersion;
-import io.snaproll.runtime.Environment;
-import java.time.Duration;
-import java.nio.file.Path;
-import io.snaproll.runtime.WorkLimits;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.netty.handler.codec.http.HttpMethod;
+
 import io.netty.buffer.ByteBuf;
-import io.snaproll.query.coordinate.ManualEnvironment;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.snaproll.node.TestNode;
+import io.snaproll.query.coordinate.ManualEnvironment;
+import io.snaproll.runtime.Environment;
+import io.snaproll.runtime.FairExecutor;
+import io.snaproll.runtime.WorkLimits;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ExchangeTest {
   private int chunkCount;
@@ -26,15 +27,21 @@ class ExchangeTest {
     try (TestNode node = new TestNode(directory, 60_000)) {
       Environment environment = new ManualEnvironment();
       NodeMetrics metrics = new NodeMetrics(node.getNode(), directory, new PrometheusRegistry());
-      ApiRouter router = new ApiRouter(node.getNode(), metrics, new SameOriginAuthenticator("localhost"));
+      ApiRouter router =
+          new ApiRouter(node.getNode(), metrics, new SameOriginAuthenticator("localhost"));
       EmbeddedChannel channel = new EmbeddedChannel();
       Exchange exchange =
           new BlockedExchange(
               new IdleConnection(
-                  new HttpConnection.Services(router, environment, new FairExecutor(environment, Runnable::run, 1), Duration.ofMinutes(1)),
+                  new HttpConnection.Services(
+                      router,
+                      environment,
+                      new FairExecutor(environment, Runnable::run, 1),
+                      Duration.ofMinutes(1)),
                   EventLoopState.start(channel.eventLoop(), environment)));
 
-      exchange.sendResponse(ApiResponse.ofStream("text/csv", _ -> ++chunkCount < 100, WorkLimits.NONE));
+      exchange.sendResponse(
+          ApiResponse.ofStream("text/csv", _ -> ++chunkCount < 100, WorkLimits.NONE));
       for (int expectedCount = 0; expectedCount < 3; expectedCount++) {
         channel.runPendingTasks();
         assertThat(chunkCount).isEqualTo(expectedCount);
@@ -52,26 +59,48 @@ class ExchangeTest {
 
   /** No write leaves until the test continues it. */
   private final class BlockedExchange extends Exchange {
-    BlockedExchange(HttpConnection connection) { super(connection, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/")); }
+    BlockedExchange(HttpConnection connection) {
+      super(connection, new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/"));
+    }
 
-    @Override void writeContinue() {}
+    @Override
+    void writeContinue() {}
 
-    @Override boolean writeResponse(ApiResponse response, int contentLength) { return false; }
+    @Override
+    boolean writeResponse(ApiResponse response, int contentLength) {
+      return false;
+    }
 
-    @Override boolean writeChunk(ByteBuf chunk) { return false; }
+    @Override
+    boolean writeChunk(ByteBuf chunk) {
+      return false;
+    }
 
-    @Override void handleCompletion() { throw new AssertionError("a truncated response was reported as complete"); }
+    @Override
+    void handleCompletion() {
+      throw new AssertionError("a truncated response was reported as complete");
+    }
 
-    @Override void handleAbort() { abortCount++; }
+    @Override
+    void handleAbort() {
+      abortCount++;
+    }
   }
 
   private static final class IdleConnection extends HttpConnection {
-    IdleConnection(Services services, EventLoopState eventLoop) { super(services, eventLoop); }
+    IdleConnection(Services services, EventLoopState eventLoop) {
+      super(services, eventLoop);
+    }
 
-    @Override boolean isAnswering() { return false; }
+    @Override
+    boolean isAnswering() {
+      return false;
+    }
 
-    @Override void checkStalls() {}
+    @Override
+    void checkStalls() {}
 
-    @Override void resumeProcessing() {}
+    @Override
+    void resumeProcessing() {}
   }
 }

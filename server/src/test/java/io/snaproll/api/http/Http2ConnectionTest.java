@@ -224,10 +224,14 @@ final class Http2ConnectionTest {
   @Test
   void chargesEachStreamToItsOwnCaller(@TempDir Path directory) throws Exception {
     Secrets secrets = TestCredentials.createSecrets(directory, "secret");
-    authenticator = HttpAuthenticator.ofBearerTokens(new TokenAuthenticator(secrets, "lake", () -> 0));
+    authenticator =
+        HttpAuthenticator.ofBearerTokens(new TokenAuthenticator(secrets, "lake", () -> 0));
     List<String> tokens = new ArrayList<>();
     for (String filter : List.of("id=0", "id=1")) {
-      tokens.add("Bearer " + new Tokens(secrets).issue(TestCredentials.createSeller(filter), null, Instant.ofEpochSecond(9)));
+      tokens.add(
+          "Bearer "
+              + new Tokens(secrets)
+                  .issue(TestCredentials.createSeller(filter), null, Instant.ofEpochSecond(9)));
     }
     node.waitUntilVisible(node.commitRows(2, 1));
     RawHttp2Client client = startServer(LONG_STALL_TIMEOUT);
@@ -237,7 +241,8 @@ final class Http2ConnectionTest {
     Stream unfinished = null;
     for (int i = 1; unfinished == null || unfinished.getStatus() == 0; i++) {
       client = i % (Http2Connection.MAX_STREAM_COUNT / 2) == 0 ? openConnection() : client;
-      unfinished = client.sendHead("POST", "/v1/queries", false, "authorization", tokens.getFirst());
+      unfinished =
+          client.sendHead("POST", "/v1/queries", false, "authorization", tokens.getFirst());
       client.sendData(unfinished, page, false);
       client.exchangePing();
     }
@@ -247,7 +252,7 @@ final class Http2ConnectionTest {
     assertThat(client.readResponse(other).body).contains("[[1,\"x\",1]]");
   }
 
-@Test
+  @Test
   void floodOfResetsLeavesNoWorkAndKeepsTheConnection() throws Exception {
     node.waitUntilVisible(node.commitRows(1_000, 10));
     RawHttp2Client client = startServer(LONG_STALL_TIMEOUT);

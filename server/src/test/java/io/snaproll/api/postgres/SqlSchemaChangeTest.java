@@ -62,7 +62,11 @@ class SqlSchemaChangeTest {
       Query query = serve.parse(seller, "revenue");
       Prepared listing =
           sql.prepare(
-                  seller, "SELECT table_name FROM information_schema.tables", List.of(), query.options(), executor)
+                  seller,
+                  "SELECT table_name FROM information_schema.tables",
+                  List.of(),
+                  query.options(),
+                  executor)
               .join()
               .getFirst();
       Supplier<Integer> rowCounter =

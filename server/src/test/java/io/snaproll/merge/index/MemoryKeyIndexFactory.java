@@ -84,9 +84,12 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     disk.volumes.remove(bucketId);
   }
 
-  @Override public KeyIndexFactory createScratchFactory() { return new MemoryKeyIndexFactory(new Disk(), lake); }
+  @Override
+  public KeyIndexFactory createScratchFactory() {
+    return new MemoryKeyIndexFactory(new Disk(), lake);
+  }
 
-@Override
+  @Override
   public void close() {}
 
   private static State decodeState(long snapshotId, byte[] content) {

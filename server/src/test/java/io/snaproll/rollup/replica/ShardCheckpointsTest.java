@@ -1,6 +1,5 @@
 package io.snaproll.rollup.replica;
 
-import io.snaproll.merge.ChangeFeed;
 import static io.snaproll.rollup.replica.CheckpointFixture.createRetention;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Retention;
+import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
