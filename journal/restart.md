@@ -119,3 +119,24 @@ Without a fault and once warm, release 1 had page p99 of 142 ms there, and this 
 - Power loss. In the only attempt, the script restarted just one node.
 - `cut-off-leader` and `old-tag` at full size. At a tenth of it, on seven cores that already failed tiles without a fault, one run did not finish in 330 s. In
   the other, no tile failed during the 12 s of the cut, but 23% of all did, after it healed. The tag's first read took 265 ms, and the slowest 1.4 s.
+
+## Compiler options for a restart under load
+
+One node of 4 cores on a busy machine, with 24M groups, 27,000 tiles/s over HTTP/2 and 29,000 events/s, was killed and started 1 s later. Tiles reached it only once it was ready;
+events came directly, so refusing them took up to 7.7 processor seconds of the HTTP threads. Top 10 on mapped shards was already cheap. One run each, so a second's difference is noise.
+
+| options | current, s | ready, s | warm-up requests | C2 until 8 s after readiness, processor seconds | tiles/s answered then |
+| --- | --- | --- | --- | --- | --- |
+| None | 10.9 | 19.6 | 0: its discovery timed out | 23.4 | 14,000 |
+| None, with a compilation log | 11.6 | 18.9 | 497 | 24.7 | 8,000 |
+| C1 only, as a bound | 7.1 | 14.1 | 13,897 | 0 | 14,000 |
+| No C2 for the AWS SDK, Jackson databind, Parquet metadata, streams, regular expressions and class loading | 10.4 | 17.3 | 2,491 | 23.0 | 31,000, and 5,500 refused |
+| `InlineSmallCode=1000`, `FreqInlineSize=120`, `MaxInlineLevel=9` | 10.0 | 18.1 | 4,466 | 22.5 | 26,000, and 4,400 refused |
+| `Tier3DelayOn=1`, `Tier3DelayOff=0` | 14.3 | 21.4 | 483 | 24.6 | 5,000 |
+
+Until the first run was current, C2 took 9.8 processor seconds, HTTP 6.1, reading checkpoints 4.3, C1 3.4, the main thread 2.6, store requests 2.4, the merge 2.3 and
+replaying changes 2.2. In another run's profile, half of the checkpoint reads were checksums. Without the compilers and HTTP that is 14 s, or 3.5 s on 4 cores.
+
+C2 got about 0.9 cores throughout every run, and the warm-up sent too few requests to reach its threshold of 5,000 calls. The directives and the inlining limits each
+ended the timeouts within 8 s, but tiles were still refused. **Neither was adopted**, because their cost to a warm node was not measured. Next to try: both together, more compiler
+threads, and a warm-up with more than four open requests that ends by its throughput.

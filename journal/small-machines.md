@@ -72,3 +72,14 @@ neither cost was measured.
 
 The cost of the choice: on such a node, long scans and exports compete equally with tiles. That was not measured either. The margin remains small,
 `ElasticityTest` has not run to its end with the change, and the baseline's gap of 28 s has no profile.
+
+## Limits that do not depend on speed
+
+Compiler options only moved the margin, so two rules now enforce the limit. `VisibilityScenarioTest` scripts both.
+
+- Admission cannot recall a commit that it admitted before the cluster slowed down. Such a commit's acknowledgement waits while the views are over 1.5 s stale, for at
+  most 5 s. Waiting for visibility always would add it to every acknowledgement, and waiting without a limit would hide durable commits while the views are down.
+- A read that is over 10 s stale is refused if the node has known of a later snapshot for 5 s. Refusing by staleness alone would fail tiles during and just after an outage of
+  the lake. While a merge node is down or the node is partitioned, reads continue too.
+
+`DirectoryCache` now closes its arenas on another thread, and `DirectoryStore` names temporary files with a counter. Neither gain was measured by itself.

@@ -149,6 +149,11 @@ public final class LogFollower {
     return environment.monotonicMillis() - freshness.getLastTimeAsNewest(snapshotId) <= millis;
   }
 
+  /** Returns whether a snapshot after {@code snapshotId} is known to be {@code millis} old. */
+  public boolean isSupersededFor(long snapshotId, long millis) {
+    return freshness.wasSupersededBy(snapshotId, environment.monotonicMillis() - millis);
+  }
+
   /**
    * Returns the time since this node saw the log's end in the store; huge if it never did. A reader
    * whose last poll succeeded counts its upstream's observations too.

@@ -7,7 +7,7 @@ package io.snaproll.ingest;
  * those when its session changes nodes. The ingest executor owns it.
  */
 final class AdmissionWindow {
-  private static final long MAX_AGE_MILLIS = 1_500;
+  static final long MAX_AGE_MILLIS = 1_500;
 
   /** Beyond the store's round trips, a longer window is only a queue that makes nodes stale. */
   private static final long MIN_WINDOW_MILLIS = 300;

@@ -73,6 +73,7 @@ public final class IngestService {
   private final Deque<Group> waitingGroups = new ArrayDeque<>();
   private final List<Group> inFlightGroups = new ArrayList<>();
   private final VisibilityLag lag;
+  private final Acknowledgements acknowledgements;
 
   /** A group could start, but the visibility window is full. */
   private boolean holding;
@@ -93,6 +94,7 @@ public final class IngestService {
     writer = new GroupWriter(cluster);
     lag = new VisibilityLag(cluster);
     executor = environment.createExecutor("ingest", 1);
+    acknowledgements = new Acknowledgements(environment, executor, lag::findMaxAcknowledgeableId);
     startTrigger = new Trigger(executor, this::startGroups);
   }
 
@@ -260,6 +262,7 @@ public final class IngestService {
         for (int i = 0; i < snapshotIds.length; i++) {
           answerCommitted(group.requests.get(i), snapshotIds[i]);
         }
+        acknowledgements.completeDue();
       }
       case Outcome.Refused(ErrorCode code, String detail) -> failAll(group, code, detail);
       case Outcome.Unknown(String detail) ->
@@ -272,15 +275,14 @@ public final class IngestService {
 
   /** A source with cursors is not delayed, because it sends more only after an acknowledgement. */
   private void answerCommitted(IngestRequest request, long snapshotId) {
-    long delayMillis = lag.getWindow().getAcknowledgementDelayMillis();
     if (snapshotId == Outcome.EventsCommitted.KEY_CONFLICT) {
       fail(
           request,
           ErrorCode.UNPROCESSABLE,
           "Idempotency-Key '" + request.idempotencyKey() + "' was used with a different body");
-    } else if (delayMillis > 0 && request.cursorUpdates().isEmpty()) {
-      CompletableFuture<Long> result = request.result();
-      environment.schedule(delayMillis, executor, () -> result.complete(snapshotId));
+    } else if (request.cursorUpdates().isEmpty()) {
+      acknowledgements.addResult(
+          request.result(), snapshotId, lag.getWindow().getAcknowledgementDelayMillis());
     } else {
       request.result().complete(snapshotId);
     }

@@ -45,6 +45,18 @@ final class VisibilityLag {
         cluster.environment().monotonicMillis(), latest.totalRowCount(), lag);
   }
 
+  /**
+   * Returns the newest snapshot that all shards have if it is overdue, and otherwise no limit. A
+   * single replica that lags forwards its reads, so it delays no acknowledgement.
+   */
+  long findMaxAcknowledgeableId() {
+    long completeId =
+        findCompleteSnapshotId(listProgress(cluster.state(), _ -> true), Long.MAX_VALUE);
+    return cluster.log().wasNewestWithin(completeId, AdmissionWindow.MAX_AGE_MILLIS)
+        ? Long.MAX_VALUE
+        : completeId;
+  }
+
   private Lag measureLag(LakeState state, Snapshot latest) {
     long completeId = findCompleteSnapshotId(listProgress(state, _ -> true), latest.id());
     long visibleId =

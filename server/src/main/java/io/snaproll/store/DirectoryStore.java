@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,11 @@ public final class DirectoryStore implements ObjectStore {
   private final Path root;
   private final Path temporaryDirectory;
   private final Set<Path> syncedDirectories = ConcurrentHashMap.newKeySet();
+
+  /** A UUID for each file would make commits wait for background threads in SecureRandom. */
+  private final String temporaryPrefix = UUID.randomUUID() + "-";
+
+  private final AtomicLong temporaryFileCount = new AtomicLong();
 
   private DirectoryStore(Path root) {
     this.root = root.toAbsolutePath().normalize();
@@ -200,7 +206,8 @@ public final class DirectoryStore implements ObjectStore {
 
   private boolean publish(String key, boolean replace, ContentWriter writer) throws IOException {
     Path target = root.resolve(key);
-    Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
+    Path temporaryFile =
+        temporaryDirectory.resolve(temporaryPrefix + temporaryFileCount.incrementAndGet());
     ensureDirectory(temporaryDirectory);
     try {
       writer.writeTo(temporaryFile);

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ForkJoinPool;
 
 /**
  * Holds the directories of a node's runs outside the heap and the page cache, where no compaction
@@ -44,7 +45,7 @@ final class DirectoryCache {
       }
       publish(run, arena, directory);
     } catch (IOException e) {
-      arena.close();
+      closeLater(arena);
       evict(run);
       throw e;
     }
@@ -58,7 +59,7 @@ final class DirectoryCache {
     Arena arena = arenasByLoadedRun.remove(run);
     if (arena != null) {
       run.setDirectory(null);
-      arena.close();
+      closeLater(arena);
     }
   }
 
@@ -82,7 +83,12 @@ final class DirectoryCache {
     if (admittedRuns.contains(run) && arenasByLoadedRun.putIfAbsent(run, arena) == null) {
       run.setDirectory(directory);
     } else {
-      arena.close();
+      closeLater(arena);
     }
+  }
+
+  /** Closing waits for a handshake with every thread, which takes seconds on a starved machine. */
+  private static void closeLater(Arena arena) {
+    ForkJoinPool.commonPool().execute(arena::close);
   }
 }
