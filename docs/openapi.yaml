@@ -747,6 +747,10 @@ components:
               region: { type: string }
               live: { type: boolean }
               drained: { type: boolean }
+        missing_node_ids:
+          description: Nodes that were removed without a drain, until each returns or is drained.
+          type: array
+          items: { type: string }
         shards:
           type: array
           items:

@@ -6,6 +6,7 @@ export const REVENUE_VIEW = "seller_daily_revenue";
 export const REFUND_VIEW = "seller_daily_refunds";
 
 const TIMEOUT_MILLIS = 8_000;
+const IDLE_TIMEOUT_MILLIS = 30_000;
 
 /**
  * A row by column name. It has only the columns of its query.
@@ -38,6 +39,7 @@ const TIMEOUT_MILLIS = 8_000;
  * @property {bigint} oldest_retained_snapshot_id
  * @property {{ outcome: string, snapshot_id: bigint, difference_count: bigint, reported_at: string } | null} last_verification
  * @property {{ node_id: string, url: string, roles: string[], live: boolean, drained: boolean }[]} nodes
+ * @property {string[]} missing_node_ids
  * @property {{ node_id: string, snapshot_id: bigint }[]} shards
  */
 
@@ -162,11 +164,23 @@ async function fetchBody(path, signal, body) {
   }
   const method = body === undefined ? "GET" : "POST";
   let response, content;
+  const idle = new AbortController();
+  let timerId = setTimeout(() => idle.abort(), IDLE_TIMEOUT_MILLIS);
+  const progress = new TransformStream({
+    transform(chunk, output) {
+      clearTimeout(timerId);
+      timerId = setTimeout(() => idle.abort(), IDLE_TIMEOUT_MILLIS);
+      output.enqueue(chunk);
+    },
+  });
   try {
-    response = await fetch(path, { method, headers, body, signal, cache: "no-store" });
-    content = await response.blob();
+    const anySignal = AbortSignal.any([signal, idle.signal]);
+    response = await fetch(path, { method, headers, body, signal: anySignal, cache: "no-store" });
+    content = await new Response(response.body?.pipeThrough(progress), response).blob();
   } catch (cause) {
     throw new UnreachableError("The node is unreachable.", { cause });
+  } finally {
+    clearTimeout(timerId);
   }
   if (!response.ok) {
     const isProblem = content.type === "application/problem+json";

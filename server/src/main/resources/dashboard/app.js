@@ -22,6 +22,7 @@ import { getClaims, getToken, removeToken, storeToken, takeSignOutReason } from 
  * @typedef {object} Screen
  * @property {import("./api.js").Snapshot | null} snapshot
  * @property {Record<string, import("./download.js").CsvExport>} [exportsByButtonId]
+ * @property {string | null} [warning] replaces the label "Live"
  * @property {() => void} render
  */
 
@@ -148,7 +149,7 @@ async function refreshScreen(signal) {
   screen.render();
   selection.screen = screen;
   renderedViewName = route.view;
-  freshness = { snapshot: screen.snapshot, requestTime };
+  freshness = { snapshot: screen.snapshot, warning: screen.warning ?? null, requestTime };
   setFailure(null);
   performance.clearMeasures("refresh");
   performance.measure("refresh", { start: requestTime.monotonicMillis });
@@ -157,7 +158,7 @@ async function refreshScreen(signal) {
 /** @param {Error} error */
 function handleFailure(error) {
   if (error instanceof RefusalError && error.status === 401) {
-    requestToken(error);
+    requestToken();
     return;
   }
   // The tiles belong to another route, or their view was revoked or dropped.
@@ -168,12 +169,15 @@ function handleFailure(error) {
   setFailure(error);
 }
 
-/** @param {RefusalError} refusal */
-function requestToken(refusal) {
+function requestToken() {
   selection.controller.abort();
   if (getToken() !== null) {
     const isExpired = (getClaims().exp ?? Infinity) * 1000 <= Date.now();
-    signOut(isExpired ? "The token has expired. Enter a new one." : refusal.message);
+    signOut(
+      isExpired
+        ? "The token has expired. Enter a new one."
+        : "This cluster does not accept that token. Check that you pasted all of it, or ask the marketplace's operator for a new one.",
+    );
     return;
   }
   setState("signed-out");
@@ -184,6 +188,9 @@ function requestToken(refusal) {
 
 /** @param {string} reason shown on the sign-in form */
 function signOut(reason) {
+  const url = new URL(location.href);
+  url.searchParams.delete("currency");
+  history.replaceState(null, "", url);
   removeToken(reason);
   clearDocument();
   location.reload();

@@ -24,14 +24,23 @@ const MAX_SCOPE_LENGTH = 32;
 /** @param {() => Selection} getSelection */
 export function listenToDownloads(getSelection) {
   for (const button of document.querySelectorAll("button.download")) {
-    button.addEventListener("click", async () => {
-      if (!button.ariaBusy) {
-        button.ariaBusy = "true";
-        const status = await saveExport(button.id, getSelection());
-        button.ariaBusy = null;
-        if (button.isConnected) {
-          setText("download-status", status);
+    let download = new AbortController();
+    button.addEventListener("click", async (event) => {
+      if (button.ariaBusy) {
+        if (/** @type {MouseEvent} */ (event).detail < 2) {
+          download.abort();
         }
+        return;
+      }
+      download = new AbortController();
+      button.ariaBusy = "true";
+      const status = await saveExport(button.id, getSelection(), download.signal);
+      button.ariaBusy = null;
+      if (button.isConnected) {
+        setText(
+          "download-status",
+          download.signal.aborted ? "The download was cancelled." : status,
+        );
       }
     });
   }
@@ -41,9 +50,10 @@ export function listenToDownloads(getSelection) {
  * Returns the reason why no file was saved, or the empty string.
  * @param {string} buttonId
  * @param {Selection} selection
+ * @param {AbortSignal} cancellation
  */
-async function saveExport(buttonId, selection) {
-  const { signal } = selection.controller;
+async function saveExport(buttonId, selection, cancellation) {
+  const signal = AbortSignal.any([selection.controller.signal, cancellation]);
   let fileName = "The file";
   try {
     setText("download-status", "The download starts when the figures have loaded…", "muted");
@@ -54,7 +64,7 @@ async function saveExport(buttonId, selection) {
       throw new Error("This selection has no figures.");
     }
     fileName = formatFileName(csvExport);
-    setText("download-status", `Downloading ${fileName}…`, "muted");
+    setText("download-status", `Downloading ${fileName}… Click again to cancel.`, "muted");
     const { view, parameters, snapshot } = csvExport;
     const content = await fetchCsv(view, parameters, snapshot.id, signal);
     signal.throwIfAborted();

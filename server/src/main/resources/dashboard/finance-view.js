@@ -44,6 +44,7 @@ export const financeView = {
     const scope = { parameters: filter, seller: null, currency: null, range };
     return {
       snapshot: hasFigures ? page.snapshot : null,
+      warning: hasFigures ? null : "No data",
       exportsByButtonId: hasFigures
         ? {
             "download-revenue": { ...scope, view: REVENUE_VIEW, snapshot: page.snapshot },

@@ -11,6 +11,7 @@ const STALE_AGE_MILLIS = 10_000;
 /**
  * @typedef {object} Freshness
  * @property {import("./api.js").Snapshot | null} snapshot null for a screen without figures
+ * @property {string | null} warning
  * @property {ClockReading} requestTime when the request for the screen was sent
  */
 
@@ -35,6 +36,8 @@ export function renderFreshness(freshness, failure) {
     setText("freshness-label", "Stale", "warning");
   } else if (failure) {
     setText("freshness-label", freshness ? "Retrying" : "No data", "warning");
+  } else if (freshness?.warning) {
+    setText("freshness-label", freshness.warning, "warning");
   } else if (snapshot?.tag) {
     setText("freshness-label", `Tag ${snapshot.tag}`);
   } else {

@@ -15,28 +15,49 @@ export const healthView = {
 
   async loadScreen(_route, signal) {
     const status = await fetchStatus(signal);
-    return { snapshot: null, render: () => renderStatus(status) };
+    const warning = isRestoring(status, status.node_id) ? "Restoring" : null;
+    return { snapshot: null, warning, render: () => renderStatus(status) };
   },
 };
+
+/**
+ * @param {Status} status
+ * @param {string} nodeId
+ */
+function isRestoring(status, nodeId) {
+  return !status.shards.some((shard) => shard.node_id === nodeId);
+}
 
 /** @param {Status} status */
 function renderStatus(status) {
   const liveCount = status.nodes.filter((node) => node.live).length;
   const visibleId = status.visible_snapshot_id;
+  const missingIds = status.missing_node_ids;
+  const unreachableIds = [
+    ...status.nodes.filter((node) => !node.live).map((node) => node.node_id),
+    ...missingIds,
+  ];
+  const restoringIds = status.nodes
+    .filter(
+      (node) => node.roles.includes("serve") && !node.drained && isRestoring(status, node.node_id),
+    )
+    .map((node) => node.node_id);
   if (status.leader_id === null) {
     setText("health", "No leader: writes wait for a failover", "bad");
   } else if (visibleId === null) {
     setText("health", "A shard has no live replica", "bad");
-  } else if (liveCount < status.nodes.length) {
-    setText("health", `Unreachable nodes: ${status.nodes.length - liveCount}`, "warning");
+  } else if (unreachableIds.length > 0) {
+    setText("health", `Unreachable nodes: ${unreachableIds.join(", ")}`, "warning");
+  } else if (restoringIds.length > 0) {
+    setText("health", `No shards yet on ${restoringIds.join(", ")}`, "warning");
   } else {
     setText("health", "All members are live", "good");
   }
   setText(
     "health-detail",
-    `As seen by ${status.node_id}. A node that the leader has removed is not listed.`,
+    `As seen by ${status.node_id}. A node that has left is listed until it returns or is drained.`,
   );
-  setText("live-nodes", `${liveCount} of ${status.nodes.length}`);
+  setText("live-nodes", `${liveCount} of ${status.nodes.length + missingIds.length}`);
   setText("committed-snapshot", formatCount(status.committed_snapshot_id));
   setText("visible-snapshot", visibleId === null ? "None" : formatCount(visibleId));
   setText("oldest-snapshot", formatCount(status.oldest_retained_snapshot_id));
@@ -55,6 +76,9 @@ function renderStatus(status) {
       lag === null ? "–" : formatCount(lag > 0n ? lag : 0n),
     ];
   });
+  for (const nodeId of missingIds) {
+    cells.push([nodeId, { text: "Missing", tone: "bad" }, "–", "–", "0", "–"]);
+  }
   renderTable("node-table", cells, "No members");
 }
 

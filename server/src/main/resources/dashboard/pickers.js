@@ -17,6 +17,40 @@ const INPUT_NAMES = /** @type {const} */ (["seller", "from", "to"]);
  */
 export function listenToPickers(navigate, getSnapshot, signal) {
   getElement("pickers").addEventListener("change", handleChange, { signal });
+  // A date field reports a change for each typed digit, so typing counts only when it has ended.
+  let isTypingDate = false;
+  for (const input of [getElement("from"), getElement("to")]) {
+    input.addEventListener(
+      "keydown",
+      (event) => {
+        isTypingDate = true;
+        if (event.key === "Enter") {
+          finishTyping(event);
+        }
+      },
+      { signal },
+    );
+    input.addEventListener("pointerdown", () => (isTypingDate = false), { signal });
+    input.addEventListener(
+      "blur",
+      (event) => {
+        if (
+          ![getElement("from"), getElement("to")].some((other) => other === event.relatedTarget)
+        ) {
+          finishTyping(event);
+        }
+      },
+      { signal },
+    );
+  }
+
+  /** @param {Event} event */
+  function finishTyping(event) {
+    if (isTypingDate) {
+      isTypingDate = false;
+      handleChange(event);
+    }
+  }
 
   /** @param {Event} event */
   function handleChange(event) {
@@ -27,6 +61,12 @@ export function listenToPickers(navigate, getSnapshot, signal) {
       const endTime = snapshot?.tag ? snapshot.committedAt : undefined;
       const { from, to } = getRecentDays(Number(route.range) || 30, endTime);
       navigate(formatRoute({ ...route, range: value, from, to }));
+    } else if (id === "from" || id === "to") {
+      const from = getElementOfType("from", HTMLInputElement).value || null;
+      const to = getElementOfType("to", HTMLInputElement).value || null;
+      if (!isTypingDate && (from !== route.from || to !== route.to)) {
+        navigate(formatRoute({ ...route, from, to }));
+      }
     } else if (id === "seller") {
       navigate(formatRoute({ ...route, seller: value.trim() || null, currency: null }));
     } else {

@@ -1,5 +1,8 @@
 package io.snaproll.lake;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Member.Role;
 import java.util.ArrayList;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param homeBucketOwners the bucket owners when the last new node got buckets. A node that returns
  *     gets these buckets back, because its disk may hold terabytes of them.
  * @param replicaCount null until a {@link Command.SetReplicas}
+ * @param missingMembers those removed without a drain, newest first, until their node id returns or is drained
  */
 public record Membership(
     List<Member> members,
@@ -32,8 +36,14 @@ public record Membership(
     List<List<String>> bucketOwners,
     List<List<String>> homeBucketOwners,
     List<List<String>> shardOwners,
-    @Nullable Integer replicaCount) {
+    @Nullable Integer replicaCount,
+    List<Member> missingMembers) {
   private static final int BUCKET_REPLICA_COUNT = 2;
+  private static final int MAX_MISSING_COUNT = 256;
+
+  public Membership {
+    missingMembers = Objects.requireNonNullElse(missingMembers, List.of());
+  }
 
   static Membership createEmpty(LakeConfig config) {
     return new Membership(
@@ -42,7 +52,7 @@ public record Membership(
         Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.shardCount(), List.of()),
-        null);
+        null, List.of());
   }
 
   public @Nullable Member findMember(String nodeId) {
@@ -76,7 +86,7 @@ public record Membership(
 
   Membership withReplicaCount(int newCount, LakeConfig config) {
     return new Membership(
-            members, drainedMembers, bucketOwners, homeBucketOwners, shardOwners, newCount)
+            members, drainedMembers, bucketOwners, homeBucketOwners, shardOwners, newCount, missingMembers)
         .rebalance(members, drainedMembers, config);
   }
 
@@ -89,12 +99,23 @@ public record Membership(
         drainedMembers.stream()
             .filter(other -> other.equals(member) || !other.nodeId().equals(member.nodeId()))
             .toList();
-    return rebalance(List.copyOf(updated), drained, config);
+    return rebalance(List.copyOf(updated), drained, config).setMissing(member, false);
   }
 
   Membership remove(Member member, LakeConfig config) {
+    if (!members.contains(member)) {
+      return rebalance(members, drainedMembers, config);
+    }
     return rebalance(
-        members.stream().filter(other -> !other.equals(member)).toList(), drainedMembers, config);
+        members.stream().filter(other -> !other.equals(member)).toList(), drainedMembers, config).setMissing(member, !isDrained(member));
+  }
+
+  private Membership setMissing(Member member, boolean isMissing) {
+    List<Member> missing =
+        Stream.concat(isMissing ? Stream.of(member) : Stream.empty(), missingMembers.stream().filter(other -> !other.nodeId().equals(member.nodeId())))
+            .limit(MAX_MISSING_COUNT)
+            .toList();
+    return new Membership(members, drainedMembers, bucketOwners, homeBucketOwners, shardOwners, replicaCount, missing);
   }
 
   Membership addBucket() {
@@ -104,11 +125,11 @@ public record Membership(
     List<List<String>> homeOwners = new ArrayList<>(homeBucketOwners);
     homeOwners.add(owners.getLast());
     return new Membership(
-        members, drainedMembers, owners, List.copyOf(homeOwners), shardOwners, replicaCount);
+        members, drainedMembers, owners, List.copyOf(homeOwners), shardOwners, replicaCount, missingMembers);
   }
 
   Outcome.@Nullable Refused findDrainRefusal(Member member) {
-    if (!members.contains(member)) {
+    if (!members.contains(member) && !missingMembers.contains(member)) {
       return new Outcome.Refused(
           ErrorCode.CONFLICT, "node %s has left or restarted".formatted(member.nodeId()));
     }
@@ -126,7 +147,7 @@ public record Membership(
   Membership drain(Member member, LakeConfig config) {
     List<Member> drained =
         members.stream().filter(other -> other.equals(member) || isDrained(other)).toList();
-    return rebalance(members, drained, config);
+    return rebalance(members, drained, config).setMissing(member, false);
   }
 
   private List<Member> listUndrainedMembers(Role role) {
@@ -140,7 +161,7 @@ public record Membership(
 
   private Membership rebalance(List<Member> updated, List<Member> drained, LakeConfig config) {
     Membership unbalanced =
-        new Membership(updated, drained, bucketOwners, homeBucketOwners, shardOwners, replicaCount);
+        new Membership(updated, drained, bucketOwners, homeBucketOwners, shardOwners, replicaCount, missingMembers);
     List<Member> mergers = unbalanced.listCandidates(Role.MERGE);
     List<List<String>> newBucketOwners =
         assign(returnHomeBuckets(mergers), mergers, BUCKET_REPLICA_COUNT);
@@ -152,7 +173,7 @@ public record Membership(
         newBucketOwners,
         hasNewOwner ? newBucketOwners : homeBucketOwners,
         assign(shardOwners, unbalanced.listCandidates(Role.SERVE), resolveReplicaCount(config)),
-        replicaCount);
+        replicaCount, missingMembers);
   }
 
   /** Returns the bucket owners, with each returning merger in place of its substitutes. */

@@ -60,6 +60,7 @@ final class Browser implements AutoCloseable {
     }
     options.setExperimentalOption(
         "prefs", Map.of("download.default_directory", directory.toString()));
+    options.setAcceptInsecureCerts(true);
     driver = new ChromeDriver(service, options);
   }
 

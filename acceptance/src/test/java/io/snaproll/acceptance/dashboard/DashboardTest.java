@@ -290,7 +290,7 @@ class DashboardTest {
     browser.signIn("not a token");
     browser.waitUntilTextContains("#sign-in-error", "This is not a token");
     browser.signIn(token.substring(0, token.lastIndexOf('.')) + "." + "A".repeat(43));
-    browser.waitUntilTextContains("#sign-in-error", "401");
+    browser.waitUntilTextContains("#sign-in-error", "does not accept that token");
     browser.saveScreenshot("sign-in");
     browser.signIn(token);
 

@@ -82,6 +82,7 @@ public final class ApiRouter {
   private final Route rollupRoute;
   private final List<Route> routes;
   private final RequestMetrics requestMetrics;
+  private volatile CorsPolicy corsPolicy = CorsPolicy.NONE;
 
   /** The only responses that need no token. */
   private final Map<String, Function<HttpRequest, ApiResponse>> publicPagesByPath = new HashMap<>();
@@ -171,6 +172,14 @@ public final class ApiRouter {
         .toList();
   }
 
+  public void setCorsPolicy(CorsPolicy corsPolicy) {
+    this.corsPolicy = corsPolicy;
+  }
+
+  CorsPolicy getCorsPolicy() {
+    return corsPolicy;
+  }
+
   MemoryAccount getMemory() {
     return memory;
   }
@@ -209,6 +218,10 @@ public final class ApiRouter {
     HttpMethod method = head.method().equals(HEAD) ? GET : head.method();
     if (method.equals(GET) && head.uri().startsWith(ROLLUPS_PREFIX)) {
       return accept(authenticator.authenticate(head.headers()), rollupRoute, "");
+    }
+    ApiResponse preflight = corsPolicy.answerPreflight(head);
+    if (preflight != null) {
+      return new Answered(preflight);
     }
     String path = new QueryStringDecoder(head.uri()).rawPath();
     Function<HttpRequest, ApiResponse> publicPage = publicPagesByPath.get(path);

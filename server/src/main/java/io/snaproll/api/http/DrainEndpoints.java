@@ -28,7 +28,15 @@ final class DrainEndpoints {
   }
 
   CompletableFuture<ApiResponse> startDrain(String nodeId) {
-    Member member = requireMember(cluster.state().getMembership(), nodeId);
+    Membership membership = cluster.state().getMembership();
+    for (Member missing : membership.missingMembers()) {
+      if (missing.nodeId().equals(nodeId)) {
+        return Proposals.propose(cluster.proposer(), new Command.DrainMember(missing))
+            .thenApply(_ -> ApiResponse.ofJson(HttpResponseStatus.OK, new DrainBody(nodeId, true, 0, 0, false)));
+      }
+    }
+    Member member = requireMember(membership, nodeId);
+
     CompletableFuture<Outcome> decided = new CompletableFuture<>();
     cluster.proposer().propose(new Command.DrainMember(member), decided::complete);
     return decided.thenApply(

@@ -284,7 +284,7 @@ abstract class Exchange {
     } else {
       remainingBody = response.stream();
     }
-    if (writeResponse(response, contentLength)) {
+    if (writeResponse(getRouter().getCorsPolicy().addHeaders(head, response), contentLength)) {
       continueSending();
       return;
     }

@@ -51,6 +51,7 @@ final class StatusEndpoints {
       long oldestRetainedSnapshotId,
       @Nullable VerificationStatus lastVerification,
       List<NodeStatus> nodes,
+      List<String> missingNodeIds,
       List<ShardStatus> shards) {}
 
   private final Node node;
@@ -94,6 +95,7 @@ final class StatusEndpoints {
             cluster.state().getOldestRetainedSnapshotId(),
             verification == null ? null : new VerificationStatus(verification),
             members.stream().map(this::describe).toList(),
+            cluster.state().getMembership().missingMembers().stream().map(Member::nodeId).toList(),
             shards));
   }
 

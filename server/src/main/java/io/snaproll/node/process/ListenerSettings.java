@@ -1,5 +1,7 @@
 package io.snaproll.node.process;
 
+import io.snaproll.api.http.CorsPolicy;
+
 import io.snaproll.access.Secrets;
 import io.snaproll.access.ServerCertificate;
 import java.net.InetAddress;
@@ -15,4 +17,4 @@ public record ListenerSettings(
     InetAddress address,
     String advertiseHost,
     @Nullable Secrets secrets,
-    @Nullable ServerCertificate certificate) {}
+    @Nullable ServerCertificate certificate, CorsPolicy corsPolicy) {}

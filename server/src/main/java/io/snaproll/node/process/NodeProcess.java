@@ -137,6 +137,7 @@ public final class NodeProcess {
       checkLakeIsWritable(node.getCluster(), writeCheck);
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);
       ApiRouter router = new ApiRouter(node, metrics, security.authenticator());
+      router.setCorsPolicy(listener.corsPolicy());
       startWarmUp(node, options, security, schedule);
       InetSocketAddress address = new InetSocketAddress(listener.address(), options.port());
       try (HttpServer server = new HttpServer(router, address, security.clientTls(), environment)) {

@@ -1,5 +1,7 @@
 package io.snaproll.tool.cli;
 
+import io.snaproll.api.http.CorsPolicy;
+
 import io.snaproll.access.Secrets;
 import io.snaproll.access.ServerCertificate;
 import io.snaproll.access.ServerCertificate.PemFiles;
@@ -44,7 +46,13 @@ final class ListenerOptions {
   @Option(names = "--tls-key", paramLabel = "FILE", description = "PEM private key for HTTPS.")
   private @Nullable Path keyFile;
 
+  @Option(names = "--cors-origin", paramLabel = "ORIGIN", description = "An origin whose web pages may call the API. Repeatable; needs --secret-file.")
+  private List<String> corsOrigins = new ArrayList<>();
+
   ListenerSettings loadSettings() throws IOException {
+    if (secretFile == null && !corsOrigins.isEmpty()) {
+      throw new IllegalArgumentException("--cors-origin needs --secret-file; otherwise its pages would be admins");
+    }
     InetAddress address = resolveHost();
     if (secretFile == null && !address.isLoopbackAddress()) {
       throw new IllegalArgumentException(
@@ -62,7 +70,7 @@ final class ListenerOptions {
         secretFile == null ? null : Secrets.read(secretFile),
         certificateFile == null || keyFile == null
             ? null
-            : new ServerCertificate(new PemFiles(certificateFile, keyFile)));
+            : new ServerCertificate(new PemFiles(certificateFile, keyFile)), new CorsPolicy(corsOrigins));
   }
 
   /** Returns the arguments that give a child process the same options. */
@@ -73,6 +81,7 @@ final class ListenerOptions {
     addArgument(arguments, "--secret-file", secretFile);
     addArgument(arguments, "--tls-cert", certificateFile);
     addArgument(arguments, "--tls-key", keyFile);
+    corsOrigins.forEach(origin -> addArgument(arguments, "--cors-origin", origin));
     return arguments;
   }
 

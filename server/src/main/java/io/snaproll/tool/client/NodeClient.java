@@ -53,6 +53,7 @@ public final class NodeClient {
       long committedSnapshotId,
       @Nullable Long visibleSnapshotId,
       List<Node> nodes,
+      List<String> missingNodeIds,
       List<Shard> shards) {
     /** Returns the number of shards on the node that replied. */
     public long countOwnShards() {
