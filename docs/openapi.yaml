@@ -115,6 +115,33 @@ paths:
                   rows: { type: array, maxItems: 1, items: { type: array, items: {} } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/erasure:
+    post:
+      operationId: startErasure
+      summary: Starts to remove the values of some keys from all history.
+      x-example-refused: A view reads the column.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, columns, keys]
+              properties:
+                table: { type: string }
+                columns: { type: array, items: { type: string } }
+                keys: { type: array, maxItems: 10000, items: { type: array, items: { type: string } } }
+            example: { table: refunds, columns: [reason], keys: [[r-1]] }
+      responses:
+        "200": { $ref: "#/components/responses/Erasure" }
+        default: { $ref: "#/components/responses/Problem" }
+    get:
+      operationId: getErasure
+      summary: Returns the progress of the last erasure.
+      responses:
+        "200": { $ref: "#/components/responses/Erasure" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/loads/{load_id}:
     get:
       operationId: getLoad
@@ -533,6 +560,17 @@ components:
       schema: { $ref: "#/components/schemas/Count" }
 
   responses:
+    Erasure:
+      description: The progress of the last erasure.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [erasure_count, phase, phase_percent]
+            properties:
+              erasure_count: { type: integer }
+              phase: { type: string, enum: [key_index, event_files, replaced_files, complete] }
+              phase_percent: { type: integer }
     Schema:
       description: The newest schema that the node knows.
       content:

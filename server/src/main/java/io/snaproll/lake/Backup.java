@@ -78,6 +78,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
         manifest.rebuilds(),
         manifest.lastVerification(),
         manifest.schemaHistory(),
+        manifest.erasures(),
         manifest.cursors(),
         manifest.appliedProposals(),
         manifest.idempotencyKeys());

@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ReportBackfill.class, name = "report_backfill"),
   @JsonSubTypes.Type(value = Command.StartSplit.class, name = "start_split"),
   @JsonSubTypes.Type(value = Command.FinishSplit.class, name = "finish_split"),
+  @JsonSubTypes.Type(value = Command.StartErasure.class, name = "start_erasure"),
+  @JsonSubTypes.Type(value = Command.ReportErasedBuckets.class, name = "report_erased_buckets"),
+  @JsonSubTypes.Type(value = Command.RewritePack.class, name = "rewrite_pack"),
+  @JsonSubTypes.Type(value = Command.CompleteErasure.class, name = "complete_erasure"),
 })
 public sealed interface Command {
   /**
@@ -155,4 +159,23 @@ public sealed interface Command {
 
   /** Gives a pending bucket its keys from the next snapshot on. */
   record FinishSplit(int newBucketId) implements Command {}
+
+  /** A change of the {@link Erasures}. */
+  sealed interface ErasureStep extends Command {}
+
+  /** No view of {@code schemaVersion}, which must be the current one, reads the columns. */
+  record StartErasure(Erasure erasure, int schemaVersion) implements ErasureStep {}
+
+  record ReportErasedBuckets(int erasureNumber, int bucketCount) implements ErasureStep {}
+
+  /** Replaces a pack with one that has no erased value up to {@code lastSnapshotId}. */
+  record RewritePack(
+      int erasureNumber,
+      String previousIndexKey,
+      Pack pack,
+      List<String> replacedKeys,
+      long lastSnapshotId)
+      implements ErasureStep {}
+
+  record CompleteErasure(int erasureNumber) implements ErasureStep {}
 }

@@ -36,6 +36,7 @@ public final class LakeState {
   private final Rebuilds rebuilds;
   private final SchemaCatalog catalog;
   private final SchemaChanges schemaChanges;
+  private final ErasureRules erasureRules;
   private volatile LogRules rules;
   private volatile CommitTimes commitTimes;
   private volatile OrphanBoundary orphanBoundary;
@@ -52,6 +53,7 @@ public final class LakeState {
     schemaChanges = new SchemaChanges(catalog, config, manifest);
     manifest.snapshots().forEach(snapshot -> snapshots.put(snapshot.id(), snapshot));
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
+    erasureRules = new ErasureRules(catalog, packs, manifest.erasures());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors());
@@ -89,9 +91,14 @@ public final class LakeState {
         rebuilds.listRebuilds(),
         lastVerification,
         schemaChanges.getHistory(),
+        erasureRules.getErasures(),
         cursors.copyPositions(),
         new LinkedHashMap<>(appliedProposals),
         idempotencyKeys.encode());
+  }
+
+  public synchronized Erasures getErasures() {
+    return erasureRules.getErasures();
   }
 
   public LogRules getRules() {
@@ -297,7 +304,18 @@ public final class LakeState {
   }
 
   private Outcome execute(Command command, LogEntry entry, List<CommittedFile> files) {
+    Outcome.Refused erasureConflict = erasureRules.findConflict(command);
+    if (erasureConflict != null) {
+      return erasureConflict;
+    }
     return switch (command) {
+      case Command.ErasureStep step ->
+          erasureRules.execute(
+              step,
+              schemaChanges.getHistory().changes().size(),
+              membership.bucketOwners().size(),
+              entry.snapshotId(),
+              getGraceEndLogTime(entry));
       case Command.CommitEvents events -> commitEvents(events, entry, files);
       case Command.SetRules(LogRules newRules) -> {
         FeatureLevel.requireSupported(newRules.featureLevel());
@@ -484,7 +502,7 @@ public final class LakeState {
     long boundary = Math.max(orphanBoundary.snapshotId(), snapshotId);
     orphanBoundary = new OrphanBoundary(boundary, entry.snapshotId(), entry.logTimeMillis());
     appliedProposals.values().removeIf(baseSnapshotId -> baseSnapshotId < boundary);
-    packs.expire(entry.logTimeMillis(), boundary, pins.list());
+    packs.expire(entry.logTimeMillis(), boundary, pins.list(), erasureRules.getErasures());
     return new Outcome.Applied();
   }
 

@@ -30,11 +30,13 @@ public record Manifest(
     List<Rebuild> rebuilds,
     @Nullable Verification lastVerification,
     SchemaHistory schemaHistory,
+    Erasures erasures,
     Map<String, String> cursors,
     Map<Long, Long> appliedProposals,
     List<byte[]> idempotencyKeys) {
 
   public Manifest {
+    erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
     commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY);
     rebuilds = Objects.requireNonNullElse(rebuilds, List.of());
@@ -59,6 +61,7 @@ public record Manifest(
         List.of(),
         null,
         SchemaHistory.EMPTY,
+        Erasures.NONE,
         Map.of(),
         Map.of(),
         List.of());

@@ -1,8 +1,5 @@
 package io.snaproll.lake;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Member.Role;
 import java.util.ArrayList;
@@ -13,9 +10,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param homeBucketOwners the bucket owners when the last new node got buckets. A node that returns
  *     gets these buckets back, because its disk may hold terabytes of them.
  * @param replicaCount null until a {@link Command.SetReplicas}
- * @param missingMembers those removed without a drain, newest first, until their node id returns or is drained
+ * @param missingMembers those removed without a drain, newest first, until their node id returns or
+ *     is drained
  */
 public record Membership(
     List<Member> members,
@@ -52,7 +52,8 @@ public record Membership(
         Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.bucketCount(), List.of()),
         Collections.nCopies(config.shardCount(), List.of()),
-        null, List.of());
+        null,
+        List.of());
   }
 
   public @Nullable Member findMember(String nodeId) {
@@ -86,7 +87,13 @@ public record Membership(
 
   Membership withReplicaCount(int newCount, LakeConfig config) {
     return new Membership(
-            members, drainedMembers, bucketOwners, homeBucketOwners, shardOwners, newCount, missingMembers)
+            members,
+            drainedMembers,
+            bucketOwners,
+            homeBucketOwners,
+            shardOwners,
+            newCount,
+            missingMembers)
         .rebalance(members, drainedMembers, config);
   }
 
@@ -107,15 +114,27 @@ public record Membership(
       return rebalance(members, drainedMembers, config);
     }
     return rebalance(
-        members.stream().filter(other -> !other.equals(member)).toList(), drainedMembers, config).setMissing(member, !isDrained(member));
+            members.stream().filter(other -> !other.equals(member)).toList(),
+            drainedMembers,
+            config)
+        .setMissing(member, !isDrained(member));
   }
 
   private Membership setMissing(Member member, boolean isMissing) {
     List<Member> missing =
-        Stream.concat(isMissing ? Stream.of(member) : Stream.empty(), missingMembers.stream().filter(other -> !other.nodeId().equals(member.nodeId())))
+        Stream.concat(
+                isMissing ? Stream.of(member) : Stream.empty(),
+                missingMembers.stream().filter(other -> !other.nodeId().equals(member.nodeId())))
             .limit(MAX_MISSING_COUNT)
             .toList();
-    return new Membership(members, drainedMembers, bucketOwners, homeBucketOwners, shardOwners, replicaCount, missing);
+    return new Membership(
+        members,
+        drainedMembers,
+        bucketOwners,
+        homeBucketOwners,
+        shardOwners,
+        replicaCount,
+        missing);
   }
 
   Membership addBucket() {
@@ -125,7 +144,13 @@ public record Membership(
     List<List<String>> homeOwners = new ArrayList<>(homeBucketOwners);
     homeOwners.add(owners.getLast());
     return new Membership(
-        members, drainedMembers, owners, List.copyOf(homeOwners), shardOwners, replicaCount, missingMembers);
+        members,
+        drainedMembers,
+        owners,
+        List.copyOf(homeOwners),
+        shardOwners,
+        replicaCount,
+        missingMembers);
   }
 
   Outcome.@Nullable Refused findDrainRefusal(Member member) {
@@ -161,7 +186,14 @@ public record Membership(
 
   private Membership rebalance(List<Member> updated, List<Member> drained, LakeConfig config) {
     Membership unbalanced =
-        new Membership(updated, drained, bucketOwners, homeBucketOwners, shardOwners, replicaCount, missingMembers);
+        new Membership(
+            updated,
+            drained,
+            bucketOwners,
+            homeBucketOwners,
+            shardOwners,
+            replicaCount,
+            missingMembers);
     List<Member> mergers = unbalanced.listCandidates(Role.MERGE);
     List<List<String>> newBucketOwners =
         assign(returnHomeBuckets(mergers), mergers, BUCKET_REPLICA_COUNT);
@@ -173,7 +205,8 @@ public record Membership(
         newBucketOwners,
         hasNewOwner ? newBucketOwners : homeBucketOwners,
         assign(shardOwners, unbalanced.listCandidates(Role.SERVE), resolveReplicaCount(config)),
-        replicaCount, missingMembers);
+        replicaCount,
+        missingMembers);
   }
 
   /** Returns the bucket owners, with each returning merger in place of its substitutes. */

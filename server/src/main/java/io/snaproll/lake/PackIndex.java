@@ -31,7 +31,12 @@ public record PackIndex(List<Pack> children, List<Segment> segments) {
       long firstCommitTimeMillis,
       byte[] commitIntervals,
       List<Slice> slices)
-      implements SnapshotRange {}
+      implements SnapshotRange {
+    public Segment withSlices(List<Slice> newSlices) {
+      return new Segment(
+          firstSnapshotId, lastSnapshotId, firstCommitTimeMillis, commitIntervals, newSlices);
+    }
+  }
 
   /** A complete Parquet file that starts at {@code offset} in the object {@code file.key()}. */
   public record Slice(long offset, EventFile file) {}

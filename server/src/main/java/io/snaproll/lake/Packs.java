@@ -80,13 +80,31 @@ final class Packs {
     return new Outcome.Applied();
   }
 
-  /** Forgets the replaced files that cleanup can now delete. */
-  void expire(long logTimeMillis, long orphanBoundary, List<Hold> pins) {
+  /** Returns false if the pack was merged or rewritten meanwhile. */
+  boolean tryRewrite(Command.RewritePack rewrite, long entryId, long expiryMillis) {
+    long firstId = rewrite.pack().firstSnapshotId();
+    Pack previous = packsByFirstSnapshotId.get(firstId);
+    if (previous == null || !previous.indexKey().equals(rewrite.previousIndexKey())) {
+      return false;
+    }
+    packsByFirstSnapshotId.put(firstId, rewrite.pack());
+    replacedFiles.addAll(
+        ReplacedFiles.groupKeys(rewrite.replacedKeys(), false, firstId, entryId, expiryMillis));
+    return true;
+  }
+
+  /**
+   * Forgets the replaced files that cleanup can now delete. For those with erased values, the grace
+   * period ends when the orphan boundary passes the last rewrite.
+   */
+  void expire(long logTimeMillis, long orphanBoundary, List<Hold> pins, Erasures erasures) {
+    boolean endsGrace = orphanBoundary > erasures.rewriteSnapshotId();
     List<ReplacedFiles> remaining =
         replacedFiles.stream()
             .map(
                 files ->
-                    files.expiryLogTimeMillis() > logTimeMillis
+                    (files.expiryLogTimeMillis() > logTimeMillis
+                                && !(endsGrace && erasures.awaitsDeletion(files)))
                             || files.maxBaseSnapshotId() >= orphanBoundary
                         ? files
                         : files.selectPinned(pins))

@@ -58,6 +58,7 @@ public final class SchemaCatalog {
   private final List<Schema> compiledSchemas = new ArrayList<>();
   private final Map<TaggedVersion, Schema> taggedSchemas = new ConcurrentHashMap<>();
   private volatile Versions versions;
+  private volatile Erasures erasures = Erasures.NONE;
   private boolean compilesEagerly;
 
   public SchemaCatalog(Schema initial) {
@@ -100,6 +101,16 @@ public final class SchemaCatalog {
       compiledSchemas.add(history.changes().get(base.version()).definition().compileChange(base));
     }
     return compiledSchemas.get(history.changes().size());
+  }
+
+  public Erasures getErasures() {
+    return erasures;
+  }
+
+  synchronized void publishErasures(Erasures latest) {
+    if (latest.updateSnapshotId() >= erasures.updateSnapshotId()) {
+      erasures = latest;
+    }
   }
 
   /** Ignores a history that is not newer than the published one. */

@@ -118,6 +118,10 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
       hasCaughtUp = hasCaughtUp || context.isCaughtUp(replica.getSnapshotId());
       if (isUnneeded()) {
         replica.stop();
+      } else if (replica.hasMissedErasure()) {
+        replica.stop();
+        maxRestoreSnapshotId = context.getLatestSnapshotId();
+        mustDiscardLocalIndex = true;
       } else {
         replica.maintain();
         return;

@@ -36,6 +36,7 @@ final class BucketMerger {
   private final BucketEntries entries;
   private final LongAdder staleEventCount;
   private final SchemaCatalog catalog;
+  private final BucketEraser eraser;
   private final List<RowCodec> codecsByTableId = new ArrayList<>();
   private int codecSchemaVersion = -1;
   private @Nullable ViewProjector projector;
@@ -76,6 +77,7 @@ final class BucketMerger {
           KeyRange keys = getKeyRange(snapshot);
           ViewProjector views =
               prepareProjector(catalog.getVersions(), snapshot.snapshotId(), keys);
+          eraser.prepareCodecs(codecsByTableId, snapshot.snapshotId());
           context
               .chunks()
               .beginSnapshot(keys, lake.config().findSuccessorId(snapshot.snapshotId()));
@@ -101,6 +103,7 @@ final class BucketMerger {
     this.lake = lake;
     shardCount = lake.config().shardCount();
     catalog = lake.catalog();
+    eraser = new BucketEraser(catalog);
   }
 
   BucketEntries getEntries() {

@@ -6,10 +6,12 @@ import com.google.common.collect.Iterables;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.LostRunException;
+import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,6 +245,7 @@ final class BucketReplica {
 
   /** Starts the flush, the download and the checkpoint that are due. */
   void maintain() {
+    scheduleErasure();
     updateBucketCount();
     long nowMillis = context.getNowMillis();
     tail.trim(durableEnd, bufferBytes, nowMillis);
@@ -279,6 +282,27 @@ final class BucketReplica {
         startCheckpoint();
       }
     }
+  }
+
+  /** Returns whether the index has values that the event files are losing, or have lost. */
+  boolean hasMissedErasure() {
+    return index.getErasureCount() < getErasures().countRequired();
+  }
+
+  private void scheduleErasure() {
+    Erasures erasures = getErasures();
+    if (erasures.phase() == Erasures.Phase.KEY_INDEX) {
+      Table table = context.cluster().lake().schema().tables().get(erasures.last().tableId());
+      index.scheduleErasure(
+          new KeyIndex.PendingErasure(
+              erasures.count(),
+              erasures.startSnapshotId(),
+              () -> BucketEraser.createRewriter(table, erasures, index)));
+    }
+  }
+
+  private Erasures getErasures() {
+    return context.cluster().lake().catalog().getErasures();
   }
 
   private void updateBucketCount() {
@@ -323,7 +347,10 @@ final class BucketReplica {
     long maxEmptyCount =
         context.purpose() == MergeContext.Purpose.LIVE ? MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT : 1;
     boolean hasWork =
-        countFlushableBytes() > 0 || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
+        countFlushableBytes() > 0
+            || (getErasures().phase() == Erasures.Phase.KEY_INDEX
+                && getSnapshotId() >= durableEnd.snapshotId())
+            || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
     return isFull() || (hasWork && nowMillis >= nextFlushMillis);
   }
 

@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.lake.Erasure;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.ColumnType;
@@ -9,6 +10,7 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ final class RowCodec {
   private final ByteWriter writer = new ByteWriter();
   private final byte[] packedUuid = new byte[UuidText.PACKED_BYTES];
   private final RowBatch decoded;
+  private Erasure.@Nullable Mask mask;
 
   /** Creates a codec that continues the values of {@code index}. */
   RowCodec(Table table, KeyIndex index) throws IOException {
@@ -79,6 +82,19 @@ final class RowCodec {
     return new RowCodec(laterTable, index, fields);
   }
 
+  void disableDictionaries(List<Integer> columnIndexes) {
+    for (Field field : fields) {
+      if (field.dictionary() != null && columnIndexes.contains(field.columnIndex())) {
+        field.dictionary().disable();
+      }
+    }
+  }
+
+  /** Selects the values that {@link #encode} leaves out. */
+  void setMask(Erasure.@Nullable Mask mask) {
+    this.mask = mask;
+  }
+
   static long getVersion(byte[] value) {
     return new ByteReader(value).readSigned();
   }
@@ -94,6 +110,15 @@ final class RowCodec {
    * saved in {@code overlay}.
    */
   ByteWriter encode(RowBatch rows, int rowIndex, Overlay overlay) {
+    if (mask == null || !mask.matches(rows, rowIndex)) {
+      return encodeRow(rows, rowIndex, overlay);
+    }
+    RowBatch masked = new RowBatch(rows.table(), 1);
+    mask.eraseRow(masked, masked.appendRow(rows, rowIndex));
+    return encodeRow(masked, 0, overlay);
+  }
+
+  private ByteWriter encodeRow(RowBatch rows, int rowIndex, Overlay overlay) {
     writer.clear();
     writer.writeSigned(rows.getLong(table.versionColumnIndex(), rowIndex));
     if (!rows.isDeleted(rowIndex)) {

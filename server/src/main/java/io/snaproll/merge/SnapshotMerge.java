@@ -5,7 +5,6 @@ import io.snaproll.merge.SnapshotEvents.BucketEvents;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -115,9 +114,7 @@ final class SnapshotMerge {
     RowCodec codec = context.codecsByTableId().get(rows.table().id());
     ByteWriter newValue = codec.encode(rows, rowIndex, overlay);
     if (oldValue != null) {
-      if (Arrays.equals(oldValue, 0, oldValue.length, newValue.array(), 0, newValue.size())) {
-        return;
-      }
+      // An equal row is replaced too: during an erasure, replicas differ on which rows are equal.
       if (oldOffset >= firstOverlayOffset) {
         hasReplacedOwnRow = true;
       } else if (!RowCodec.isTombstone(oldValue)) {

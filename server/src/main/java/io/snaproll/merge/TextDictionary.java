@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +35,26 @@ final class TextDictionary {
 
   private final byte[] @Nullable [] recentTexts = new byte[RECENT_TEXT_COUNT][];
   private final byte[] recentCodes = new byte[RECENT_TEXT_COUNT];
+  private int maxTextBytes = MAX_TEXT_BYTES;
 
   TextDictionary(int tableId, int columnIndex) {
+    key = KeyBatch.of(encodeKey(tableId, columnIndex));
+    codesByText.defaultReturnValue(NO_CODE);
+  }
+
+  static byte[] encodeKey(int tableId, int columnIndex) {
     ByteWriter writer = new ByteWriter();
     // The key of a row never starts with a zero byte.
     writer.writeByte(0);
     writer.writeUnsigned(tableId);
     writer.writeUnsigned(columnIndex);
-    key = KeyBatch.of(writer.toByteArray());
-    codesByText.defaultReturnValue(NO_CODE);
+    return writer.toByteArray();
+  }
+
+  /** From now on no text has a code, although the existing codes can still be decoded. */
+  void disable() {
+    maxTextBytes = -1;
+    Arrays.fill(recentTexts, null);
   }
 
   /** Reads the stored texts. Call it once, before any other method. */
@@ -61,7 +73,7 @@ final class TextDictionary {
     // The rows of a batch share the arrays of equal texts.
     int slot = text.length == 0 ? 0 : (text[0] & 0xFF) % RECENT_TEXT_COUNT;
     if (text != recentTexts[slot]) {
-      if (text.length > MAX_TEXT_BYTES) {
+      if (text.length > maxTextBytes) {
         return NO_CODE;
       }
       recentCodes[slot] = (byte) findOrAdd(text, overlay);

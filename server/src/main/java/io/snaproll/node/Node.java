@@ -77,7 +77,8 @@ public final class Node {
             schedule.maintenanceIntervalMillis(),
             List.of(
                 new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer()),
-                () -> IndexCheckpoints.listExpiredKeys(cluster.lake())));
+                () -> IndexCheckpoints.listExpiredKeys(cluster.lake())),
+            number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number));
   }
 
   public void start() {

@@ -91,6 +91,16 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
+    public int getErasureCount() {
+      return index.getErasureCount();
+    }
+
+    @Override
+    public void scheduleErasure(PendingErasure erasure) {
+      index.scheduleErasure(erasure);
+    }
+
+    @Override
     public void cancelScans() {
       index.cancelScans();
     }

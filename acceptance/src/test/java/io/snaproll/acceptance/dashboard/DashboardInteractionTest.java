@@ -1,32 +1,31 @@
 package io.snaproll.acceptance.dashboard;
 
-import io.snaproll.acceptance.harness.PortRange;
-
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.BeforeEach;
-import io.snaproll.acceptance.harness.Waiting;
-import org.junit.jupiter.api.BeforeAll;
-import java.nio.file.Files;
-import io.snaproll.acceptance.harness.ApiClient;
-import java.net.InetSocketAddress;
-import org.junit.jupiter.api.AutoClose;
-import com.sun.net.httpserver.HttpServer;
-import io.snaproll.acceptance.harness.Launcher;
-import java.io.IOException;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import io.snaproll.acceptance.harness.Cluster;
-import java.nio.file.Path;
-import java.net.InetAddress;
-import org.junit.jupiter.api.AfterAll;
-
 import static io.snaproll.acceptance.Fixtures.commitOrders;
 import static io.snaproll.acceptance.Fixtures.createSellerToken;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.PortRange;
+import io.snaproll.acceptance.harness.Waiting;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** Signing in, typing, downloading and reading the health, as a person does them; and CORS. */
 class DashboardInteractionTest {
@@ -44,8 +43,12 @@ class DashboardInteractionTest {
   @BeforeAll
   static void startCluster() throws IOException {
     browser = new Browser();
-    portal = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/",
-        HttpHandlers.of(200, Headers.of("Content-Type", "text/html"), "<p>Portal</p>"));
+    portal =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            HttpHandlers.of(200, Headers.of("Content-Type", "text/html"), "<p>Portal</p>"));
     portal.start();
     secretFile = Launcher.createRunDirectory("interaction-secret").resolve("secret");
     Files.writeString(secretFile, "interaction".repeat(4));
@@ -65,7 +68,8 @@ class DashboardInteractionTest {
             formatOrder("c", 1, 44, MARCH_NOON, "USD", 987_654_321_000L, 123_456_789_000L));
     admin.queryRollup("seller_daily_revenue?min_snapshot=" + snapshotId).requireStatus(200);
     cluster.getNode(1).killProcess();
-    Waiting.waitUntil("node-1 is removed", () -> admin.getPath("/v1/status").getField("nodes").size() == 1);
+    Waiting.waitUntil(
+        "node-1 is removed", () -> admin.getPath("/v1/status").getField("nodes").size() == 1);
   }
 
   @AfterAll
@@ -147,13 +151,14 @@ class DashboardInteractionTest {
       browser.openUrl(proxy.getUrl() + "/?currency=USD&view=" + view + MARCH);
       browser.waitUntilTextContains("td", "$8,641,975,362.00");
       assertThat(
-              (List<?>) browser.runScript(
-                  """
-                  document.querySelectorAll("details").forEach((details) => details.open = true);
-                  return [...document.querySelectorAll("th")]
-                    .filter((cell) => cell.checkVisibility() && cell.textContent === "Net")
-                    .map((cell) => cell.getBoundingClientRect().right <= 390);
-                  """))
+              (List<?>)
+                  browser.runScript(
+                      """
+                      document.querySelectorAll("details").forEach((details) => details.open = true);
+                      return [...document.querySelectorAll("th")]
+                        .filter((cell) => cell.checkVisibility() && cell.textContent === "Net")
+                        .map((cell) => cell.getBoundingClientRect().right <= 390);
+                      """))
           .isNotEmpty()
           .allMatch(Boolean.TRUE::equals);
     }
@@ -175,7 +180,9 @@ class DashboardInteractionTest {
           .then(async (response) => response.headers.has("Snapshot-Id") + await response.text(), String);
         """;
     browser.openUrl(getPortalUrl());
-    assertThat((String) browser.runScript(script, nodeUrl, token)).startsWith("true").contains("4200");
+    assertThat((String) browser.runScript(script, nodeUrl, token))
+        .startsWith("true")
+        .contains("4200");
     assertThat((String) browser.runScript(script, nodeUrl, "wrong")).contains("unauthenticated");
     browser.openUrl(proxy.getUrl() + "/health/live");
     assertThat((String) browser.runScript(script, nodeUrl, token)).contains("Failed to fetch");
@@ -185,20 +192,39 @@ class DashboardInteractionTest {
   void pageLoadsOverHttps() {
     Path directory = Launcher.createRunDirectory("https");
     Path lake = directory.resolve("lake");
-    String openssl = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=snaproll -out cert.pem -keyout key.pem";
-    Launcher.runToCompletion(new ProcessBuilder(openssl.split(" ", -1)).directory(directory.toFile()));
+    String openssl =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=snaproll -out cert.pem -keyout"
+            + " key.pem";
+    Launcher.runToCompletion(
+        new ProcessBuilder(openssl.split(" ", -1)).directory(directory.toFile()));
     Launcher.runCommand("init", "--lake", lake, "--schema", Launcher.MARKETPLACE_SCHEMA);
     try (PortRange ports = PortRange.reserveRange()) {
       String url = "https://127.0.0.1:" + ports.getHttpPort(0);
       Process node =
-          Launcher.startCommand(Launcher.SMALL_JVM_OPTIONS, directory.resolve("node.log"),
-              List.of("node", "--lake", lake, "--port", ports.getHttpPort(0), "--data-dir=data", "--node-id=n", "--tls-cert=cert.pem", "--tls-key=key.pem"));
+          Launcher.startCommand(
+              Launcher.SMALL_JVM_OPTIONS,
+              directory.resolve("node.log"),
+              List.of(
+                  "node",
+                  "--lake",
+                  lake,
+                  "--port",
+                  ports.getHttpPort(0),
+                  "--data-dir=data",
+                  "--node-id=n",
+                  "--tls-cert=cert.pem",
+                  "--tls-key=key.pem"));
       try {
-        ProcessBuilder curl = new ProcessBuilder("curl", "-fsk", "--noproxy", "*", url + "/health/ready");
-        Waiting.waitUntil("the node is ready", () -> Launcher.runToCompletion(curl).exitCode() == 0);
+        ProcessBuilder curl =
+            new ProcessBuilder("curl", "-fsk", "--noproxy", "*", url + "/health/ready");
+        Waiting.waitUntil(
+            "the node is ready", () -> Launcher.runToCompletion(curl).exitCode() == 0);
         browser.openUrl(url);
         browser.waitUntilTextIs("#freshness-label", "Live");
-        assertThat(browser.runScript("return performance.getEntriesByType('navigation')[0].nextHopProtocol")).isEqualTo("h2");
+        assertThat(
+                browser.runScript(
+                    "return performance.getEntriesByType('navigation')[0].nextHopProtocol"))
+            .isEqualTo("h2");
       } finally {
         Launcher.killProcessTree(node);
       }

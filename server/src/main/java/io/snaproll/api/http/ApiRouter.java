@@ -99,6 +99,7 @@ public final class ApiRouter {
     DrainEndpoints drains = new DrainEndpoints(node.getCluster());
     PlacementEndpoints placement = new PlacementEndpoints(node.getCluster());
     SchemaEndpoints schemas = new SchemaEndpoints(node.getCluster());
+    ErasureEndpoints erasures = new ErasureEndpoints(node.getCluster());
     StatusEndpoints status = new StatusEndpoints(node);
     publicPagesByPath.put("/health/ready", status::getReadiness);
     publicPagesByPath.put("/health/live", _ -> status.getLiveness());
@@ -151,6 +152,9 @@ public final class ApiRouter {
                 "/v1/verifications",
                 ADMINISTER,
                 (request, _) -> snapshots.recordVerification(request)),
+            new Route(
+                POST, "/v1/erasure", ADMINISTER, (request, _) -> erasures.startErasure(request)),
+            new Route(GET, "/v1/erasure", ADMINISTER, (_, _) -> erasures.getProgress().toFuture()),
             new Route(GET, "/v1/schema", ADMINISTER, (_, _) -> schemas.getSchema().toFuture()),
             new Route(
                 POST, "/v1/schema", ADMINISTER, (request, _) -> schemas.changeSchema(request)),

@@ -2,10 +2,9 @@ package io.snaproll.api.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The origins whose pages may call the API. They send bearer tokens, so no cookie is allowed. */
 public record CorsPolicy(List<String> origins) {

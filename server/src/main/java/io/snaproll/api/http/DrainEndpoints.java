@@ -8,7 +8,6 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
-import io.snaproll.lake.Outcome;
 import io.snaproll.schema.ValueText;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,22 +31,15 @@ final class DrainEndpoints {
     for (Member missing : membership.missingMembers()) {
       if (missing.nodeId().equals(nodeId)) {
         return Proposals.propose(cluster.proposer(), new Command.DrainMember(missing))
-            .thenApply(_ -> ApiResponse.ofJson(HttpResponseStatus.OK, new DrainBody(nodeId, true, 0, 0, false)));
+            .thenApply(
+                _ ->
+                    ApiResponse.ofJson(
+                        HttpResponseStatus.OK, new DrainBody(nodeId, true, 0, 0, false)));
       }
     }
     Member member = requireMember(membership, nodeId);
-
-    CompletableFuture<Outcome> decided = new CompletableFuture<>();
-    cluster.proposer().propose(new Command.DrainMember(member), decided::complete);
-    return decided.thenApply(
-        outcome ->
-            switch (outcome) {
-              case Outcome.Refused(ErrorCode code, String detail) ->
-                  throw new RequestException(code, detail);
-              case Outcome.Unknown(String detail) ->
-                  throw RequestException.unavailable("the outcome is unknown: " + detail);
-              default -> describeProgress(member);
-            });
+    return Proposals.propose(cluster.proposer(), new Command.DrainMember(member))
+        .thenApply(_ -> describeProgress(member));
   }
 
   ApiResponse getProgress(String nodeId) {

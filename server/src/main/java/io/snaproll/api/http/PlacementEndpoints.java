@@ -2,13 +2,11 @@ package io.snaproll.api.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.snaproll.cluster.Cluster;
-import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
-import io.snaproll.lake.Outcome;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
@@ -53,17 +51,8 @@ final class PlacementEndpoints {
       throw RequestException.invalid(
           "replicas=" + replicas + " must be a positive integer or \"all\"");
     }
-    CompletableFuture<Outcome> decided = new CompletableFuture<>();
-    cluster.proposer().propose(new Command.SetReplicas(replicaCount), decided::complete);
-    return decided.thenApply(
-        outcome ->
-            switch (outcome) {
-              case Outcome.Refused(ErrorCode code, String detail) ->
-                  throw new RequestException(code, detail);
-              case Outcome.Unknown(String detail) ->
-                  throw RequestException.unavailable("the outcome is unknown: " + detail);
-              default -> getPlacement();
-            });
+    return Proposals.propose(cluster.proposer(), new Command.SetReplicas(replicaCount))
+        .thenApply(_ -> getPlacement());
   }
 
   ApiResponse getPlacement() {

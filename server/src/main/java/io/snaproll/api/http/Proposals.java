@@ -1,12 +1,11 @@
 package io.snaproll.api.http;
 
-import io.snaproll.lake.Outcome;
-import io.snaproll.common.RequestException;
 import io.snaproll.cluster.Proposer;
 import io.snaproll.common.ErrorCode;
-import java.util.concurrent.CompletableFuture;
-
+import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Outcome;
+import java.util.concurrent.CompletableFuture;
 
 /** Proposes commands for endpoints. */
 final class Proposals {

@@ -6,6 +6,7 @@ import io.snaproll.lake.Pack;
 import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.PackIndex.Slice;
+import io.snaproll.lake.SnapshotRange;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,15 +24,28 @@ public final class MergedPackWriter {
   /** Blocks until the pack is durable. It holds one slice in memory at a time. */
   public static Pack write(Lake lake, List<Pack> sources, long baseSnapshotId, long randomId)
       throws IOException {
-    Pack first = sources.getFirst();
-    int level = first.level() + 1;
-    List<EventFile> files = new ArrayList<>();
+    int level = sources.getFirst().level() + 1;
     PackIndex index = new PackIndex(sources, List.of());
     if (level <= Pack.MAX_FILE_LEVEL) {
       List<Segment> segments = new ArrayList<>();
       for (Pack source : sources) {
         segments.addAll(PackIndex.read(lake.store(), source).segments());
       }
+      index = new PackIndex(List.of(), segments);
+    }
+    return write(lake, level, index, baseSnapshotId, randomId);
+  }
+
+  /** Writes a pack with the content of {@code source}. Above level 0 it concatenates the slices. */
+  static Pack write(Lake lake, int level, PackIndex source, long baseSnapshotId, long randomId)
+      throws IOException {
+    String indexKey = DataKeys.formatPackIndex(level, baseSnapshotId, randomId);
+    List<Pack> children = source.children();
+    List<Segment> segments = source.segments();
+    List<EventFile> files = new ArrayList<>();
+    if (level == 0) {
+      segments.getFirst().slices().forEach(slice -> files.add(slice.file()));
+    } else {
       Map<Slice, Slice> copiesBySource = new HashMap<>();
       for (Table table : lake.schema().tables()) {
         for (List<Slice> slices : groupSlices(segments, table)) {
@@ -39,19 +53,19 @@ public final class MergedPackWriter {
           files.add(ParquetConcatenation.write(lake.store(), slices, key, copiesBySource::put));
         }
       }
-      index =
-          new PackIndex(
-              List.of(),
-              segments.stream().map(segment -> replaceSlices(segment, copiesBySource)).toList());
+      segments = segments.stream().map(segment -> replaceSlices(segment, copiesBySource)).toList();
     }
-    String indexKey = DataKeys.formatPackIndex(level, baseSnapshotId, randomId);
-    index.write(lake.store(), indexKey);
+    new PackIndex(children, segments).write(lake.store(), indexKey);
+    SnapshotRange first = children.isEmpty() ? segments.getFirst() : children.getFirst();
     return new Pack(
         level,
         first.firstSnapshotId(),
-        sources.getLast().lastSnapshotId(),
+        children.isEmpty()
+            ? segments.getLast().lastSnapshotId()
+            : children.getLast().lastSnapshotId(),
         first.firstCommitTimeMillis(),
-        sources.stream().mapToLong(Pack::rowCount).sum(),
+        children.stream().mapToLong(Pack::rowCount).sum()
+            + files.stream().mapToLong(EventFile::rowCount).sum(),
         indexKey,
         files);
   }
@@ -70,11 +84,6 @@ public final class MergedPackWriter {
   }
 
   private static Segment replaceSlices(Segment segment, Map<Slice, Slice> copiesBySource) {
-    return new Segment(
-        segment.firstSnapshotId(),
-        segment.lastSnapshotId(),
-        segment.firstCommitTimeMillis(),
-        segment.commitIntervals(),
-        segment.slices().stream().map(copiesBySource::get).toList());
+    return segment.withSlices(segment.slices().stream().map(copiesBySource::get).toList());
   }
 }

@@ -56,13 +56,7 @@ public final class PackWriter {
   /** Durably writes the pack of {@code snapshots}, which are consecutive and all appended. */
   public Pack finish(List<Snapshot> snapshots, long baseSnapshotId, long randomId)
       throws IOException {
-    List<EventFile> files = new ArrayList<>();
-    for (Map.Entry<Integer, EventFileWriter> entry : writersByTableId.entrySet()) {
-      Table table = schema.tables().get(entry.getKey());
-      String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
-      files.add(entry.getValue().finish(lake, key));
-      checkStoredRows(files.getLast());
-    }
+    List<EventFile> files = writeFiles(baseSnapshotId, randomId);
     Segment segment =
         new Segment(
             snapshots.getFirst().id(),
@@ -84,17 +78,19 @@ public final class PackWriter {
 
   private static Pack writeIndex(Lake lake, Segment segment, long baseSnapshotId, long randomId)
       throws IOException {
-    List<EventFile> files = segment.slices().stream().map(Slice::file).toList();
-    String indexKey = DataKeys.formatPackIndex(0, baseSnapshotId, randomId);
-    new PackIndex(List.of(), List.of(segment)).write(lake.store(), indexKey);
-    return new Pack(
-        0,
-        segment.firstSnapshotId(),
-        segment.lastSnapshotId(),
-        segment.firstCommitTimeMillis(),
-        files.stream().mapToLong(EventFile::rowCount).sum(),
-        indexKey,
-        files);
+    return MergedPackWriter.write(
+        lake, 0, new PackIndex(List.of(), List.of(segment)), baseSnapshotId, randomId);
+  }
+
+  List<EventFile> writeFiles(long baseSnapshotId, long randomId) throws IOException {
+    List<EventFile> files = new ArrayList<>();
+    for (Map.Entry<Integer, EventFileWriter> entry : writersByTableId.entrySet()) {
+      Table table = schema.tables().get(entry.getKey());
+      String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
+      files.add(entry.getValue().finish(lake, key));
+      checkStoredRows(files.getLast());
+    }
+    return files;
   }
 
   private RowDigest getDigest(int tableId) {

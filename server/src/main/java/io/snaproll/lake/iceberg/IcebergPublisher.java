@@ -21,6 +21,7 @@ public final class IcebergPublisher {
 
   private final Cluster cluster;
   private Publication published = new Publication(0, List.of(), List.of());
+  private long publishedRewriteId;
   private long nextVersionMillis = Long.MIN_VALUE;
 
   public IcebergPublisher(Cluster cluster) {
@@ -35,9 +36,11 @@ public final class IcebergPublisher {
       return;
     }
     long nowMillis = cluster.environment().monotonicMillis();
+    long rewriteId = cluster.state().getErasures().rewriteSnapshotId();
     Publication publication = Publication.selectPacked(cluster.state());
     boolean isDue =
-        !publication.tags().equals(published.tags())
+        rewriteId != publishedRewriteId
+            || !publication.tags().equals(published.tags())
             || (!publication.packs().equals(published.packs()) && nowMillis >= nextVersionMillis);
     if (isDue && !publication.packs().isEmpty()) {
       List<Pack> packs =
@@ -51,6 +54,7 @@ public final class IcebergPublisher {
         }
       }
       published = publication;
+      publishedRewriteId = rewriteId;
       nextVersionMillis = nowMillis + graceMillis / VERSIONS_PER_GRACE_PERIOD;
     }
   }

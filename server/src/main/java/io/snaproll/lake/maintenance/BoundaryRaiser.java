@@ -3,6 +3,7 @@ package io.snaproll.lake.maintenance;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.DataReferences;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.OrphanBoundary;
 import io.snaproll.lake.SnapshotKeys;
@@ -60,6 +61,7 @@ final class BoundaryRaiser implements Job {
     DataReferences references = state.getDataReferences();
     long boundary = references.orphanBoundary();
     return !references.replacedFiles().isEmpty()
+        || state.getErasures().phase() == Erasures.Phase.REPLACED_FILES
         || references.smallFileKeys().stream().anyMatch(key -> SnapshotKeys.parse(key) >= boundary)
         || state.getLatest().id() - boundary >= IDLE_ENTRY_COUNT;
   }

@@ -1,6 +1,7 @@
 package io.snaproll.lake.maintenance;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.Peers;
 import io.snaproll.lake.LakeState;
@@ -42,13 +43,19 @@ public final class Maintenance {
   private final Environment environment;
   private final long intervalMillis;
   private final List<GarbageSource> garbageSources;
+  private final Eraser.BucketCounter bucketCounter;
   private final LongAdder failureCount = new LongAdder();
 
   /**
    * An {@code intervalMillis} below the default lowers the thresholds of work in proportion, and
    * that of a pack by the square, so that a short test reaches every level of packs.
    */
-  public Maintenance(Cluster cluster, long intervalMillis, List<GarbageSource> garbageSources) {
+  public Maintenance(
+      Cluster cluster,
+      long intervalMillis,
+      List<GarbageSource> garbageSources,
+      Eraser.BucketCounter bucketCounter) {
+    this.bucketCounter = bucketCounter;
     this.cluster = cluster;
     this.intervalMillis = intervalMillis;
     this.garbageSources = List.copyOf(garbageSources);
@@ -72,9 +79,15 @@ public final class Maintenance {
     PackMerger merger = new PackMerger(cluster, scale);
     repeat("pack-merge", packCheckMillis, merger);
 
+    Eraser eraser = new Eraser(cluster, bucketCounter, deletePool);
+    repeat("erase", packCheckMillis, eraser);
     repeat("log", intervalMillis, new LogTrimmer(cluster, deletePool, scale));
     LongSupplier activeBase =
-        () -> Math.min(packer.getActiveBaseSnapshotId(), merger.getActiveBaseSnapshotId());
+        () ->
+            Longs.min(
+                packer.getActiveBaseSnapshotId(),
+                merger.getActiveBaseSnapshotId(),
+                eraser.getActiveBaseSnapshotId());
     repeat("boundary", intervalMillis, new BoundaryRaiser(cluster, activeBase));
     repeat("data", intervalMillis, new DataCleaner(cluster, deletePool));
     for (GarbageSource source : garbageSources) {

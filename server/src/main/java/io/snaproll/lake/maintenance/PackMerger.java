@@ -37,10 +37,14 @@ final class PackMerger implements Job {
 
   @Override
   public CompletableFuture<?> run() {
+    // The base comes first, so that the state refuses a merge of packs that an erasure has
+    // rewritten.
+    long baseSnapshotId = cluster.state().getLatest().id();
     List<Pack> sources = selectSources(cluster.state().listPacks());
     return sources.isEmpty() || cluster.environment().monotonicMillis() < nextAttemptMillis
         ? Job.done()
-        : mergePacks(sources).whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
+        : mergePacks(sources, baseSnapshotId)
+            .whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
   }
 
   /** Levels never rise along the list, so the first match starts at the oldest of its level. */
@@ -53,8 +57,7 @@ final class PackMerger implements Job {
     return List.of();
   }
 
-  private CompletableFuture<?> mergePacks(List<Pack> sources) {
-    long baseSnapshotId = cluster.state().getLatest().id();
+  private CompletableFuture<?> mergePacks(List<Pack> sources, long baseSnapshotId) {
     activeBaseSnapshotId = baseSnapshotId;
     long startMillis = cluster.environment().monotonicMillis();
     try {

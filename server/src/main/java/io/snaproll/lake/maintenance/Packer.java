@@ -120,7 +120,11 @@ final class Packer implements Job {
               Math.max(rowCount / TARGET_ROW_COUNT, sizeBytes / TARGET_BYTES),
               Math.max(fileCount / TARGET_FILE_COUNT, snapshots.size() / TARGET_SNAPSHOT_COUNT));
     }
-    return fullness >= minFullness || snapshots.stream().anyMatch(this::hasOldEvents)
+    long cutoffId = state.getErasures().cutoffSnapshotId();
+    boolean delaysErasure = state.getPackedSnapshotId() < cutoffId && cutoffId <= lastId;
+    return fullness >= minFullness
+            || delaysErasure
+            || snapshots.stream().anyMatch(this::hasOldEvents)
         ? snapshots
         : List.of();
   }

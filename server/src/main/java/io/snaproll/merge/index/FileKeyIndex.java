@@ -52,6 +52,8 @@ final class FileKeyIndex implements KeyIndex {
   private final DirectoryCache directoryCache;
   private final DownloadSettings downloadSettings;
   private final RunSet runSet = new RunSet();
+  private final int initialErasureCount;
+  private volatile @Nullable PendingErasure scheduledErasure;
   private volatile boolean cancelled;
 
   FileKeyIndex(
@@ -66,6 +68,7 @@ final class FileKeyIndex implements KeyIndex {
     this.bucketId = bucketId;
     this.directory = directory;
     checkpoints = new IndexCheckpoints(lake, bucketId);
+    initialErasureCount = lake.catalog().getErasures().countRequired();
   }
 
   /** Opens the longest chain of runs in the directory, and deletes the other files. */
@@ -134,12 +137,29 @@ final class FileKeyIndex implements KeyIndex {
   }
 
   @Override
+  public int getErasureCount() {
+    Run first = runSet.findFirstRun();
+    return first == null ? initialErasureCount : first.footer().erasureCount();
+  }
+
+  @Override
+  public void scheduleErasure(PendingErasure erasure) {
+    scheduledErasure = erasure;
+  }
+
+  @Override
   public void compact(Tier tier) throws IOException {
     long freeDiskBytes = directory.toFile().getUsableSpace();
+    PendingErasure erasure = findPendingErasure();
+    RunSet.Lease erasureLease =
+        erasure == null ? null : runSet.tryLeaseFirstRuns(tier, erasure.startSnapshotId());
     try (RunSet.Lease lease =
-        runSet.leaseCompactionInputs(bucketId, tier, freeDiskBytes, this::computeDepth)) {
+        erasureLease != null
+            ? erasureLease
+            : runSet.leaseCompactionInputs(bucketId, tier, freeDiskBytes, this::computeDepth)) {
       if (!lease.runs.isEmpty()) {
-        mergeRuns(lease.runs);
+        // Checked again, so that no input has an event after the erasure's cutoff.
+        mergeRuns(lease.runs, erasureLease == null ? null : findPendingErasure());
         lease.runs.forEach(directoryCache::evict);
       }
     }
@@ -153,6 +173,7 @@ final class FileKeyIndex implements KeyIndex {
       Map<FileDigest, Run> runs = Maps.uniqueIndex(lease.runs, Run::getDigest);
       checkpoints.upload(
           lease.runs.getLast().range().lastSnapshotId(),
+          lease.runs.getFirst().footer().erasureCount(),
           storedRuns -> CheckpointPlan.selectRuns(storedRuns, List.copyOf(runs.keySet())),
           file -> {
             Run run = Objects.requireNonNull(runs.get(file.digest()));
@@ -243,7 +264,16 @@ final class FileKeyIndex implements KeyIndex {
     }
   }
 
-  private void mergeRuns(List<Run> inputs) throws IOException {
+  private @Nullable PendingErasure findPendingErasure() {
+    PendingErasure erasure = scheduledErasure;
+    return erasure != null
+            && erasure.number() == getErasureCount() + 1
+            && erasure.number() > lake.catalog().getErasures().countRequired()
+        ? erasure
+        : null;
+  }
+
+  private void mergeRuns(List<Run> inputs, @Nullable PendingErasure erasure) throws IOException {
     Range range =
         new Range(
             inputs.getFirst().range().baseSnapshotId(), inputs.getLast().range().lastSnapshotId());
@@ -258,6 +288,11 @@ final class FileKeyIndex implements KeyIndex {
         RunName.ofCompleteRun(range),
         file -> {
           try (RunWriter writer = new RunWriter(file, getIdentity(range), entryCount, entryBytes)) {
+            if (erasure == null) {
+              writer.setErasure(inputs.getFirst().footer().erasureCount(), null);
+            } else {
+              writer.setErasure(erasure.number(), erasure.factory().createRewriter());
+            }
             Compaction.merge(inputs, filter, writer, () -> cancelled);
             writer.finish();
           }
@@ -265,6 +300,9 @@ final class FileKeyIndex implements KeyIndex {
   }
 
   private void download(Manifest manifest, long maxDownloadBytes) throws IOException {
+    if (manifest.erasureCount() < getErasureCount()) {
+      return;
+    }
     List<StoredFile> files = new ArrayList<>();
     for (StoredFile file : manifest.files()) {
       if (parseRange(file).lastSnapshotId() > getSnapshotId()) {

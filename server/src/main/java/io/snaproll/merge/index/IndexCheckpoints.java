@@ -1,5 +1,6 @@
 package io.snaproll.merge.index;
 
+import com.google.common.collect.Iterables;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,13 @@ public final class IndexCheckpoints {
 
   public record StoredFile(String key, FileDigest digest) {}
 
-  public record Manifest(String lakeId, int bucketId, long snapshotId, List<StoredFile> files) {}
+  /** {@code erasureCount} is absent in release 1. */
+  public record Manifest(
+      String lakeId, int bucketId, long snapshotId, List<StoredFile> files, Integer erasureCount) {
+    public Manifest {
+      erasureCount = Objects.requireNonNullElse(erasureCount, 0);
+    }
+  }
 
   /** Writes one local file to the store. */
   public interface Uploader {
@@ -74,6 +82,28 @@ public final class IndexCheckpoints {
     return keys;
   }
 
+  /** Counts the buckets that have checkpoints, and no file from before an erasure. */
+  public static int countErasedBuckets(Lake lake, int erasureNumber) throws IOException {
+    int count = 0;
+    for (int bucketId = 0; bucketId < lake.getBucketLayout().countBuckets(); bucketId++) {
+      count += new IndexCheckpoints(lake, bucketId).isErased(erasureNumber) ? 1 : 0;
+    }
+    return count;
+  }
+
+  private boolean isErased(int erasureNumber) throws IOException {
+    Set<String> otherFileKeys = new HashSet<>(SnapshotKeys.list(store, filePrefix));
+    List<String> manifestKeys = SnapshotKeys.list(store, manifestPrefix);
+    for (String key : Iterables.concat(manifestKeys, SnapshotKeys.list(store, uploadPrefix))) {
+      Manifest manifest = readManifest(key);
+      if (manifest == null || manifest.erasureCount() < erasureNumber) {
+        return false;
+      }
+      manifest.files().forEach(file -> otherFileKeys.remove(file.key()));
+    }
+    return !manifestKeys.isEmpty() && otherFileKeys.isEmpty();
+  }
+
   /** Returns the snapshot id of the newest checkpoint at or before {@code maxSnapshotId}, or 0. */
   public long findSnapshotId(long maxSnapshotId) throws IOException {
     String key = findManifestKey(maxSnapshotId);
@@ -94,16 +124,21 @@ public final class IndexCheckpoints {
    *
    * @param selector returns the files of the checkpoint, given those of the newest one that exist
    */
-  public void upload(long snapshotId, UnaryOperator<List<FileDigest>> selector, Uploader uploader)
+  public void upload(
+      long snapshotId,
+      int erasureCount,
+      UnaryOperator<List<FileDigest>> selector,
+      Uploader uploader)
       throws IOException {
-    Map<FileDigest, StoredFile> reusable = findReusableFiles();
+    Map<FileDigest, StoredFile> reusable = findReusableFiles(erasureCount);
     String name = SnapshotKeys.format(snapshotId);
     List<StoredFile> files = new ArrayList<>();
     for (FileDigest digest : selector.apply(List.copyOf(reusable.keySet()))) {
       String key = "%s%s-%08x-%s".formatted(filePrefix, name, digest.checksum(), digest.name());
       files.add(reusable.getOrDefault(digest, new StoredFile(key, digest)));
     }
-    byte[] manifest = Json.encode(FORMAT, new Manifest(lakeId, bucketId, snapshotId, files));
+    byte[] manifest =
+        Json.encode(FORMAT, new Manifest(lakeId, bucketId, snapshotId, files, erasureCount));
     store.put(uploadPrefix + name, manifest);
     for (StoredFile file : files) {
       if (!reusable.containsKey(file.digest())) {
@@ -163,11 +198,11 @@ public final class IndexCheckpoints {
     return Math.min(snapshotId, lake.getBucketLayout().getSplitSnapshotId(bucketId));
   }
 
-  private Map<FileDigest, StoredFile> findReusableFiles() throws IOException {
+  private Map<FileDigest, StoredFile> findReusableFiles(int erasureCount) throws IOException {
     Map<FileDigest, StoredFile> reusable = new LinkedHashMap<>();
     String key = findManifestKey(Long.MAX_VALUE);
     Manifest newest = key == null ? null : readManifest(key);
-    if (newest != null) {
+    if (newest != null && newest.erasureCount() == erasureCount) {
       Set<String> existingKeys = new HashSet<>(store.list(filePrefix));
       for (StoredFile file : newest.files()) {
         if (existingKeys.contains(file.key())) {
@@ -220,6 +255,7 @@ public final class IndexCheckpoints {
       return manifest != null
               && manifest.lakeId().equals(lakeId)
               && manifest.bucketId() == bucketId
+              && manifest.erasureCount() >= lake.catalog().getErasures().countRequired()
               && manifest.snapshotId() == SnapshotKeys.parse(key)
           ? manifest
           : null;

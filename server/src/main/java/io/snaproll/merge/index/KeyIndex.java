@@ -24,6 +24,25 @@ public interface KeyIndex {
     LARGE
   }
 
+  /** Returns the new value of an entry, or null to remove it. */
+  interface Rewriter {
+    byte @Nullable [] rewriteValue(byte[] key, byte[] value);
+  }
+
+  /** Creates a rewriter for the entries that the index has at that time. */
+  interface RewriterFactory {
+    Rewriter createRewriter() throws IOException;
+  }
+
+  /** An erasure that every write after {@code startSnapshotId} obeys already. */
+  record PendingErasure(int number, long startSnapshotId, RewriterFactory factory) {}
+
+  /** Counts the erasures whose values this index lacks. */
+  int getErasureCount();
+
+  /** Lets a later compaction apply the next erasure to the whole index. Does not block. */
+  void scheduleErasure(PendingErasure erasure);
+
   /** Returns the snapshot id of the last write, or 0. */
   long getSnapshotId();
 

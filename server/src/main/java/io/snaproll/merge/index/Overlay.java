@@ -101,7 +101,7 @@ public final class Overlay {
     }
   }
 
-  int getEntryCount() {
+  public int getEntryCount() {
     return entryCount;
   }
 

@@ -2,6 +2,7 @@ package io.snaproll.merge.index;
 
 import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.SnapshotKeys;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -67,9 +68,21 @@ final class RunLayout {
     }
   }
 
-  /** {@code checksum} is derived from those of all blocks, and identifies the content. */
+  /**
+   * {@code checksum} is derived from those of all blocks, and identifies the content. {@code
+   * erasureCount} matters only in the first run, and is absent in release 1.
+   */
   record Footer(
-      Identity identity, int blockCount, long entryCount, long entryBytes, int checksum) {}
+      Identity identity,
+      int blockCount,
+      long entryCount,
+      long entryBytes,
+      int checksum,
+      Integer erasureCount) {
+    Footer {
+      erasureCount = Objects.requireNonNullElse(erasureCount, 0);
+    }
+  }
 
   private RunLayout() {}
 

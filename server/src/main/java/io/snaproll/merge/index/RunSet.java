@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current runs of an index, and the replaced ones that a task may still read. Thread-safe; no
@@ -61,8 +62,7 @@ final class RunSet {
    */
   synchronized Lease leaseCompactionInputs(
       int bucketId, Tier tier, long freeDiskBytes, ToIntFunction<Run> depthFunction) {
-    Predicate<Run> isFree =
-        run -> leases.stream().noneMatch(lease -> lease.isCompaction && lease.runs.contains(run));
+    Predicate<Run> isFree = this::isFree;
     List<Run> complete =
         runs.reversed().stream().takeWhile(run -> run.getDownload() == null).toList().reversed();
     List<Run> free =
@@ -76,6 +76,26 @@ final class RunSet {
             Compaction.countInputs(sizes, bucketId, tier, freeDiskBytes),
             Compaction.countInputsAfterSplit(sizes, depths, tier, freeDiskBytes));
     return new Lease(free.subList(free.size() - inputCount, free.size()), true);
+  }
+
+  /** Leases two or more runs from the first to {@code minSnapshotId} or beyond, if all are free. */
+  synchronized @Nullable Lease tryLeaseFirstRuns(Tier tier, long minSnapshotId) {
+    List<Run> free =
+        runs.stream().takeWhile(run -> run.getDownload() == null && isFree(run)).toList();
+    return free.size() > 1
+            && free.getLast().range().lastSnapshotId() >= minSnapshotId
+            && Compaction.getTier(free.stream().mapToLong(Run::sizeBytes).sum()) == tier
+        ? new Lease(free, true)
+        : null;
+  }
+
+  @Nullable Run findFirstRun() {
+    List<Run> current = runs;
+    return current.isEmpty() ? null : current.getFirst();
+  }
+
+  private boolean isFree(Run run) {
+    return leases.stream().noneMatch(lease -> lease.isCompaction && lease.runs.contains(run));
   }
 
   /** Adds a run in place of those whose ranges it includes. */

@@ -14,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a run file in one pass and in constant memory. Entries arrive in index order, so the
@@ -40,6 +41,8 @@ final class RunWriter implements AutoCloseable {
   private long entryCount;
   private long entryBytes;
   private int checksum;
+  private int erasureCount;
+  private KeyIndex.@Nullable Rewriter rewriter;
 
   /** The limits size the directory; the run may have fewer entries. */
   RunWriter(Path file, Identity identity, long maxEntryCount, long maxEntryBytes)
@@ -51,6 +54,12 @@ final class RunWriter implements AutoCloseable {
     channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
   }
 
+  /** Sets the footer's count, and the rewriter of every later entry, if any. */
+  void setErasure(int newErasureCount, KeyIndex.@Nullable Rewriter newRewriter) {
+    erasureCount = newErasureCount;
+    rewriter = newRewriter;
+  }
+
   /** Appends the current entry of {@code cursor}. */
   void append(EntryCursor cursor) throws IOException {
     long hash = cursor.hash;
@@ -59,8 +68,17 @@ final class RunWriter implements AutoCloseable {
       finishBlock();
     }
     checkState(blockIndex == targetIndex, "an entry of block %s is out of order", targetIndex);
+    if (rewriter == null) {
+      blocks.writeRaw(cursor.array, cursor.offset, cursor.end - cursor.offset);
+    } else {
+      byte[] value = rewriter.rewriteValue(cursor.copyKey(), cursor.copyValue());
+      if (value == null) {
+        return;
+      }
+      blocks.writeRaw(cursor.array, cursor.offset, cursor.keyEnd - cursor.offset);
+      blocks.writeBytes(value);
+    }
     Slots.addKey(slotSegment, slots.position(), hash);
-    blocks.writeRaw(cursor.array, cursor.offset, cursor.end - cursor.offset);
     entryCount++;
   }
 
@@ -71,7 +89,8 @@ final class RunWriter implements AutoCloseable {
     }
     byte[] footer =
         Json.encode(
-            RunLayout.FORMAT, new Footer(identity, blockCount, entryCount, entryBytes, checksum));
+            RunLayout.FORMAT,
+            new Footer(identity, blockCount, entryCount, entryBytes, checksum, erasureCount));
     blocks.writeRaw(footer, 0, footer.length);
     writeInt(footer.length);
     flushSlots();

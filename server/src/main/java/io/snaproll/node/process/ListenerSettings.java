@@ -1,9 +1,8 @@
 package io.snaproll.node.process;
 
-import io.snaproll.api.http.CorsPolicy;
-
 import io.snaproll.access.Secrets;
 import io.snaproll.access.ServerCertificate;
+import io.snaproll.api.http.CorsPolicy;
 import java.net.InetAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -17,4 +16,5 @@ public record ListenerSettings(
     InetAddress address,
     String advertiseHost,
     @Nullable Secrets secrets,
-    @Nullable ServerCertificate certificate, CorsPolicy corsPolicy) {}
+    @Nullable ServerCertificate certificate,
+    CorsPolicy corsPolicy) {}

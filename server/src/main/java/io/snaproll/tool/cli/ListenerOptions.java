@@ -1,10 +1,9 @@
 package io.snaproll.tool.cli;
 
-import io.snaproll.api.http.CorsPolicy;
-
 import io.snaproll.access.Secrets;
 import io.snaproll.access.ServerCertificate;
 import io.snaproll.access.ServerCertificate.PemFiles;
+import io.snaproll.api.http.CorsPolicy;
 import io.snaproll.node.process.ListenerSettings;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -46,12 +45,16 @@ final class ListenerOptions {
   @Option(names = "--tls-key", paramLabel = "FILE", description = "PEM private key for HTTPS.")
   private @Nullable Path keyFile;
 
-  @Option(names = "--cors-origin", paramLabel = "ORIGIN", description = "An origin whose web pages may call the API. Repeatable; needs --secret-file.")
+  @Option(
+      names = "--cors-origin",
+      paramLabel = "ORIGIN",
+      description = "An origin whose web pages may call the API. Repeatable; needs --secret-file.")
   private List<String> corsOrigins = new ArrayList<>();
 
   ListenerSettings loadSettings() throws IOException {
     if (secretFile == null && !corsOrigins.isEmpty()) {
-      throw new IllegalArgumentException("--cors-origin needs --secret-file; otherwise its pages would be admins");
+      throw new IllegalArgumentException(
+          "--cors-origin needs --secret-file; otherwise its pages would be admins");
     }
     InetAddress address = resolveHost();
     if (secretFile == null && !address.isLoopbackAddress()) {
@@ -70,7 +73,8 @@ final class ListenerOptions {
         secretFile == null ? null : Secrets.read(secretFile),
         certificateFile == null || keyFile == null
             ? null
-            : new ServerCertificate(new PemFiles(certificateFile, keyFile)), new CorsPolicy(corsOrigins));
+            : new ServerCertificate(new PemFiles(certificateFile, keyFile)),
+        new CorsPolicy(corsOrigins));
   }
 
   /** Returns the arguments that give a child process the same options. */

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       ReplicasCommand.class,
       VerifyCommand.class,
       DiffCommand.class,
+      EraseCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       DuckDbViewCommand.class

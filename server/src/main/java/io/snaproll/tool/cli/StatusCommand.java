@@ -42,7 +42,9 @@ final class StatusCommand extends BaseCommand {
           node.drained() ? "  drained" : "");
     }
     for (String nodeId : status.missingNodeIds()) {
-      out.printf("warning: node %1$s is missing; restart it, or run `snaproll drain --node-id %1$s`%n", nodeId);
+      out.printf(
+          "warning: node %1$s is missing; restart it, or run `snaproll drain --node-id %1$s`%n",
+          nodeId);
     }
     return 0;
   }

@@ -13,6 +13,8 @@ import dev.hardwood.metadata.RowGroup;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.Erasure;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -357,6 +359,47 @@ class EventFilesTest {
 
   private static Command commitFiles(EventFile... files) {
     return new Command.CommitEvents(List.of(files), 1, List.of());
+  }
+
+  @Test
+  void erasureRewritesOnlyItsValuesAtEveryLevelAndRefusesAnEarlierMerge() throws IOException {
+    int noteIndex = samples.findColumnIndex("note");
+    Erasure erasure = new Erasure(samples.id(), List.of(noteIndex), List.of(List.of("buyer")));
+    Map<Long, List<String>> expectedById = new TreeMap<>();
+    for (int i = 0; i < 22; i++) {
+      RowBatch rows = createRows(samples, 20, 0, random);
+      RowBatch otherRows = createRows(counters, 20, 0, random);
+      rows.setBytes(0, 7, (i % 5 == 0 ? "buyer" : "other").getBytes(UTF_8));
+      append(commitFiles(writeFile(rows), writeFile(otherRows)));
+      if (i % 5 == 0) {
+        rows.setNull(noteIndex, 7);
+      }
+      expectedById.put(state.getLatest().id(), formatRows(List.of(rows, otherRows)));
+      packThrough(state.getLatest().id());
+      mergePairs();
+    }
+    append(new Command.StartErasure(erasure, 0));
+    Pack previous = packThrough(state.getLatest().id());
+    append(new Command.ReportErasedBuckets(1, lake.config().bucketCount()));
+    Pack merged =
+        MergedPackWriter.write(lake, List.of(previous, packThrough(state.getLatest().id())), 0, 1);
+
+    while (state.getErasures().rewritesData()) {
+      Erasures erasures = state.getErasures();
+      Command.RewritePack step =
+          new PackEraser(lake, erasures, state.getLatest().id(), random::nextLong)
+              .rewriteNextPack(state.findPack(erasures.progress() + 1));
+      append(step);
+      for (String key : step.replacedKeys()) {
+        lake.store().delete(key);
+      }
+    }
+    append(new Command.MergePacks(merged));
+
+    assertThat(state.listPacks()).extracting(Pack::level).containsExactly(4, 2, 1, 0, 0);
+    for (Map.Entry<Long, List<String>> expected : expectedById.entrySet()) {
+      assertThat(formatRows(reader.read(expected.getKey()))).isEqualTo(expected.getValue());
+    }
   }
 
   private void append(Command command) {

@@ -163,6 +163,16 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
     }
 
     @Override
+    public int getErasureCount() {
+      return 0;
+    }
+
+    @Override
+    public void scheduleErasure(PendingErasure erasure) {
+      throw new UnsupportedOperationException("an index in memory has no files to rewrite");
+    }
+
+    @Override
     public void cancelScans() {}
 
     @Override
@@ -216,6 +226,7 @@ public final class MemoryKeyIndexFactory implements KeyIndexFactory {
       new IndexCheckpoints(lake, bucketId)
           .upload(
               state.snapshotId(),
+              0,
               _ -> List.of(computeDigest(content)),
               file -> lake.store().put(file.key(), content));
     }

@@ -1,0 +1,170 @@
+package io.snaproll.acceptance.cli;
+
+import static io.snaproll.acceptance.Fixtures.assertRows;
+import static io.snaproll.acceptance.Fixtures.assertTotal;
+import static io.snaproll.acceptance.Fixtures.changeSchema;
+import static io.snaproll.acceptance.Fixtures.commitOrders;
+import static io.snaproll.acceptance.Fixtures.formatDelete;
+import static io.snaproll.acceptance.Fixtures.formatOrder;
+import static io.snaproll.acceptance.Fixtures.queryDuckDb;
+import static io.snaproll.acceptance.Fixtures.querySellerTotal;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Directories;
+import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** An erasure under ingest, with every node killed twice during it. */
+@Order(3)
+class EraseTest {
+  private static final String EMAIL = "ada@example.com";
+
+  @AutoClose
+  private final Cluster cluster =
+      Cluster.builder("erase")
+          .setRetention(Duration.ofSeconds(2))
+          .enableFrequentMaintenance()
+          .addInitArguments("--shards", 4, "--buckets", 2)
+          .addNodes(2)
+          .startCluster();
+
+  private final ApiClient client = cluster.getClient(0);
+  private final Path backup = cluster.getDirectory().resolve("backup");
+  private int otherOrderCount;
+  private long lastSnapshotId;
+
+  @Test
+  void valueLeavesEveryFileAndNoTotalChanges() {
+    commitOrders(client, formatOrder("old", 1, 1, 1));
+    changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
+    commitOrders(client, formatBuyer("old", 2, EMAIL), formatBuyer("deleted", 1, EMAIL));
+    commitOrders(
+        client, formatBuyer("changed", 1, EMAIL), formatBuyer("kept", 1, "bo@example.com"));
+    client.sendWithRetries("PUT", "/v1/tags/close", "{}").requireStatus(201);
+    commitUntil(() -> Files.exists(cluster.getLakeDirectory().resolve("data/_index/1")));
+    commitOrders(client, formatDelete("deleted", 2), formatBuyer("changed", 2, "new@example.com"));
+    commitOrders(client, formatBuyer("recent", 1, EMAIL));
+    runBackup();
+    assertThat(listFilesWithEmail().toString())
+        .contains("lake/data/", "lake/index/", "backup/data/", "backup/index/")
+        .contains(cluster.getNode(1).getDataDirectory().toString());
+    assertThat(Launcher.runCommand(listArguments("currency").toArray()).standardError())
+        .contains("view seller_daily_revenue reads it");
+
+    // Node 1 misses the rewrite of the index, and returns with the value on its disk.
+    cluster.getNode(1).killProcess();
+    Process command =
+        Launcher.startCommand(
+            Launcher.SMALL_JVM_OPTIONS,
+            cluster.getDirectory().resolve("erase.log"),
+            listArguments("email"));
+    commitUntil(() -> !fetchPhase().equals("complete"));
+    Launcher.killProcessTree(command);
+    restartFirstNode();
+    commitUntil(() -> !fetchPhase().equals("key_index"));
+    cluster.killAllNodes();
+    cluster.startAllNodes();
+    commitUntil(() -> fetchPhase().equals("complete"));
+    runBackup();
+    assertThat(listFilesWithEmail()).isEmpty();
+
+    commitOrders(client, formatBuyer("old", 3, EMAIL));
+    assertThat(Launcher.runCommand(listArguments("email").toArray()).standardOutput())
+        .isEqualTo("Erased [email] of 1 rows of orders\n");
+    assertThat(listFilesWithEmail()).isEmpty();
+
+    changeSchema(
+        client,
+        "CREATE MATERIALIZED VIEW buyers AS SELECT seller_id, email, COUNT(*) AS n FROM orders"
+            + " GROUP BY 1, 2");
+    assertRows(
+        client.queryRollup("buyers?seller_id=1&group_by=email"), "[['bo@example.com',1],[null,3]]");
+    assertTotal(querySellerTotal(client, 1, "tag=close"), 4, 400);
+    assertTotal(
+        querySellerTotal(client, 2, "min_snapshot=" + lastSnapshotId),
+        otherOrderCount,
+        otherOrderCount);
+    Launcher.Result verification = cluster.runVerify();
+    assertThat(verification.exitCode()).as("%s", verification).isZero();
+  }
+
+  private void restartFirstNode() {
+    cluster.getNode(0).killProcess();
+    cluster.getNode(0).startProcess();
+    cluster.getNode(0).waitUntilReady();
+  }
+
+  private void commitUntil(BooleanSupplier condition) {
+    Waiting.waitUntil(
+        "the condition holds under ingest",
+        () -> {
+          lastSnapshotId = commitOrders(client, formatOrder("other-" + ++otherOrderCount, 1, 2, 1));
+          return condition.getAsBoolean();
+        });
+  }
+
+  private String fetchPhase() {
+    return client.sendWithRetries("GET", "/v1/erasure", "").getField("phase").asString();
+  }
+
+  private List<?> listArguments(String column) {
+    return List.of(
+        "erase",
+        "--lake=" + cluster.getLakeDirectory(),
+        "--url=" + client.getUrl(),
+        "--table=orders",
+        "--where=email=" + EMAIL,
+        "--columns=" + column);
+  }
+
+  private void runBackup() {
+    Launcher.Result result =
+        Launcher.runCommand("backup", "--lake", cluster.getLakeDirectory(), "--to", backup);
+    assertThat(result.exitCode()).as("%s", result).isZero();
+  }
+
+  /** Searches the lake, the backup, and the nodes' disks and logs. */
+  private List<Path> listFilesWithEmail() {
+    return Directories.listFiles(cluster.getDirectory()).stream()
+        .filter(file -> decodeFile(file).contains(EMAIL))
+        .toList();
+  }
+
+  private static String decodeFile(Path file) {
+    try {
+      byte[] content = Files.readAllBytes(file);
+      String text = new String(content, ISO_8859_1);
+      if (file.toString().endsWith(".parquet")) {
+        return text + queryDuckDb("SET threads = 1", "FROM read_parquet('" + file + "')");
+      }
+      if (text.startsWith("snaproll change-log") && file.toString().contains("/changelog/")) {
+        byte[] payload =
+            Arrays.copyOfRange(content, text.indexOf('\n') + 1, content.length - Integer.BYTES);
+        return new String(Zstd.decompress(payload), ISO_8859_1);
+      }
+      return text;
+    } catch (IOException | SQLException e) {
+      assertThat(file).as("%s", e).doesNotExist();
+      return "";
+    }
+  }
+
+  private static String formatBuyer(String orderId, long version, String email) {
+    return formatOrder(orderId, version, 1, 100).replace("}", ",\"email\":\"" + email + "\"}");
+  }
+}

@@ -1,0 +1,111 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.RequestException;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasure;
+import io.snaproll.lake.Erasures;
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Retention;
+import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
+import io.snaproll.schema.ValueText;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** {@code POST} and {@code GET /v1/erasure}, on any node. */
+final class ErasureEndpoints {
+  record ErasureBody(int erasureCount, String phase, int phasePercent) {}
+
+  private final Cluster cluster;
+
+  ErasureEndpoints(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  CompletableFuture<ApiResponse> startErasure(ApiRequest request) {
+    JsonNode body = request.readObject(Set.of("table", "columns", "keys"));
+    SchemaCatalog.Versions versions = cluster.lake().catalog().getVersions();
+    Table table = TableEndpoint.getTable(versions.getLatest(), body.path("table").asString(""));
+    List<Integer> columnIndexes =
+        readTexts(body.path("columns"), "columns").stream()
+            .map(name -> getErasableIndex(versions, table, name))
+            .distinct()
+            .sorted()
+            .toList();
+    List<List<String>> keys =
+        body.path("keys").valueStream().map(key -> readTexts(key, "each key")).toList();
+    if (keys.isEmpty() || keys.size() > Erasure.MAX_KEY_COUNT) {
+      throw RequestException.invalid("keys must have 1 to " + Erasure.MAX_KEY_COUNT + " elements");
+    }
+    Erasure erasure = new Erasure(table.id(), columnIndexes, keys);
+    try {
+      var _ = erasure.createMask(table);
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid(String.valueOf(e.getMessage()));
+    }
+    return Proposals.propose(
+            cluster.proposer(), new Command.StartErasure(erasure, versions.getLatest().version()))
+        .thenApply(_ -> getProgress());
+  }
+
+  ApiResponse getProgress() {
+    LakeState state = cluster.state();
+    Erasures erasures = state.getErasures();
+    long percent =
+        switch (erasures.phase()) {
+          case KEY_INDEX -> 100 * erasures.progress() / state.getMembership().bucketOwners().size();
+          case EVENT_FILES -> 100 * erasures.progress() / erasures.cutoffSnapshotId();
+          case REPLACED_FILES -> 0;
+          case COMPLETE -> 100;
+        };
+    return ApiResponse.ofJson(
+        HttpResponseStatus.OK,
+        new ErasureBody(
+            erasures.count(), erasures.phase().name().toLowerCase(Locale.ROOT), (int) percent));
+  }
+
+  private int getErasableIndex(SchemaCatalog.Versions versions, Table table, String name) {
+    int index = table.findColumnIndex(name);
+    if (index < 0) {
+      throw RequestException.invalid("table " + table + " has no column " + ValueText.quote(name));
+    }
+    if (table.keyColumnIndexes().contains(index) || table.versionColumnIndex() == index) {
+      throw RequestException.invalid(
+          "column " + name + " cannot be erased: it is a key or the version");
+    }
+    Retention retention = cluster.state().getRetention();
+    List<Schema> schemas = versions.schemas();
+    Stream.concat(
+            schemas
+                .subList(
+                    versions.history().findVersion(retention.oldestSnapshotId()), schemas.size())
+                .stream(),
+            Arrays.stream(retention.listHeldSnapshotIds()).mapToObj(versions::findSchema))
+        .distinct()
+        .flatMap(schema -> schema.views().stream())
+        .filter(view -> view.table().id() == table.id() && view.readsColumn(index))
+        .findFirst()
+        .ifPresent(
+            view -> {
+              throw RequestException.invalid(
+                  "column %s cannot be erased: view %s reads it at a retained, pinned or tagged snapshot"
+                      .formatted(name, view));
+            });
+    return index;
+  }
+
+  private static List<String> readTexts(JsonNode array, String name) {
+    if (!array.isArray() || array.isEmpty() || !array.valueStream().allMatch(JsonNode::isString)) {
+      throw RequestException.invalid(name + " must be an array of one or more strings");
+    }
+    return array.valueStream().map(JsonNode::asString).toList();
+  }
+}

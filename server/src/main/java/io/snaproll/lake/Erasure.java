@@ -1,0 +1,58 @@
+package io.snaproll.lake;
+
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.RowText;
+import io.snaproll.schema.Table;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * The values to remove: some columns of every event of some keys.
+ *
+ * @param keys the text of each key's columns
+ */
+public record Erasure(int tableId, List<Integer> columnIndexes, List<List<String>> keys) {
+  public static final int MAX_KEY_COUNT = 10_000;
+
+  /** Returns a mask for the rows of any version of {@code table}. */
+  public Mask createMask(Table table) {
+    return new Mask(
+        this,
+        keys.stream()
+            .map(key -> Mask.extractKey(RowText.parseKey(table, key), 0))
+            .collect(Collectors.toSet()));
+  }
+
+  /** Applies an erasure to rows. */
+  public record Mask(Erasure erasure, Set<List<Object>> keys) {
+    public boolean matches(RowBatch rows, int rowIndex) {
+      return rows.table().id() == erasure.tableId
+          && !rows.isDeleted(rowIndex)
+          && keys.contains(extractKey(rows, rowIndex));
+    }
+
+    /** Sets each column to NULL, or to the empty text or zero if it is NOT NULL. */
+    public void eraseRow(RowBatch rows, int rowIndex) {
+      for (int index : erasure.columnIndexes) {
+        if (index < rows.table().columns().size()) {
+          rows.setNull(index, rowIndex);
+          rows.nullArray(index)[rowIndex] = rows.table().columns().get(index).nullable();
+        }
+      }
+    }
+
+    private static List<Object> extractKey(RowBatch rows, int rowIndex) {
+      List<Object> key = new ArrayList<>(rows.table().keyColumnIndexes().size());
+      for (int index : rows.table().keyColumnIndexes()) {
+        key.add(
+            rows.table().columns().get(index).type().isVarchar()
+                ? new String(rows.getBytes(index, rowIndex), StandardCharsets.ISO_8859_1)
+                : (Object) rows.getLong(index, rowIndex));
+      }
+      return key;
+    }
+  }
+}

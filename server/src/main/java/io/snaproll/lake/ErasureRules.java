@@ -1,0 +1,86 @@
+package io.snaproll.lake;
+
+import io.snaproll.common.ErrorCode;
+import io.snaproll.lake.Erasures.Phase;
+import org.jspecify.annotations.Nullable;
+
+/** The rules of a {@link LakeState} for its {@link Erasures}. The state's lock guards it. */
+final class ErasureRules {
+  private final SchemaCatalog catalog;
+  private final Packs packs;
+  private Erasures erasures;
+
+  ErasureRules(SchemaCatalog catalog, Packs packs, Erasures erasures) {
+    this.catalog = catalog;
+    this.packs = packs;
+    this.erasures = erasures;
+    catalog.publishErasures(erasures);
+  }
+
+  Erasures getErasures() {
+    return erasures;
+  }
+
+  /** Returns the refusal of a command that could bring erased values back, or depend on them. */
+  Outcome.@Nullable Refused findConflict(Command command) {
+    boolean conflicts =
+        switch (command) {
+          case Command.MergePacks(Pack pack) ->
+              erasures.count() > 0
+                  && SnapshotKeys.parse(pack.indexKey()) < erasures.rewriteSnapshotId();
+          case Command.ChangeSchema change ->
+              erasures.rewritesData()
+                  && change.views() != null
+                  && !change.views().createdNamesById().isEmpty();
+          case Command.StartErasure start ->
+              erasures.rewritesData() && !start.erasure().equals(erasures.last());
+          default -> false;
+        };
+    return conflicts
+        ? new Outcome.Refused(
+            ErrorCode.CONFLICT,
+            "erasure %d is running; GET /v1/erasure reports its progress"
+                .formatted(erasures.count()))
+        : null;
+  }
+
+  /** A step that is stale or repeated has no effect. */
+  Outcome execute(
+      Command.ErasureStep step,
+      int schemaVersion,
+      int bucketCount,
+      long entryId,
+      long graceEndMillis) {
+    switch (step) {
+      case Command.StartErasure(Erasure erasure, int checkedVersion) -> {
+        if (checkedVersion != schemaVersion) {
+          return new Outcome.Refused(ErrorCode.UNAVAILABLE, "the schema has changed; retry");
+        }
+        erasures = erasures.rewritesData() ? erasures : erasures.start(erasure, entryId);
+      }
+      case Command.ReportErasedBuckets(int number, int erasedCount) -> {
+        if (isCurrent(number, Phase.KEY_INDEX)) {
+          erasures = erasures.recordBuckets(erasedCount, bucketCount, entryId);
+        }
+      }
+      case Command.RewritePack rewrite -> {
+        if (isCurrent(rewrite.erasureNumber(), Phase.EVENT_FILES)
+            && rewrite.lastSnapshotId() > erasures.progress()
+            && packs.tryRewrite(rewrite, entryId, graceEndMillis)) {
+          erasures = erasures.recordRewrite(rewrite.lastSnapshotId(), entryId);
+        }
+      }
+      case Command.CompleteErasure(int number) -> {
+        if (isCurrent(number, Phase.REPLACED_FILES)) {
+          erasures = erasures.complete(entryId);
+        }
+      }
+    }
+    catalog.publishErasures(erasures);
+    return new Outcome.Applied();
+  }
+
+  private boolean isCurrent(int number, Phase phase) {
+    return erasures.count() == number && erasures.phase() == phase;
+  }
+}

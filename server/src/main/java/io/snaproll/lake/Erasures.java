@@ -1,0 +1,124 @@
+package io.snaproll.lake;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The erasures in the log, and the progress of the last. The key index is rewritten before the
+ * events, because a replay of rewritten events could not continue an index that has the old values.
+ * Immutable.
+ *
+ * @param count the erasures that were started, which numbers the last
+ * @param last loses its keys when the events are rewritten
+ * @param startSnapshotId from this snapshot on, the merge removes the values from new events
+ * @param cutoffSnapshotId the last snapshot to which the last erasure past {@link Phase#KEY_INDEX}
+ *     applies
+ * @param progress the buckets that are rewritten, or in later phases the last snapshot that is
+ * @param updateSnapshotId the last entry that changed this record
+ * @param rewriteSnapshotId the last entry that rewrote a pack
+ * @param columnIndexesByTableId the columns of all erasures past {@link Phase#KEY_INDEX}
+ */
+public record Erasures(
+    int count,
+    Erasure last,
+    Phase phase,
+    long startSnapshotId,
+    long cutoffSnapshotId,
+    long progress,
+    long updateSnapshotId,
+    long rewriteSnapshotId,
+    Map<Integer, List<Integer>> columnIndexesByTableId) {
+  public static final Erasures NONE =
+      new Erasures(
+          0, new Erasure(0, List.of(), List.of()), Phase.COMPLETE, 0, 0, 0, 0, 0, Map.of());
+
+  /** What the last erasure is removing the values from. */
+  public enum Phase {
+    KEY_INDEX,
+    EVENT_FILES,
+    REPLACED_FILES,
+    COMPLETE
+  }
+
+  /** Counts the erasures that every key index must have applied to be used. */
+  public int countRequired() {
+    return phase == Phase.KEY_INDEX ? count - 1 : count;
+  }
+
+  /** Returns whether the key index and the events may differ. */
+  public boolean rewritesData() {
+    return phase == Phase.KEY_INDEX || phase == Phase.EVENT_FILES;
+  }
+
+  /** Returns whether the last erasure waits for the deletion of {@code files}. */
+  public boolean awaitsDeletion(ReplacedFiles files) {
+    return phase == Phase.REPLACED_FILES
+        && (files.replaceSnapshotId() <= rewriteSnapshotId
+            || (files.isSmall() && files.minBaseSnapshotId() < cutoffSnapshotId));
+  }
+
+  Erasures start(Erasure erasure, long entryId) {
+    return new Erasures(
+        count + 1,
+        erasure,
+        Phase.KEY_INDEX,
+        entryId,
+        cutoffSnapshotId,
+        0,
+        entryId,
+        rewriteSnapshotId,
+        columnIndexesByTableId);
+  }
+
+  Erasures recordBuckets(int erasedCount, int bucketCount, long entryId) {
+    if (erasedCount < bucketCount) {
+      return update(last, phase, erasedCount, entryId, rewriteSnapshotId);
+    }
+    Map<Integer, List<Integer>> columns = new TreeMap<>(columnIndexesByTableId);
+    columns.merge(
+        last.tableId(),
+        last.columnIndexes(),
+        (earlier, added) -> Stream.concat(earlier.stream(), added.stream()).distinct().toList());
+    return new Erasures(
+        count,
+        last,
+        Phase.EVENT_FILES,
+        startSnapshotId,
+        entryId,
+        0,
+        entryId,
+        rewriteSnapshotId,
+        columns);
+  }
+
+  Erasures recordRewrite(long lastSnapshotId, long entryId) {
+    return lastSnapshotId < cutoffSnapshotId
+        ? update(last, phase, lastSnapshotId, entryId, entryId)
+        : update(
+            new Erasure(last.tableId(), last.columnIndexes(), List.of()),
+            Phase.REPLACED_FILES,
+            lastSnapshotId,
+            entryId,
+            entryId);
+  }
+
+  Erasures complete(long entryId) {
+    return update(last, Phase.COMPLETE, progress, entryId, rewriteSnapshotId);
+  }
+
+  private Erasures update(
+      Erasure erasure, Phase newPhase, long newProgress, long entryId, long rewriteId) {
+    return new Erasures(
+        count,
+        erasure,
+        newPhase,
+        startSnapshotId,
+        cutoffSnapshotId,
+        newProgress,
+        entryId,
+        rewriteId,
+        columnIndexesByTableId);
+  }
+}

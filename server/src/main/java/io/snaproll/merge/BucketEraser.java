@@ -1,0 +1,93 @@
+package io.snaproll.merge;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.snaproll.lake.Erasure;
+import io.snaproll.lake.Erasures;
+import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.merge.index.KeyIndex;
+import io.snaproll.merge.index.Overlay;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Table;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps erased values out of one bucket's index. New rows are masked as they are stored, and one
+ * compaction of the whole index rewrites the others. A column that was ever erased uses no {@link
+ * TextDictionary}, which would keep its values. One thread at a time uses an instance.
+ */
+final class BucketEraser {
+  private final SchemaCatalog catalog;
+  private final Erasures initial;
+  private Erasure.@Nullable Mask mask;
+  private int maskNumber;
+
+  BucketEraser(SchemaCatalog catalog) {
+    this.catalog = catalog;
+    initial = catalog.getErasures();
+    if (initial.phase() == Erasures.Phase.EVENT_FILES) {
+      startMasking(initial);
+    }
+  }
+
+  /** Sets up the codecs for the events of {@code snapshotId}. */
+  void prepareCodecs(List<RowCodec> codecsByTableId, long snapshotId) {
+    Erasures current = catalog.getErasures();
+    if (current.count() == 0) {
+      return;
+    }
+    if (current.count() > maskNumber && snapshotId >= current.startSnapshotId()) {
+      startMasking(current);
+    }
+    boolean isAfterCutoff =
+        current.countRequired() >= maskNumber && snapshotId > current.cutoffSnapshotId();
+    for (int tableId = 0; tableId < codecsByTableId.size(); tableId++) {
+      RowCodec codec = codecsByTableId.get(tableId);
+      codec.disableDictionaries(initial.columnIndexesByTableId().getOrDefault(tableId, List.of()));
+      if (mask != null && mask.erasure().tableId() == tableId) {
+        codec.disableDictionaries(mask.erasure().columnIndexes());
+      }
+      codec.setMask(isAfterCutoff ? null : mask);
+    }
+  }
+
+  /** Returns what applies the last erasure to the entries that {@code index} has now. */
+  static KeyIndex.Rewriter createRewriter(Table table, Erasures erasures, KeyIndex index)
+      throws IOException {
+    List<Integer> columnIndexes = erasures.last().columnIndexes();
+    List<byte[]> dictionaryKeys =
+        columnIndexes.stream().map(i -> TextDictionary.encodeKey(table.id(), i)).toList();
+    RowCodec codec = new RowCodec(table, index);
+    codec.disableDictionaries(
+        erasures.columnIndexesByTableId().getOrDefault(table.id(), List.of()));
+    codec.disableDictionaries(columnIndexes);
+    codec.setMask(erasures.last().createMask(table));
+    KeyEncoder keyEncoder = new KeyEncoder(table);
+    RowBatch keyRows = new RowBatch(table, 1);
+    keyRows.addRow();
+    Overlay newDictionaries = new Overlay();
+    return (key, value) -> {
+      if (!keyEncoder.tryDecode(key, keyRows, 0)) {
+        return key[0] == 0 && dictionaryKeys.stream().anyMatch(other -> Arrays.equals(key, other))
+            ? null
+            : value;
+      }
+      if (RowCodec.isTombstone(value)) {
+        return value;
+      }
+      byte[] rewritten =
+          codec.encode(codec.decode(value, keyRows, 0), 0, newDictionaries).toByteArray();
+      checkState(newDictionaries.getEntryCount() == 0, "a stored text of %s has no code", table);
+      return rewritten;
+    };
+  }
+
+  private void startMasking(Erasures erasures) {
+    Table table = catalog.getVersions().getLatest().tables().get(erasures.last().tableId());
+    mask = erasures.last().createMask(table);
+    maskNumber = erasures.count();
+  }
+}

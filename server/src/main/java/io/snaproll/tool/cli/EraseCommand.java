@@ -1,0 +1,99 @@
+package io.snaproll.tool.cli;
+
+import com.google.common.collect.Lists;
+import io.snaproll.common.Json;
+import io.snaproll.lake.Erasure;
+import io.snaproll.lake.Lake;
+import io.snaproll.schema.Table;
+import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.verify.RowHistory;
+import io.snaproll.tool.verify.SnapshotSql;
+import io.snaproll.tool.verify.Workspace;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "erase",
+    description =
+        "Removes some columns' values from all history, for the rows of which any version matches"
+            + " --where.")
+@SuppressWarnings("NullAway.Init")
+final class EraseCommand extends BaseCommand {
+  private static final String PATH = "/v1/erasure";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  private record Progress(int erasureCount, String phase, int phasePercent) {}
+
+  @Mixin private final LakeOption lakeOption = new LakeOption();
+  @Mixin private final UrlOption urlOption = new UrlOption();
+  @Mixin private final RowOptions rowOptions = new RowOptions();
+
+  @Option(
+      names = "--columns",
+      paramLabel = "NAME",
+      split = ",",
+      required = true,
+      description = "Columns that no key or view uses.")
+  private List<String> columnNames;
+
+  @Option(names = "--dry-run", description = "Only prints the keys of the rows.")
+  private boolean isDryRun;
+
+  @Mixin private final WorkspaceOptions workspaceOptions = new WorkspaceOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Lake lake = lakeOption.openLake();
+    NodeClient client = urlOption.createClient();
+    if (!client.fetchStatus().lakeId().equals(lake.config().lakeId())) {
+      throw new IOException(client + " does not serve the lake " + lake.store().locate(""));
+    }
+    SnapshotSql snapshot = SnapshotSql.load(lake, null);
+    Table table = rowOptions.getTable(snapshot.getSchema());
+    Map<Integer, List<String>> filter = rowOptions.parseFilter(table);
+    if (filter.isEmpty()) {
+      throw new IllegalArgumentException("--where is required");
+    }
+    List<List<String>> keys;
+    try (Workspace workspace = workspaceOptions.createWorkspace(getErr())) {
+      keys = new RowHistory(lake, snapshot, table, workspace, getErr()).findKeys(filter);
+    }
+    if (isDryRun) {
+      keys.forEach(key -> getOut().println(Json.MAPPER.writeValueAsString(key)));
+      return 0;
+    }
+    for (List<List<String>> part : Lists.partition(keys, Erasure.MAX_KEY_COUNT)) {
+      var fields = Map.of("table", table.name(), "columns", columnNames, "keys", part);
+      awaitCompletion(client, client.callJson("POST", PATH, fields, Progress.class));
+    }
+    getOut().printf("Erased %s of %,d rows of %s%n", columnNames, keys.size(), table);
+    return 0;
+  }
+
+  private void awaitCompletion(NodeClient client, Progress started)
+      throws IOException, InterruptedException {
+    getErr()
+        .printf(
+            "erasure %d has started; the cluster finishes it even if this command ends%n",
+            started.erasureCount);
+    Progress printed = null;
+    for (Progress progress = started; !progress.phase.equals("complete"); ) {
+      if (!progress.equals(printed)) {
+        getErr()
+            .println(
+                progress.phase.equals("replaced_files")
+                    ? "deleting the replaced files, in a few minutes and once older pins have ended"
+                    : "rewriting the %s: %d%%"
+                        .formatted(progress.phase.replace('_', ' '), progress.phasePercent));
+        printed = progress;
+      }
+      Thread.sleep(POLL_INTERVAL);
+      progress = client.callJson("GET", PATH, Map.of(), Progress.class);
+    }
+  }
+}
