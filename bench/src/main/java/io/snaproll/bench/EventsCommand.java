@@ -65,6 +65,15 @@ final class EventsCommand implements Callable<Integer> {
       converter = Main.PositiveInt.class)
   private int largeCommitIntervalSeconds;
 
+  @Option(
+      names = "--burst-factor",
+      description = "Multiplies the request rate from --burst-after on.",
+      converter = Main.PositiveInt.class)
+  private int burstFactor = 1;
+
+  @Option(names = "--burst-after", defaultValue = "60s", description = "When the burst begins.")
+  private Duration burstDelay = Duration.ZERO;
+
   private volatile boolean isStopRequested;
 
   @Override
@@ -127,10 +136,12 @@ final class EventsCommand implements Callable<Integer> {
       throws InterruptedException {
     Instant second = Instant.now().truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
     Instant end = second.plus(duration);
+    Instant burstStart = second.plus(burstDelay);
     monitor.sleepUntil(second);
     events.takeStats();
     events.start(eventOptions.eventRate, eventOptions.requestRate);
     for (; second.isBefore(end) && !isStopRequested; second = second.plusSeconds(1)) {
+      events.setRateMultiplier(second.isBefore(burstStart) ? 1 : burstFactor);
       scheduleLargeCommitIfDue(second.plus(LARGE_COMMIT_ENCODING_TIME), events);
       monitor.sleepUntil(second.plusSeconds(1));
       EventStats stats = events.takeStats();
