@@ -1,6 +1,5 @@
 package io.snaproll.node.process;
 
-import io.snaproll.runtime.HugePages;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -153,7 +152,6 @@ public final class NodeProcess {
             PostgresListener.TIMEOUT);
         KafkaIngest kafka = startKafkaIngest(node, options.kafka());
         node.start();
-        HugePages.start(environment);
         node.getMaintenance()
             .startTask("iceberg", new IcebergPublisher(node.getCluster())::publishIfDue);
         LOG.atInfo()
