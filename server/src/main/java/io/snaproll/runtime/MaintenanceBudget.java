@@ -9,11 +9,14 @@ import java.util.function.LongSupplier;
  * The processor time that all maintenance threads of a process share: what other threads leave of a
  * target utilization, and at least a guaranteed rate. Unpaced, a pack and a checkpoint each take a
  * core for up to a second, which a busy node's queries then lack. The guarantee grows while
- * maintenance waits and shrinks while it does not, so it settles at twice the mean demand and no
- * backlog lasts. See journal/write-path-cost.md. Long scans share a second budget. Thread-safe.
+ * maintenance waits, so no backlog lasts, and returns to its minimum when maintenance is idle. See journal/write-path-cost.md. Long scans share a second budget. Thread-safe.
  */
 final class MaintenanceBudget {
-  private static final long GUARANTEE_DOUBLING_NANOS = SECONDS.toNanos(10);
+  private static final long GUARANTEE_DOUBLING_NANOS = SECONDS.toNanos(4);
+
+  /** An interval without a charge that ends a backlog. Packs of one backlog are 1 s apart. */
+  private static final long IDLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_200);
+
   private static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** A long step without a pause is not charged in full, or it would stall the other threads. */
@@ -60,6 +63,9 @@ final class MaintenanceBudget {
     sampleChargedNanos += cpuNanos;
     if (nowNanos - sampleStartNanos >= SAMPLE_INTERVAL_NANOS) {
       finishSample(nowNanos);
+    }
+    if (nowNanos - cpuNanos - resumeNanos > IDLE_TIMEOUT_NANOS) {
+      guaranteedUtilization = policy.minGuarantee();
     }
     double coreCount = processorCount * Math.max(guaranteedUtilization, spareUtilization);
     long startNanos = Math.max(resumeNanos, nowNanos - cpuNanos);

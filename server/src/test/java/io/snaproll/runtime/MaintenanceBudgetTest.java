@@ -34,7 +34,7 @@ class MaintenanceBudgetTest {
     assertThat(runTask(20_000)).isLessThan(60_000);
     assertThat(runTask(1_000)).isLessThan(1_100);
 
-    advanceClock(SECONDS.toNanos(30));
+    advanceClock(SECONDS.toNanos(2));
     assertThat(runTask(1_000)).isGreaterThan(4_000);
   }
 
