@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
  * The processor time that all maintenance threads of a process share: what other threads leave of a
  * target utilization, and at least a guaranteed rate. Unpaced, a pack and a checkpoint each take a
  * core for up to a second, which a busy node's queries then lack. The guarantee grows while
- * maintenance waits, so no backlog lasts, and returns to its minimum when maintenance is idle. See journal/write-path-cost.md. Long scans share a second budget. Thread-safe.
+ * maintenance waits, so no backlog lasts, and returns to its minimum when maintenance is idle. See
+ * journal/write-path-cost.md. Long scans share a second budget. Thread-safe.
  */
 final class MaintenanceBudget {
   private static final long GUARANTEE_DOUBLING_NANOS = SECONDS.toNanos(4);
