@@ -71,7 +71,7 @@ final class LayeredRanking {
    */
   Leaders findLeaders(long threshold) {
     long[] floors = findFloors();
-    int[] candidates = findCandidates(floors.clone(), threshold, 0);
+    int[] candidates = findCandidates(floors.clone(), threshold, MAX_CHEAP_SCAN_COST);
     if (candidates != null) {
       return new Leaders(candidates, Long.MIN_VALUE);
     }
@@ -96,7 +96,7 @@ final class LayeredRanking {
         findFloors(),
         threshold,
         LayeredTotals.mayHaveColumns(reader.base())
-            ? blockCount / 2 + sources.getLast().estimateScanCost()
+            ? blockCount / 4 + sources.getLast().estimateScanCost()
             : Long.MAX_VALUE);
   }
 
@@ -117,7 +117,7 @@ final class LayeredRanking {
 
   /**
    * Sets cutoffs to 0 until their sum is below {@code threshold}, with room to spare, because a sum
-   * just below it leaves many candidates. {@code maxScanCost} omits the cheap scans.
+   * just below it leaves many candidates.
    */
   private boolean tryLowerCutoffs(long[] cutoffs, long threshold, long maxScanCost) {
     long sum = sumBounds(cutoffs);
@@ -132,11 +132,9 @@ final class LayeredRanking {
     long remainingCost = maxScanCost;
     for (int index : order) {
       int cost = sources.get(index).estimateScanCost();
-      boolean cheap = cost <= MAX_CHEAP_SCAN_COST;
-      boolean scans =
-          cheap ? sum > threshold / 2 : sum >= threshold - threshold / 8 && cost <= remainingCost;
-      if (scans && cutoffs[index] > 0) {
-        remainingCost -= cheap ? 0 : cost;
+      long maxSum = cost <= MAX_CHEAP_SCAN_COST ? threshold / 2 : threshold - threshold / 8 - 1;
+      if (sum > maxSum && cutoffs[index] > 0 && cost <= remainingCost) {
+        remainingCost -= cost;
         sum -= cutoffs[index];
         cutoffs[index] = 0;
       }

@@ -5,6 +5,7 @@ import static com.google.common.math.LongMath.saturatedSubtract;
 import io.snaproll.rollup.segment.CellVisitor;
 import io.snaproll.rollup.segment.PageTerms;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +52,9 @@ final class LayeredTotals {
    * tell. It is called once.
    *
    * @param overlayBound a total, at least 0, that no matching series exceeds in the overlay
+   * @param limit a series is omitted if this many others have higher totals
    */
-  int @Nullable [] selectSeries(long min, long max, long overlayBound) {
+  int @Nullable [] selectSeries(long min, long max, long overlayBound, long limit) {
     long minTotal = saturatedSubtract(min, maxError);
     addOverlay(
         overlayBound == Long.MAX_VALUE
@@ -61,13 +63,22 @@ final class LayeredTotals {
     if (overflowed) {
       return null;
     }
-    IntArrayList selected = new IntArrayList();
+    IntHeapPriorityQueue highestFirst =
+        new IntHeapPriorityQueue((left, right) -> Long.compare(totals[right], totals[left]));
     for (int index = 0; index < totals.length; index++) {
-      if (totals[index] >= minTotal
-          && totals[index] <= max
-          && isUnified(index)
-          && reader.registerIfMatching(index, filter)) {
+      if (totals[index] >= minTotal && totals[index] <= max && isUnified(index)) {
+        highestFirst.enqueue(index);
+      }
+    }
+    IntArrayList selected = new IntArrayList();
+    while (!highestFirst.isEmpty() && totals[highestFirst.firstInt()] >= minTotal) {
+      int index = highestFirst.dequeueInt();
+      if (reader.registerIfMatching(index, filter)) {
         selected.add(index);
+        // Only a total above 0 shows that the series has rows.
+        if (selected.size() == limit && totals[index] > 0) {
+          minTotal = totals[index] - maxError;
+        }
       }
     }
     return selected.toIntArray();

@@ -19,10 +19,13 @@ public final class SeriesPruner {
   private final SeriesFilter filter;
   private final int accumulatorIndex;
   private final boolean descending;
+  private final long limit;
   private final SeriesTotals totals;
   private final CoarseTotals coarseTotals = new CoarseTotals();
 
-  public SeriesPruner(SeriesFilter filter, int accumulatorIndex, boolean descending) {
+  /** A series may be omitted if {@code limit} others of its table precede it. */
+  public SeriesPruner(SeriesFilter filter, int accumulatorIndex, boolean descending, long limit) {
+    this.limit = limit;
     this.filter = filter;
     this.accumulatorIndex = accumulatorIndex;
     this.descending = descending;
@@ -67,7 +70,8 @@ public final class SeriesPruner {
   private int @Nullable [] selectByTotals(LayeredReader reader, long min, long max) {
     long overlayBound =
         new LeaderSelector(reader, filter, accumulatorIndex, this).findMaxBound(reader.overlay());
-    return new LayeredTotals(reader, filter, accumulatorIndex).selectSeries(min, max, overlayBound);
+    return new LayeredTotals(reader, filter, accumulatorIndex)
+        .selectSeries(min, max, overlayBound, descending ? limit : Long.MAX_VALUE);
   }
 
   /** The columns of the newest snapshot serve an earlier one unless too much has changed since. */

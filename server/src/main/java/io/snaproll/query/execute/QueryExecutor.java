@@ -159,7 +159,10 @@ final class QueryExecutor {
 
   /** Reads the first rows by a measure, where each row is a series. */
   private void rankSeries(TableReader[] readers, RowOrder.Key measure) {
-    SeriesPruner pruner = new SeriesPruner(filter, measure.column().index(), measure.descending());
+    // A partition drops series only after they are selected.
+    long limit = query.partition().isWhole() ? query.limit() : Long.MAX_VALUE;
+    SeriesPruner pruner =
+        new SeriesPruner(filter, measure.column().index(), measure.descending(), limit);
     if (measure.descending() && readers.length > 0) {
       rankByLeaders(readers, measure, pruner);
     } else {
