@@ -45,6 +45,21 @@ cells: a quarter fewer records save 5% of it. In the first version that barely p
 beside a cluster of release 1, the merge thread took 3 to 4 ms/s more and the apply 1 to 3 less, of about 650 for a node without its compiler threads.
 Sending a range as one byte string, and caching more than one text code, then took 1 to 2% off the times above.
 
+### Summing by itself
+
+A temporary variant of `ChangeWriter` wrote one record for each row and view, without hashing. Two one-node clusters, one of each, ran side by side on 6 vCPUs of a busy machine with the same
+seed, at 87,000 events/s and 100 tiles/s after 1M orders. Figures are ms/s in seconds 25 to 45, with summing and then without. The final states equalled the model.
+
+| threads | run 1, beside a test run | run 2 | run 3 |
+| --- | --- | --- | --- |
+| Apply | 145, 147 | 85, 98 | 166, 180 |
+| Merge | 185, 259 | 244, 234 | 151, 154 |
+| Flush and change log | 37, 50 | 38, 42 | 34, 37 |
+| The node, without compilers and event loops | 1,201, 1,180 | 857, 938 | 1,279, 1,310 |
+
+On the main workload, summing saves 2 to 14 ms/s of the apply and 4 to 13 of the flush, which is about 0.4% of a 4-core node. Its effect on the whole node is within the noise.
+It stays for large commits and for the bytes sent.
+
 ## What else was in proportion to the commit
 
 Random requests on heaps of 256 MiB to 1 GiB, and reading the code behind their failures, showed these:
