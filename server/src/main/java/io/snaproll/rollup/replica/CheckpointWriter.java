@@ -42,6 +42,9 @@ final class CheckpointWriter {
   /** Held snapshots share a checkpoint's history if there are more than this many. */
   private static final int MAX_SEPARATED_HOLD_COUNT = 4;
 
+  /** A separation rewrites at most this many bytes for each byte of history that it frees. */
+  private static final int MAX_SEPARATION_COST_RATIO = 8;
+
   private static final int MAX_CONCURRENT_CONVERSION_COUNT = 4;
 
   private final Lake lake;
@@ -217,13 +220,24 @@ final class CheckpointWriter {
       ShardCheckpoints.Stored shared = separates ? readStored(shardId, sharedId) : null;
       // In ascending order, because each hides the shared one from all earlier snapshots.
       for (int i = from; shared != null && i < to; i++) {
-        if (heldIds[i] >= shared.checkpoint().firstSnapshotId()) {
+        if (heldIds[i] >= shared.checkpoint().firstSnapshotId()
+            && isWorthSeparating(shared.checkpoint(), heldIds[i])) {
           boolean keepsViews = checkpoints.keepsViewsOf(shared.checkpoint(), heldIds[i]);
           new CheckpointWriter(this, keepsViews ? heldIds[i] : ChangeFeed.END_OF_LOG)
               .writeEarlier(shared.checkpoint(), heldIds[i]);
         }
       }
     }
+  }
+
+  private static boolean isWorthSeparating(Checkpoint shared, long snapshotId) {
+    return shared.segments().stream()
+        .filter(segment -> segment.lastSnapshotId() > snapshotId)
+        .allMatch(
+            segment ->
+                segment.sizeBytes()
+                    <= MAX_SEPARATION_COST_RATIO
+                        * Math.max(MIN_WEIGHT_BYTES, segment.historyBytes()));
   }
 
   private void writeEarlier(Checkpoint shared, long snapshotId) throws IOException {

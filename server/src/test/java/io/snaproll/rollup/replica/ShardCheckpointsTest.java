@@ -75,6 +75,19 @@ class ShardCheckpointsTest {
   }
 
   @Test
+  void holdJustAfterALoadDoesNotRewriteIt() throws IOException {
+    long heldId = commitHistory();
+    long lastId = commitAmendments(2);
+    fixture.writeCheckpoints(lastId, lastId, heldId);
+    long fullBytes = fixture.takeTraffic().writtenBytes();
+
+    fixture.separateHolds(lastId + 1, heldId);
+
+    assertThat(fixture.takeTraffic().writtenBytes()).isLessThan(fullBytes / 10);
+    assertArchivedTotal(heldId);
+  }
+
+  @Test
   void queryAtATagFetchesOnlyItsPages() throws IOException {
     long id = commitHistory();
     fixture.writeCheckpoints(id, id);
