@@ -57,15 +57,7 @@ record ApiRequest(
 
   /** Parses a JSON object with no field but {@code fieldNames}; an empty body has no fields. */
   JsonNode readObject(Set<String> fieldNames) {
-    JsonNode body;
-    try {
-      body =
-          bodyChunks.size() == 1
-              ? BODY_READER.readTree(bodyChunks.getFirst())
-              : BODY_READER.readTree(openBody(WorkLimits.NONE));
-    } catch (JacksonException e) {
-      throw RequestException.invalid("the body is not valid JSON: " + e.getOriginalMessage());
-    }
+    JsonNode body = parseBody();
     if (!body.isObject() && !body.isMissingNode()) {
       throw RequestException.invalid("the body must be a JSON object");
     }
@@ -77,6 +69,20 @@ record ApiRequest(
       }
     }
     return body;
+  }
+
+  private JsonNode parseBody() {
+    JsonNode body = bodyChunks.size() == 1 ? SimpleJsonParser.tryParse(bodyChunks.getFirst()) : null;
+    if (body != null) {
+      return body;
+    }
+    try {
+      return bodyChunks.size() == 1
+          ? BODY_READER.readTree(bodyChunks.getFirst())
+          : BODY_READER.readTree(openBody(WorkLimits.NONE));
+    } catch (JacksonException e) {
+      throw RequestException.invalid("the body is not valid JSON: " + e.getOriginalMessage());
+    }
   }
 
   /** Returns an integer field of {@code body}, or null if it is absent. */

@@ -35,7 +35,10 @@ import org.jspecify.annotations.Nullable;
 final class DirectSocket implements EpollIoHandle {
   private static final int TLS_HEADER_BYTES = 5;
   private static final byte TLS_APPLICATION_DATA = 23;
-  private static final int MAX_TLS_PLAINTEXT_BYTES = 16 * 1024;
+  private static final int MAX_DIRECT_PLAINTEXT_BYTES = 128 * 1024;
+
+  /** For the headers and tags of the records, and the engine's own messages. */
+  private static final int MAX_TLS_OVERHEAD_BYTES = 16 * 1024;
 
   /** Takes the plaintext of one read. */
   interface Receiver {
@@ -46,7 +49,7 @@ final class DirectSocket implements EpollIoHandle {
   /** Native memory that the sockets of one event loop use within a call. */
   record SharedBuffer(ByteBuffer bytes, long address) {
     static SharedBuffer allocate() {
-      ByteBuffer bytes = ByteBuffer.allocateDirect(2 * MAX_TLS_PLAINTEXT_BYTES);
+      ByteBuffer bytes = ByteBuffer.allocateDirect(MAX_DIRECT_PLAINTEXT_BYTES + MAX_TLS_OVERHEAD_BYTES);
       return new SharedBuffer(bytes, MemorySegment.ofBuffer(bytes).address());
     }
   }
@@ -84,11 +87,11 @@ final class DirectSocket implements EpollIoHandle {
 
   /** Like {@link Channel#writeAndFlush}, but returns null if the socket has taken all at once. */
   @Nullable ChannelFuture writeBytes(ByteBuf bytes) {
-    if (!socket.isOpen() || !bytes.hasMemoryAddress() || !requireNonNull(channelOutput).isEmpty()) {
+    if (!socket.isOpen() || !bytes.hasMemoryAddress() || requireNonNull(channelOutput).totalPendingWriteBytes() > 0) {
       return getPipeline().writeAndFlush(bytes);
     }
     if (engine != null) {
-      return writeRecord(engine, bytes);
+      return writeRecords(engine, bytes);
     }
     bytes.skipBytes(trySend(bytes.memoryAddress(), bytes.readerIndex(), bytes.writerIndex()));
     if (bytes.isReadable()) {
@@ -161,15 +164,15 @@ final class DirectSocket implements EpollIoHandle {
     }
   }
 
-  private @Nullable ChannelFuture writeRecord(SSLEngine tlsEngine, ByteBuf bytes) {
-    if (bytes.readableBytes() > MAX_TLS_PLAINTEXT_BYTES) {
+  private @Nullable ChannelFuture writeRecords(SSLEngine tlsEngine, ByteBuf bytes) {
+    if (bytes.readableBytes() > MAX_DIRECT_PLAINTEXT_BYTES) {
       return getPipeline().writeAndFlush(bytes);
     }
     ByteBuffer record = ioHandler.socketBuffer.bytes().clear();
     try {
       ByteBuffer plaintext = bytes.nioBuffer();
       SSLEngineResult result = tlsEngine.wrap(plaintext, record);
-      // A call may produce only the engine's own messages, such as session tickets.
+      // A call produces one record, or only the engine's own messages, such as session tickets.
       while (plaintext.hasRemaining() && result.bytesProduced() > 0) {
         result = tlsEngine.wrap(plaintext, record);
       }

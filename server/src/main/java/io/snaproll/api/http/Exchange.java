@@ -1,5 +1,6 @@
 package io.snaproll.api.http;
 
+import io.netty.buffer.ByteBufAllocator;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -256,7 +257,7 @@ abstract class Exchange {
                 accepted.caller(),
                 resources.getBodyChunks(),
                 eventLoop.executor(),
-                connection.context.alloc(),
+                ByteBufAllocator.DEFAULT,
                 resources));
     if (response.isDone()) {
       sendResponse(response.join());

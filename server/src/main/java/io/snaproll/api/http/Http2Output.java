@@ -1,5 +1,7 @@
 package io.snaproll.api.http;
 
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.FastThreadLocal;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_WINDOW_SIZE;
 import static io.netty.handler.codec.http2.Http2CodecUtil.SETTING_ENTRY_LENGTH;
@@ -28,7 +30,17 @@ final class Http2Output {
   private static final int HPACK_CONTENT_LENGTH = 0x0f0d;
   private static final int HPACK_EMPTY_TABLE = 0x20;
 
+  /** The last buffer that a socket took at once, which is still in the processor's cache. */
+  private static final FastThreadLocal<@Nullable ByteBuf> SPARE_BUFFER =
+      new FastThreadLocal<>() {
+        @Override
+        protected void onRemoval(@Nullable ByteBuf spare) {
+          ReferenceCountUtil.release(spare);
+        }
+      };
+
   private final Channel channel;
+  private final @Nullable DirectSocket socket;
   private final Runnable drainListener;
   private @Nullable ByteBuf buffer;
   private int windowBytes = DEFAULT_WINDOW_SIZE;
@@ -36,7 +48,8 @@ final class Http2Output {
   private boolean needsTableSizeUpdate;
 
   /** {@code drainListener} runs when a write that had to wait for the socket has ended. */
-  Http2Output(Channel channel, Runnable drainListener) {
+  Http2Output(Channel channel, @Nullable DirectSocket socket, Runnable drainListener) {
+    this.socket = socket;
     this.channel = channel;
     this.drainListener = drainListener;
   }
@@ -135,8 +148,11 @@ final class Http2Output {
     }
     buffer = null;
     int sizeBytes = frames.capacity();
-    ChannelFuture written = channel.writeAndFlush(frames);
-    if (!written.isSuccess()) {
+    frames.retain();
+    ChannelFuture written =
+        socket == null ? channel.writeAndFlush(frames) : socket.writeBytes(frames);
+    ReferenceCountUtil.release(written == null ? SPARE_BUFFER.getAndSet(frames.clear()) : frames);
+    if (written != null && !written.isSuccess()) {
       blockedBytes += sizeBytes;
       written.addListener(
           _ -> {
@@ -155,7 +171,8 @@ final class Http2Output {
       flushFrames();
     }
     if (buffer == null) {
-      buffer = channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES);
+      ByteBuf spare = SPARE_BUFFER.getAndSet(null);
+      buffer = spare == null ? channel.alloc().ioBuffer(INITIAL_BUFFER_BYTES) : spare;
     }
     return buffer.writeInt(payloadLength << Byte.SIZE | type).writeByte(flags).writeInt(streamId);
   }
