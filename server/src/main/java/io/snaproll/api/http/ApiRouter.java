@@ -80,6 +80,7 @@ public final class ApiRouter {
   private final SqlService sqlService;
   private final MemoryAccount memory;
   private final Route rollupRoute;
+  private final Route pageRoute;
   private final List<Route> routes;
   private final RequestMetrics requestMetrics;
   private volatile CorsPolicy corsPolicy = CorsPolicy.NONE;
@@ -107,6 +108,7 @@ public final class ApiRouter {
       publicPagesByPath.putAll(
           DashboardPages.loadPages(node.getCluster().lake().config().lakeId()));
     }
+    pageRoute = new Route(POST, QUERIES_PATH, QUERY, (request, _) -> queries.postQueries(request));
     rollupRoute =
         new Route(
             GET,
@@ -118,7 +120,7 @@ public final class ApiRouter {
     routes =
         List.of(
             rollupRoute,
-            new Route(POST, QUERIES_PATH, QUERY, (request, _) -> queries.postQueries(request)),
+            pageRoute,
             new Route(POST, SQL_PATH, QUERY, (request, _) -> sql.postSql(request)),
             new Route(
                 GET,
@@ -226,6 +228,9 @@ public final class ApiRouter {
     ApiResponse preflight = corsPolicy.answerPreflight(head);
     if (preflight != null) {
       return new Answered(preflight);
+    }
+    if (method.equals(POST) && head.uri().equals(QUERIES_PATH)) {
+      return accept(authenticator.authenticate(head.headers()), pageRoute, "");
     }
     String path = new QueryStringDecoder(head.uri()).rawPath();
     Function<HttpRequest, ApiResponse> publicPage = publicPagesByPath.get(path);
