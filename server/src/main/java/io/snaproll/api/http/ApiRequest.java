@@ -72,7 +72,8 @@ record ApiRequest(
   }
 
   private JsonNode parseBody() {
-    JsonNode body = bodyChunks.size() == 1 ? SimpleJsonParser.tryParse(bodyChunks.getFirst()) : null;
+    JsonNode body =
+        bodyChunks.size() == 1 ? SimpleJsonParser.tryParse(bodyChunks.getFirst()) : null;
     if (body != null) {
       return body;
     }

@@ -49,7 +49,8 @@ final class DirectSocket implements EpollIoHandle {
   /** Native memory that the sockets of one event loop use within a call. */
   record SharedBuffer(ByteBuffer bytes, long address) {
     static SharedBuffer allocate() {
-      ByteBuffer bytes = ByteBuffer.allocateDirect(MAX_DIRECT_PLAINTEXT_BYTES + MAX_TLS_OVERHEAD_BYTES);
+      ByteBuffer bytes =
+          ByteBuffer.allocateDirect(MAX_DIRECT_PLAINTEXT_BYTES + MAX_TLS_OVERHEAD_BYTES);
       return new SharedBuffer(bytes, MemorySegment.ofBuffer(bytes).address());
     }
   }
@@ -87,7 +88,9 @@ final class DirectSocket implements EpollIoHandle {
 
   /** Like {@link Channel#writeAndFlush}, but returns null if the socket has taken all at once. */
   @Nullable ChannelFuture writeBytes(ByteBuf bytes) {
-    if (!socket.isOpen() || !bytes.hasMemoryAddress() || requireNonNull(channelOutput).totalPendingWriteBytes() > 0) {
+    if (!socket.isOpen()
+        || !bytes.hasMemoryAddress()
+        || requireNonNull(channelOutput).totalPendingWriteBytes() > 0) {
       return getPipeline().writeAndFlush(bytes);
     }
     if (engine != null) {

@@ -74,7 +74,8 @@ final class Http2Connection extends HttpConnection {
   private int blockedTickCount;
   private boolean isRoundScheduled;
 
-  Http2Connection(Services services, EventLoopState eventLoop, Channel channel, @Nullable DirectSocket socket) {
+  Http2Connection(
+      Services services, EventLoopState eventLoop, Channel channel, @Nullable DirectSocket socket) {
     super(services, eventLoop);
     output =
         new Http2Output(

@@ -41,7 +41,9 @@ final class ProtocolSelector extends HttpConnection {
         return;
       }
       if (++matchedBytes == PREFACE.length) {
-        context.pipeline().addLast(new Http2Connection(services, eventLoop, context.channel(), socket));
+        context
+            .pipeline()
+            .addLast(new Http2Connection(services, eventLoop, context.channel(), socket));
         context.fireChannelRead(input.readerIndex(index + 1)).pipeline().remove(this);
         return;
       }

@@ -14,8 +14,26 @@ final class SimpleJsonParserTest {
   private static final String PAGE =
       "{\"min_snapshot\": 204, \"tag\":\"q3\",\"queries\":[\"daily?seller_id=1,2\", \"\"]}";
   private static final String[] INSERTIONS = {
-    "", " ", "\"", "\\", "\\\"", ",", ":", "[", "]", "{", "}", "0", "-", ".5", "e1", "\n", "é",
-    "null", "\"tag\":\"b\",", "99999999"
+    "",
+    " ",
+    "\"",
+    "\\",
+    "\\\"",
+    ",",
+    ":",
+    "[",
+    "]",
+    "{",
+    "}",
+    "0",
+    "-",
+    ".5",
+    "e1",
+    "\n",
+    "é",
+    "null",
+    "\"tag\":\"b\",",
+    "99999999"
   };
 
   @Test
