@@ -102,6 +102,7 @@ because a heartbeat's round trip exceeded 350 ms. That refusal now also needs 35
 | Before | 2 | 10.8 |
 | With long-running commits counted against the window (not kept) | 17 | 5.2 |
 | Now | 0; 365†; 87† | 0; 34.6†; 20.4† |
+| Now, without the warm-up, at a load average of 320 | 0, but about 180 reads and probes over the whole run | 1.1 |
 
 † A build shared the processors during a part of the run.
 
