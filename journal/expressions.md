@@ -76,3 +76,20 @@ was not measured. FastCSV's callbacks tell a quoted empty field from an unquoted
 
 A profile gave 14% of the samples to the list iterator over a table's checks. An array instead measured 0.66 to 0.90 million
 rows/s against 0.61 to 0.95 (nine timings each, three JVMs of each version alternating), which is within the noise, so the list stayed.
+
+## Rounding, division and one parser
+
+Views needed `ROUND`, division, `FILTER`, `LIKE` and more. The recursive-descent parser of queries now reads DDL too, so JSqlParser, its printed-form
+checks and the regular expressions for `ALTER` are gone. There are still two compilers: stored views have DuckDB's types in 64 bits and allocate
+nothing, while a tile's select list has PostgreSQL's types and unbounded numbers.
+
+| question | options | choice |
+| --- | --- | --- |
+| A zero divisor | Refuse the event, as PostgreSQL would; NULL | NULL: a valid order must not stop a Kafka partition or a backfill |
+| A decimal quotient | PostgreSQL's scale for each value; a default scale; require `ROUND` | `ROUND` or `TRUNC`, unless a constant divisor makes it exact. A sum has one scale, and a default would round silently |
+| `UPPER` | The JDK's tables; ASCII; fixed blocks | Fixed blocks, whose pairs Unicode never changes |
+| A zone column | Add zones as events name them; copy all | All, compressed to under 150 KB, since a row's outcome may not depend on a node's JDK |
+| `verify` | The SQL as written; a translation | As written where DuckDB agrees, which also checks our parser. DuckDB divides decimals as doubles, so other views are translated to 128-bit integers |
+
+Stored DDL must keep parsing. Of 2,655 statements with each of JSqlParser's keywords as a name, and with odd spellings, release 1 accepts 1,975. The new
+parser refused three of those (`1.5AND b` twice, and `CONSTRAINT` without a name), and was changed to accept them.

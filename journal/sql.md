@@ -1,5 +1,7 @@
 # SQL over the query path
 
+The evaluator and the catalog templates described here were replaced by [an engine](sql-engine.md).
+
 The problem: psql, JDBC and psycopg must get the answers of the HTTP API, under the same snapshot and access rules, at 70% of its rate or more.
 
 ## One query text for each SELECT

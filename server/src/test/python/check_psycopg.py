@@ -39,12 +39,9 @@ def check_numbers(connection: Connection) -> None:
         row = connection.execute("SELECT %b", [Decimal(text)], binary=True).fetchone()
         assert row is not None and str(row[0]) == text, row
     assert not connection.execute("SELECT * FROM revenue WHERE seller_id = ANY(%s)", [[]]).rowcount
-    try:
-        connection.execute("SELECT * FROM revenue WHERE gross_cents > %s", [0.1])
-    except psycopg.errors.FeatureNotSupported:
-        connection.rollback()
-    else:
-        raise AssertionError("a floating-point parameter was accepted")
+    query = "SELECT SUM(sale_count) FROM revenue WHERE sale_count > %s"
+    assert connection.execute(query, [0.1]).fetchall() == [(3000,)]
+    connection.rollback()
 
 
 def check_session(connection: Connection) -> None:

@@ -102,7 +102,10 @@ final class TableCompiler {
 
   private boolean acceptConstraintName() {
     boolean isPresent = tokens.accept("constraint");
-    if (isPresent && !tokens.peek().is("check") && !tokens.peek().is("primary")) {
+    if (isPresent
+        && tokens.peek().isIdentifier()
+        && !tokens.peek().is("check")
+        && !tokens.peek().is("primary")) {
       tokens.readName();
     }
     return isPresent;

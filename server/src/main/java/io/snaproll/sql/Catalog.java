@@ -1,100 +1,46 @@
 package io.snaproll.sql;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.snaproll.sql.engine.PostgresEngine;
+import io.snaproll.sql.error.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
-/**
- * The relations of one schema for a caller: its visible views, and four that describe them. Tables
- * are not among them, since they cannot be queried. Immutable.
- */
+/** The views of one schema that a caller sees. Tables cannot be queried. Immutable. */
 final class Catalog {
-  static final String DATABASE = "snaproll";
   static final String VIEW_SCHEMA = "public";
-
-  /** PostgreSQL's first identifier for a user's object. */
-  private static final long FIRST_OID = 16_384;
 
   private final Schema schema;
   private final List<View> views;
-  private final Map<String, Relation> relationsByName = new HashMap<>();
+  private final Map<String, ViewRelation> relationsByName = new HashMap<>();
+  private final Supplier<String> engineSql = Suppliers.memoize(this::formatEngineSql);
 
   Catalog(Schema schema, List<View> views) {
     this.schema = schema;
     this.views = views;
-    List<@Nullable Object[]> tables = new ArrayList<>();
-    List<@Nullable Object[]> columns = new ArrayList<>();
-    List<@Nullable Object[]> relations = new ArrayList<>();
-    List<@Nullable Object[]> attributes = new ArrayList<>();
-    for (View view : views) {
-      ViewRelation relation = new ViewRelation(view);
-      relationsByName.put(VIEW_SCHEMA + "." + Ascii.toLowerCase(view.name()), relation);
-      long oid = FIRST_OID + view.id();
-      tables.add(createRow(DATABASE, VIEW_SCHEMA, view.name(), "VIEW"));
-      relations.add(createRow(oid, VIEW_SCHEMA, view.name(), "v"));
-      for (int i = 0; i < relation.columns().size(); i++) {
-        String name = relation.columns().get(i).name();
-        SqlType type = relation.columns().get(i).type();
-        boolean nullable = relation.isNullable(i);
-        columns.add(
-            createRow(
-                DATABASE,
-                VIEW_SCHEMA,
-                view.name(),
-                name,
-                i + 1L,
-                null,
-                nullable ? "YES" : "NO",
-                type.toString(),
-                describeRole(view, i)));
-        attributes.add(
-            createRow(
-                oid,
-                VIEW_SCHEMA,
-                view.name(),
-                name,
-                i + 1L,
-                !nullable,
-                (long) type.oid(),
-                (long) type.binaryLength(),
-                type.toString(),
-                describeRole(view, i)));
-      }
-    }
-    addRelation(
-        "information_schema.tables", "table_catalog table_schema table_name table_type", tables);
-    addRelation(
-        "information_schema.columns",
-        "table_catalog table_schema table_name column_name ordinal_position:int column_default"
-            + " is_nullable data_type column_role",
-        columns);
-    // The joins of pg_catalog that ClientQueries reads.
-    addRelation("snaproll.relations", "oid:int nspname relname relkind", relations);
-    addRelation(
-        "snaproll.attributes",
-        "attrelid:int nspname relname attname attnum:int attnotnull:bool atttypid:int attlen:int"
-            + " type_name description",
-        attributes);
+    views.forEach(
+        view -> relationsByName.put(Ascii.toLowerCase(view.name()), new ViewRelation(view)));
   }
 
   Schema schema() {
     return schema;
   }
 
+  List<View> views() {
+    return views;
+  }
+
   /** Names match in any case, as they do in the schema. */
-  Relation getRelation(Statement.Source source) {
-    String name = source.schema() + "." + source.name();
-    Relation relation = relationsByName.get(Ascii.toLowerCase(name));
+  ViewRelation getRelation(String name) {
+    ViewRelation relation = relationsByName.get(Ascii.toLowerCase(name));
     if (relation == null) {
       throw SqlState.UNDEFINED_TABLE.createError(
           "view %s does not exist; the views are %s".formatted(ValueText.quote(name), views));
@@ -102,25 +48,43 @@ final class Catalog {
     return relation;
   }
 
-  private static String describeRole(View view, int column) {
-    return column == view.unitDimensionIndex()
-        ? "unit"
-        : column < view.dimensions().size() ? "dimension" : "measure";
+  /** Returns the script that replaces an engine's views with these. */
+  String getEngineSql() {
+    return engineSql.get();
   }
 
-  /** Each word of {@code definition} is NAME:TYPE, or the name of a TEXT column. */
-  private void addRelation(String name, String definition, List<@Nullable Object[]> rows) {
-    List<ResultColumn> columns = new ArrayList<>();
-    for (String word : Splitter.on(' ').split(definition)) {
-      List<String> parts = Splitter.on(':').splitToList(word + ":text");
-      columns.add(new ResultColumn(parts.get(0), requireNonNull(SqlType.findByName(parts.get(1)))));
+  private String formatEngineSql() {
+    StringBuilder sql =
+        new StringBuilder(
+            "SET allow_system_table_mods = on; DROP SCHEMA IF EXISTS pg_shards CASCADE; CREATE"
+                + " SCHEMA pg_shards;");
+    for (View view : views) {
+      ViewRelation relation = getRelation(view.name());
+      sql.append(
+          """
+          CREATE FOREIGN TABLE pg_shards."%1$s" (%2$s) SERVER shards OPTIONS (filename '%3$s');
+          CREATE VIEW public."%1$s" AS TABLE pg_shards."%1$s";
+          """
+              .formatted(
+                  view.name(),
+                  relation.columns().stream()
+                      .map(column -> '"' + column.name() + "\" " + column.type())
+                      .collect(joining(", ")),
+                  PostgresEngine.formatViewPath(view)));
+      for (int i = 0; i < relation.columns().size(); i++) {
+        String role =
+            i == view.unitDimensionIndex()
+                ? "unit"
+                : i < view.dimensions().size() ? "dimension" : "measure";
+        sql.append(
+            """
+            COMMENT ON COLUMN public."%1$s"."%2$s" IS '%3$s';
+            UPDATE pg_attribute SET attnotnull = %4$s WHERE attrelid = 'public."%1$s"'::regclass AND attname = '%2$s';
+            """
+                .formatted(
+                    view.name(), relation.columns().get(i).name(), role, !relation.isNullable(i)));
+      }
     }
-    relationsByName.put(name, new Relation.Constant(columns, RowSet.of(rows)));
-  }
-
-  private static @Nullable Object[] createRow(@Nullable Object... values) {
-    return Arrays.stream(values)
-        .map(value -> value instanceof String text ? Values.ofText(text) : value)
-        .toArray();
+    return sql + "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC";
   }
 }

@@ -5,10 +5,11 @@ import io.snaproll.query.plan.FilterOperator;
 import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
-import io.snaproll.sql.Expression.Call;
-import io.snaproll.sql.Expression.Literal;
-import io.snaproll.sql.Expression.Parameter;
-import io.snaproll.sql.Expression.Slot;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
+import io.snaproll.schema.syntax.Operator;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ record DimensionCondition(
   private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
   private static final Set<Operator> CONSTANT_OPERATORS =
       EnumSet.of(
+          Operator.NEGATE,
           Operator.ADD,
           Operator.SUBTRACT,
           Operator.MULTIPLY,
@@ -48,8 +50,22 @@ record DimensionCondition(
           Operator.CURRENT_TIMESTAMP,
           Operator.CURRENT_DATE);
 
-  /** Returns null unless {@code condition}, whose types are valid, restricts one dimension. */
-  static @Nullable DimensionCondition match(
+  /** Adds {@code condition} to {@code conditions} if the query path can evaluate them together. */
+  static boolean tryAdd(
+      Expression condition,
+      ViewRelation relation,
+      ExpressionCompiler compiler,
+      List<DimensionCondition> conditions) {
+    DimensionCondition added = match(condition, relation, compiler);
+    return added != null
+        && !(added.listsValues()
+            && conditions.stream()
+                .anyMatch(
+                    other -> other.listsValues() && other.dimensionIndex == added.dimensionIndex))
+        && conditions.add(added);
+  }
+
+  private static @Nullable DimensionCondition match(
       Expression condition, ViewRelation relation, ExpressionCompiler compiler) {
     if (!(condition instanceof Call original)) {
       return null;
@@ -79,17 +95,16 @@ record DimensionCondition(
     for (Expression constant : constants) {
       terms.add(
           operator == Operator.EQUALS_ANY
-              ? compiler.compileParameter((Parameter) constant, type, true)
+              ? compiler.compileArray(constant, type)
               : compiler.compile(constant, type));
     }
     // Beside a wider type in a list, a quoted literal has that type instead of the dimension's.
     boolean isAmbiguous =
-        constants.stream()
-                .anyMatch(
-                    constant ->
-                        constant instanceof Literal literal && literal.value() instanceof String)
+        constants.stream().anyMatch(StringLiteral.class::isInstance)
             && terms.stream().anyMatch(term -> term.type().compareTo(type) > 0);
-    return isAmbiguous ? null : new DimensionCondition(index, dimension, operator, terms);
+    return isAmbiguous || terms.stream().anyMatch(term -> !term.type().isComparableWith(type))
+        ? null
+        : new DimensionCondition(index, dimension, operator, terms);
   }
 
   /** Returns whether {@code expression} is cheap and known before the query is read. */
@@ -115,7 +130,7 @@ record DimensionCondition(
                 .operands()
                 .subList(merged.isEmpty() ? 0 : 1, alternative.operands().size()));
       }
-      return Expression.createCall(Operator.IN, merged);
+      return new Call(Operator.IN, merged, call.getSource());
     }
     boolean swaps = call.operands().size() == 2 && call.getOperand(1) instanceof Slot;
     Operator operator =
@@ -129,7 +144,8 @@ record DimensionCondition(
         };
     return operator == null
         ? call
-        : Expression.createCall(operator, swaps ? call.operands().reversed() : call.operands());
+        : new Call(
+            operator, swaps ? call.operands().reversed() : call.operands(), call.getSource());
   }
 
   /** The query path joins all such conditions on one dimension by OR, so it can take only one. */

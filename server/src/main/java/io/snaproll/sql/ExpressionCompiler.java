@@ -1,23 +1,29 @@
 package io.snaproll.sql;
 
-import io.snaproll.change.DimensionValue;
-import io.snaproll.sql.Expression.Call;
-import io.snaproll.sql.Expression.Literal;
-import io.snaproll.sql.Expression.Name;
-import io.snaproll.sql.Expression.Parameter;
-import io.snaproll.sql.Expression.Slot;
+import com.google.common.primitives.Longs;
+import io.snaproll.schema.Interval;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.BooleanLiteral;
+import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.Name;
+import io.snaproll.schema.syntax.Expression.NullLiteral;
+import io.snaproll.schema.syntax.Expression.NumberLiteral;
+import io.snaproll.schema.syntax.Expression.Parameter;
+import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
+import io.snaproll.schema.syntax.Expression.TypeName;
+import io.snaproll.schema.syntax.Operator;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the types of expressions over one kind of row, and compiles them. A quoted literal, NULL
- * or a parameter without a declared type takes the type that its context expects.
+ * Compiles the constants of a tile and the arithmetic in its select list, and throws for all else.
+ * A quoted literal, NULL or a parameter without a declared type takes the type that its context
+ * expects.
  */
 final class ExpressionCompiler {
   private final List<SqlType> slotTypes;
@@ -40,7 +46,8 @@ final class ExpressionCompiler {
   }
 
   /** Compiles an integer or a NUMERIC, and keeps its type. */
-  Term compileNumber(Expression expression) {
+  private Term compileNumber(Expression expression) {
+    Planner.requireTile(!isUntyped(expression));
     return checkComparable(compile(expression, SqlType.NUMERIC), SqlType.NUMERIC);
   }
 
@@ -55,30 +62,69 @@ final class ExpressionCompiler {
   /** {@code defaultType} applies only if the expression has no type of its own. */
   Term compile(Expression expression, SqlType defaultType) {
     return switch (expression) {
-      case Literal(SqlType type, Object value) -> {
-        boolean isUntyped = type == SqlType.UNKNOWN;
-        Object constant = value instanceof String text ? Values.parse(defaultType, text) : value;
-        yield new Term(isUntyped ? defaultType : type, _ -> constant);
+      case NullLiteral _ -> new Term(defaultType, _ -> null);
+      case BooleanLiteral(boolean value) -> new Term(SqlType.BOOLEAN, _ -> value);
+      case NumberLiteral(String text) -> compileNumberLiteral(text);
+      case StringLiteral(String text) -> {
+        Object constant = Values.parse(defaultType, text);
+        yield new Term(defaultType, _ -> constant);
       }
       case Parameter parameter -> compileParameter(parameter, defaultType, false);
       case Slot(int index) ->
           new Term(slotTypes.get(index), frame -> frame.rows.getValue(frame.row, index));
       case Call call -> compileCall(call);
-      case Name name -> throw new IllegalStateException("unresolved name=" + name);
+      case Name _, TypeName _ -> throw Planner.createNoTileError();
     };
   }
 
+  /** As in PostgreSQL, digits alone have the narrowest of INTEGER and BIGINT that holds them. */
+  private static Term compileNumberLiteral(String text) {
+    Long integer = Longs.tryParse(text);
+    if (integer != null) {
+      return new Term(
+          integer == integer.intValue() ? SqlType.INTEGER : SqlType.BIGINT, _ -> integer);
+    }
+    BigDecimal number = Numbers.parse(text);
+    return new Term(SqlType.NUMERIC, _ -> number);
+  }
+
+  static SqlType resolveType(TypeName name) {
+    SqlType type = SqlType.findByName(name.name());
+    if (type == null || !name.modifiers().isEmpty()) {
+      throw Planner.createNoTileError();
+    }
+    return type;
+  }
+
+  /** Compiles a parameter or a cast literal, whose value is a List of the term's type. */
+  Term compileArray(Expression array, SqlType defaultType) {
+    if (array instanceof Parameter parameter) {
+      return compileParameter(parameter, defaultType, true);
+    }
+    if (array instanceof StringLiteral(String text)) {
+      List<@Nullable Object> elements = Values.parseArray(defaultType, text);
+      return new Term(defaultType, _ -> elements);
+    }
+    if (array instanceof Call cast
+        && cast.operator() == Operator.CAST
+        && cast.getOperand(1) instanceof TypeName name
+        && name.isArray()) {
+      Term term = compileArray(cast.getOperand(0), resolveType(name));
+      Planner.requireTile(term.type() == resolveType(name));
+      return term;
+    }
+    throw Planner.createNoTileError();
+  }
+
   /** If {@code isArray}, the value is a List of values of the term's type. */
-  Term compileParameter(Parameter parameter, SqlType defaultType, boolean isArray) {
+  private Term compileParameter(Parameter parameter, SqlType defaultType, boolean isArray) {
     int index = parameter.index();
     if (isUntyped(parameter)) {
       SqlType inferred = defaultType.isInteger() ? SqlType.BIGINT : defaultType;
       parameterTypes.set(index, new ParameterType(inferred, isArray));
     }
     ParameterType type = parameterTypes.get(index);
-    if (type.type() == SqlType.INTERVAL) {
-      throw SqlException.unsupported("a parameter of type interval");
-    }
+    Planner.requireTile(type.type() != SqlType.INTERVAL && type.type() != SqlType.ENCODED);
     if (type.isArray() != isArray) {
       throw SqlState.DATATYPE_MISMATCH.createError(
           "parameter $%d must %sbe an array".formatted(index + 1, isArray ? "" : "not "));
@@ -91,7 +137,7 @@ final class ExpressionCompiler {
       declareParameter(index);
       return parameterTypes.get(index).type() == SqlType.UNKNOWN;
     }
-    return expression instanceof Literal literal && literal.type() == SqlType.UNKNOWN;
+    return expression instanceof StringLiteral || expression instanceof NullLiteral;
   }
 
   private void declareParameter(int index) {
@@ -104,31 +150,12 @@ final class ExpressionCompiler {
     Operator operator = call.operator();
     List<Expression> operands = call.operands();
     return switch (operator) {
-      case AND, OR -> compileJunction(operands, operator == Operator.OR);
-      case NOT ->
-          compileAs(call.getOperand(0), SqlType.BOOLEAN)
-              .map(SqlType.BOOLEAN, value -> !(Boolean) value);
-      case EQUAL -> compileComparison(operands, order -> order == 0);
-      case NOT_EQUAL -> compileComparison(operands, order -> order != 0);
-      case LESS -> compileComparison(operands, order -> order < 0);
-      case AT_MOST -> compileComparison(operands, order -> order <= 0);
-      case GREATER -> compileComparison(operands, order -> order > 0);
-      case AT_LEAST -> compileComparison(operands, order -> order >= 0);
-      case IS_NULL -> compileNullTest(call.getOperand(0));
-      case IN -> compileListMembership(operands);
-      case EQUALS_ANY -> compileArrayMembership(call.getOperand(0), (Parameter) call.getOperand(1));
-      case LIKE -> compileMatch(call, TextPattern::matchesLike);
-      case ILIKE ->
-          compileMatch(
-              call,
-              (text, pattern) ->
-                  TextPattern.matchesLike(
-                      TextPattern.foldCase(text), TextPattern.foldCase(pattern)));
-      case REGEX -> compileMatch(call, TextPattern::matchesRegex);
+      case NEGATE -> compileNegation(call.getOperand(0));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO -> compileArithmetic(call);
-      case CASE -> compileCase(operands);
       case CAST -> {
-        SqlType target = ((Literal) call.getOperand(1)).type();
+        TypeName name = (TypeName) call.getOperand(1);
+        Planner.requireTile(!name.isArray());
+        SqlType target = resolveType(name);
         yield compile(call.getOperand(0), target).castTo(target);
       }
       case ABS -> compileAbsoluteValue(call.getOperand(0));
@@ -140,32 +167,23 @@ final class ExpressionCompiler {
       case NOW, CURRENT_TIMESTAMP -> new Term(SqlType.TIMESTAMPTZ, frame -> frame.timeMicros);
       case CURRENT_DATE ->
           new Term(SqlType.DATE, frame -> Math.floorDiv(frame.timeMicros, Times.MICROS_PER_DAY));
-      case CURRENT_USER, SESSION_USER ->
-          new Term(SqlType.TEXT, frame -> Values.ofText(frame.caller.getPrincipal().toString()));
-      case CURRENT_DATABASE, CURRENT_CATALOG -> compileText(Catalog.DATABASE);
-      case CURRENT_SCHEMA -> compileText(Catalog.VIEW_SCHEMA);
-      case VERSION -> compileText("PostgreSQL " + Settings.SERVER_VERSION);
-      case COUNT, COUNT_DISTINCT, SUM, AVG, MIN, MAX ->
-          throw SqlState.GROUPING_ERROR.createError(
-              "an aggregate is not allowed in WHERE, GROUP BY, LIMIT or another aggregate");
+      default -> throw Planner.createNoTileError();
     };
   }
 
-  private static Term compileText(String text) {
-    DimensionValue value = Values.ofText(text);
-    return new Term(SqlType.TEXT, _ -> value);
+  /** The sign is part of a literal, so the lowest value of an integer type has that type. */
+  private Term compileNegation(Expression operand) {
+    if (operand instanceof NumberLiteral(String text)) {
+      return compileNumberLiteral("-" + text);
+    }
+    Planner.requireTile(!operand.isCallOf(Operator.NEGATE));
+    Term number = compileNumber(operand);
+    return number.map(
+        number.type(), value -> Numbers.apply(Operator.SUBTRACT, 0L, value, number.type()));
   }
 
-  /** A quoted number or a parameter may exceed the type of what it is compared with. */
-  private List<Term> compileComparable(List<Expression> expressions) {
-    return compileToCommonType(expressions, type -> type.isInteger() ? SqlType.BIGINT : type);
-  }
-
-  /**
-   * Compiles expressions to what {@code widener} makes of the narrowest type that holds them all.
-   */
-  private List<Term> compileToCommonType(
-      List<Expression> expressions, UnaryOperator<SqlType> widener) {
+  /** Compiles expressions to the narrowest type that holds them all. */
+  private List<Term> compileToCommonType(List<Expression> expressions) {
     List<@Nullable Term> typedTerms = new ArrayList<>();
     SqlType common = null;
     for (Expression expression : expressions) {
@@ -175,7 +193,7 @@ final class ExpressionCompiler {
         common = common == null ? term.type() : findCommonType(common, term.type());
       }
     }
-    SqlType type = common == null ? SqlType.TEXT : widener.apply(common);
+    SqlType type = common == null ? SqlType.TEXT : common;
     List<Term> terms = new ArrayList<>();
     for (int i = 0; i < expressions.size(); i++) {
       Term term = typedTerms.get(i);
@@ -197,96 +215,6 @@ final class ExpressionCompiler {
       throw SqlException.unsupported("an interval that is not added to or subtracted from a time");
     }
     return term;
-  }
-
-  /** {@code decisive} is the value of an operand that decides the result: true for OR. */
-  private Term compileJunction(List<Expression> operands, boolean decisive) {
-    List<Term> terms =
-        operands.stream().map(operand -> compileAs(operand, SqlType.BOOLEAN)).toList();
-    return new Term(
-        SqlType.BOOLEAN,
-        frame -> {
-          boolean hasNull = false;
-          for (Term term : terms) {
-            Object value = term.evaluate(frame);
-            if (value != null && (Boolean) value == decisive) {
-              return decisive;
-            }
-            hasNull |= value == null;
-          }
-          return hasNull ? null : !decisive;
-        });
-  }
-
-  private Term compileComparison(List<Expression> operands, IntPredicate acceptsOrder) {
-    List<Term> terms = compileComparable(operands);
-    return terms
-        .getFirst()
-        .combine(
-            terms.getLast(),
-            SqlType.BOOLEAN,
-            (left, right) -> acceptsOrder.test(Values.compare(left, right)));
-  }
-
-  /** In {@code $1 IS NULL OR day = $1}, the second use decides the type. */
-  private Term compileNullTest(Expression operand) {
-    if (operand instanceof Parameter(int index)) {
-      declareParameter(index);
-      return new Term(SqlType.BOOLEAN, frame -> frame.parameters.get(index) == null);
-    }
-    Term value = compileValue(operand);
-    return new Term(SqlType.BOOLEAN, frame -> value.evaluate(frame) == null);
-  }
-
-  private Term compileListMembership(List<Expression> operands) {
-    List<Term> terms = compileComparable(operands);
-    List<Term> alternatives = terms.subList(1, terms.size());
-    return new Term(
-        SqlType.BOOLEAN,
-        frame ->
-            testMembership(
-                terms.getFirst().evaluate(frame), alternatives, term -> term.evaluate(frame)));
-  }
-
-  private Term compileArrayMembership(Expression operand, Parameter parameter) {
-    Term value = compileValue(operand);
-    Term array = compileParameter(parameter, value.type(), true);
-    SqlType common = findCommonType(value.type(), array.type());
-    Term converted = value.castTo(common);
-    UnaryOperator<Object> cast = Values.getCast(array.type(), common);
-    return new Term(
-        SqlType.BOOLEAN,
-        frame ->
-            array.evaluate(frame) instanceof List<?> elements
-                ? testMembership(
-                    converted.evaluate(frame),
-                    elements,
-                    element -> element == null ? null : cast.apply(element))
-                : null);
-  }
-
-  private static <T> @Nullable Boolean testMembership(
-      @Nullable Object value, List<T> alternatives, Function<T, @Nullable Object> evaluator) {
-    boolean hasNull = false;
-    for (T alternative : alternatives) {
-      Object candidate = evaluator.apply(alternative);
-      if (value == null || candidate == null) {
-        hasNull = true;
-      } else if (Values.compare(value, candidate) == 0) {
-        return true;
-      }
-    }
-    return hasNull ? null : false;
-  }
-
-  private Term compileMatch(Call call, BiPredicate<String, String> matcher) {
-    return compileAs(call.getOperand(0), SqlType.TEXT)
-        .combine(
-            compileAs(call.getOperand(1), SqlType.TEXT),
-            SqlType.BOOLEAN,
-            (text, pattern) ->
-                matcher.test(
-                    Values.format(SqlType.TEXT, text), Values.format(SqlType.TEXT, pattern)));
   }
 
   private Term compileArithmetic(Call call) {
@@ -324,7 +252,7 @@ final class ExpressionCompiler {
     if (time.type().isTemporal() && distance.type() == SqlType.INTERVAL) {
       SqlType type = isDate ? SqlType.TIMESTAMP : time.type();
       return time.castTo(type)
-          .combine(distance, type, (a, b) -> Times.addInterval((Long) a, (Times.Interval) b, sign));
+          .combine(distance, type, (a, b) -> Times.addInterval((Long) a, (Interval) b, sign));
     }
     if (isDate && distance.type().isInteger()) {
       return time.combine(
@@ -335,28 +263,8 @@ final class ExpressionCompiler {
         : null;
   }
 
-  private Term compileCase(List<Expression> operands) {
-    List<Term> conditions = new ArrayList<>();
-    List<Expression> branches = new ArrayList<>();
-    for (int i = 0; i + 1 < operands.size(); i += 2) {
-      conditions.add(compileAs(operands.get(i), SqlType.BOOLEAN));
-      branches.add(operands.get(i + 1));
-    }
-    branches.add(operands.getLast());
-    List<Term> results = compileToCommonType(branches, UnaryOperator.identity());
-    return new Term(
-        results.getFirst().type(),
-        frame -> {
-          int index = 0;
-          while (index < conditions.size() && !conditions.get(index).isTrue(frame)) {
-            index++;
-          }
-          return results.get(index).evaluate(frame);
-        });
-  }
-
   private Term compileCoalesce(List<Expression> operands) {
-    List<Term> terms = compileToCommonType(operands, UnaryOperator.identity());
+    List<Term> terms = compileToCommonType(operands);
     return new Term(
         terms.getFirst().type(),
         frame -> {
@@ -396,8 +304,12 @@ final class ExpressionCompiler {
   }
 
   private Term compileRound(List<Expression> operands) {
-    Expression scale = operands.size() == 2 ? operands.getLast() : new Literal(SqlType.BIGINT, 0L);
-    return compileAs(operands.getFirst(), SqlType.NUMERIC)
+    Term number = compileNumber(operands.getFirst());
+    // With one argument, PostgreSQL rounds an integer in floating point.
+    Planner.requireTile(number.type() == SqlType.NUMERIC || operands.size() == 2);
+    Expression scale = operands.size() == 2 ? operands.getLast() : new NumberLiteral("0");
+    return number
+        .castTo(SqlType.NUMERIC)
         .combine(
             compileAs(scale, SqlType.BIGINT),
             SqlType.NUMERIC,
@@ -407,10 +319,11 @@ final class ExpressionCompiler {
   private Term compileTruncation(Call call) {
     Term time = compile(call.getOperand(1), SqlType.TIMESTAMPTZ);
     SqlType type = time.type() == SqlType.TIMESTAMP ? SqlType.TIMESTAMP : SqlType.TIMESTAMPTZ;
-    return compileAs(call.getOperand(0), SqlType.TEXT)
-        .combine(
-            time.castTo(type),
-            type,
-            (unit, micros) -> Times.truncate(Values.format(SqlType.TEXT, unit), (Long) micros));
+    if (!(call.getOperand(0) instanceof StringLiteral(String unit))) {
+      throw Planner.createNoTileError();
+    }
+    // An unknown unit throws now, and so reaches the engine.
+    var _ = Times.truncate(unit, 0);
+    return time.castTo(type).map(type, micros -> Times.truncate(unit, (Long) micros));
   }
 }

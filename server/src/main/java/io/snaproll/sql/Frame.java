@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What the expressions of one execution read. One thread at a time uses it. */
 final class Frame {
+  private static final RowSet NO_ROWS = RowSet.of(List.of());
+
   final Caller caller;
   final List<@Nullable Object> parameters;
   final long timeMicros;
   long snapshotId;
-  RowSet rows = Relation.Constant.ONE_ROW.rows();
+  RowSet rows = NO_ROWS;
   int row;
 
   Frame(Caller caller, List<@Nullable Object> parameters, long timeMillis) {

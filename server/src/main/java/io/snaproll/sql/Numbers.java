@@ -1,6 +1,8 @@
 package io.snaproll.sql;
 
 import io.snaproll.schema.ValueText;
+import io.snaproll.schema.syntax.Operator;
+import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;

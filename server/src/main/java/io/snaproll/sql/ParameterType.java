@@ -1,6 +1,47 @@
 package io.snaproll.sql;
 
+import io.snaproll.sql.engine.EncodedValue;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /** The type of a parameter. The value of an array is a List of values of {@code type}. */
-public record ParameterType(SqlType type, boolean isArray) {
-  public static final ParameterType UNKNOWN = new ParameterType(SqlType.UNKNOWN, false);
+public record ParameterType(SqlType type, boolean isArray, int oid) {
+  public static final ParameterType UNKNOWN = new ParameterType(SqlType.UNKNOWN, false, 0);
+
+  private static final Set<Integer> OTHER_TEXT_OIDS = Set.of(19, 1_043);
+  private static final Set<Integer> OTHER_TEXT_ARRAY_OIDS = Set.of(1_003, 1_015);
+
+  public ParameterType(SqlType type, boolean isArray) {
+    this(type, isArray, isArray ? type.arrayOid() : type.oid());
+  }
+
+  public static ParameterType ofOid(int oid) {
+    if (oid == UNKNOWN.oid) {
+      return UNKNOWN;
+    }
+    if (OTHER_TEXT_OIDS.contains(oid) || OTHER_TEXT_ARRAY_OIDS.contains(oid)) {
+      return new ParameterType(SqlType.TEXT, OTHER_TEXT_ARRAY_OIDS.contains(oid), oid);
+    }
+    for (SqlType type : SqlType.values()) {
+      if (type != SqlType.INTERVAL && (oid == type.oid() || oid == type.arrayOid())) {
+        return new ParameterType(type, oid == type.arrayOid());
+      }
+    }
+    return ofEncoded(oid);
+  }
+
+  static ParameterType ofEncoded(int oid) {
+    return new ParameterType(SqlType.ENCODED, false, oid);
+  }
+
+  /** Returns {@code value}, which has this type, as the engine takes it. */
+  @Nullable EncodedValue encodeValue(@Nullable Object value) {
+    return switch (value) {
+      case null -> null;
+      case EncodedValue encoded -> encoded;
+      case List<?> elements -> EncodedValue.ofText(Values.formatArray(type, elements));
+      default -> EncodedValue.ofText(Values.format(type, value));
+    };
+  }
 }

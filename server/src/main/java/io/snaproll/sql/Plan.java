@@ -1,18 +1,18 @@
 package io.snaproll.sql;
 
+import io.snaproll.sql.error.SqlState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A SELECT for one schema and any caller. Immutable.
+ * A tile for one schema and any caller. Immutable.
  *
- * @param pushdown null unless the relation is a view
+ * @param pushdown null without FROM
  */
 record Plan(
     List<ResultColumn> columns,
-    Relation relation,
     @Nullable Pushdown pushdown,
-    Residual residual,
+    Projection projection,
     Term offset,
     Term limit) {
 

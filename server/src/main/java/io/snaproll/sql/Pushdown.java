@@ -1,29 +1,23 @@
 package io.snaproll.sql;
 
+import io.snaproll.query.execute.ResultRows;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.query.plan.ShapeSpec;
+import io.snaproll.schema.View;
+import io.snaproll.sql.error.SqlState;
 import java.util.List;
 
-/**
- * The part of a SELECT that the query path answers. Immutable.
- *
- * @param needsOneUnit whether measures are aggregated without grouping by the unit dimension
- * @param takesLimit whether the first rows of the query are the first rows of the result
- */
+/** The part of a SELECT that the query path answers. Immutable. */
 record Pushdown(
-    ViewRelation relation,
-    ShapeSpec.Columns shape,
-    List<DimensionCondition> conditions,
-    boolean needsOneUnit,
-    boolean takesLimit) {
+    ViewRelation relation, ShapeSpec.Columns shape, List<DimensionCondition> conditions) {
 
   private static final int MAX_VALUE_BYTES = 1 << 20;
 
   /** Completes a query of the relation's view. {@code endRow} is OFFSET plus LIMIT. */
   Query buildQuery(QueryBuilder builder, Frame frame, long endRow) {
     int unitIndex = relation.view().unitDimensionIndex();
-    boolean hasOneUnit = false;
+
     long valueBytes = 0;
     for (DimensionCondition condition : conditions) {
       boolean isUnit = condition.dimensionIndex() == unitIndex;
@@ -36,14 +30,31 @@ record Pushdown(
         builder.addCondition(
             condition.dimensionIndex(), comparison.operator(), comparison.operand());
       }
-      hasOneUnit |= isUnit && condition.listsValues() && condition.hasAtMostOneValue(frame);
     }
-    if (needsOneUnit && !hasOneUnit) {
-      String unit = relation.view().dimensions().get(unitIndex).name();
-      throw SqlState.GROUPING_ERROR.createError(
-          "the query would aggregate values of different units; group by %s or filter %s to one value"
-              .formatted(unit, unit));
-    }
-    return builder.build(shape, takesLimit ? endRow : Long.MAX_VALUE);
+    return builder.build(shape, endRow);
+  }
+
+  /** Returns whether each row has one unit; the query path refuses any other query. */
+  boolean separatesUnits(Frame frame) {
+    int unitIndex = relation.view().unitDimensionIndex();
+    return unitIndex < 0
+        || shape.groupBy().contains(unitIndex)
+        || hasSingleUnit(relation.view(), conditions, frame);
+  }
+
+  static boolean hasSingleUnit(View view, List<DimensionCondition> conditions, Frame frame) {
+    return conditions.stream()
+        .anyMatch(
+            condition ->
+                condition.dimensionIndex() == view.unitDimensionIndex()
+                    && condition.listsValues()
+                    && condition.hasAtMostOneValue(frame));
+  }
+
+  /** Returns the tile's groups. Without GROUP BY there is one, even of no rows. */
+  RowSet wrapRows(ResultRows rows) {
+    return rows.rowCount() == 0 && shape.groupBy().isEmpty()
+        ? RowSet.createNullRow(relation.columns().size())
+        : relation.wrap(rows);
   }
 }

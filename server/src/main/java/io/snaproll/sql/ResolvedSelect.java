@@ -5,13 +5,19 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.snaproll.schema.ValueText;
-import io.snaproll.sql.Expression.Call;
-import io.snaproll.sql.Expression.Literal;
-import io.snaproll.sql.Expression.Name;
-import io.snaproll.sql.Expression.Slot;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.Name;
+import io.snaproll.schema.syntax.Expression.NumberLiteral;
+import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Expression.TypeName;
+import io.snaproll.schema.syntax.Operator;
 import io.snaproll.sql.Statement.OrderItem;
 import io.snaproll.sql.Statement.SelectItem;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * relation.
  *
  * @param conditions the operands of WHERE's outermost ANDs
- * @param isGrouped whether it has GROUP BY, DISTINCT, HAVING or an aggregate
+ * @param isGrouped whether it has GROUP BY, DISTINCT or an aggregate
  */
 record ResolvedSelect(
     List<String> names,
@@ -31,12 +37,11 @@ record ResolvedSelect(
     List<Expression> conditions,
     boolean isGrouped,
     List<Expression> groupKeys,
-    @Nullable Expression having,
     List<OrderItem> orderBy) {
   private static final int MAX_LIST_LENGTH = 256;
 
-  static ResolvedSelect resolve(Statement.Select select, Relation relation) {
-    Scope scope = new Scope(relation.columns(), select.from() == null ? "" : select.from().alias());
+  static ResolvedSelect resolve(Statement.Select select, List<ResultColumn> columns) {
+    Scope scope = new Scope(columns, select.from() == null ? "" : select.from().alias());
     checkLength(select.groupBy().size() + select.orderBy().size());
     select.items().forEach(scope::addOutput);
     List<Expression> conditions = new ArrayList<>();
@@ -54,10 +59,9 @@ record ResolvedSelect(
                         item.descending(),
                         item.nullsFirst()))
             .toList();
-    Expression having = select.having() == null ? null : scope.resolve(select.having());
+
     boolean isGrouped =
         !keys.isEmpty()
-            || having != null
             || Stream.concat(scope.outputs.stream(), orderBy.stream().map(OrderItem::expression))
                 .anyMatch(expression -> expression.contains(ResolvedSelect::isAggregate));
     if (select.isDistinct() && isGrouped) {
@@ -70,23 +74,18 @@ record ResolvedSelect(
             conditions,
             isGrouped || select.isDistinct(),
             select.isDistinct() ? scope.outputs : keys,
-            having,
             orderBy);
-    Expression.checkComplexity(0, resolved.countNodes());
+    Planner.requireTile(resolved.countNodes() <= StatementParser.MAX_NODE_COUNT);
     return resolved;
   }
 
-  static boolean isAggregate(Expression expression) {
-    return expression instanceof Call call && call.operator().isAggregate();
+  private static boolean isAggregate(Expression expression) {
+    return expression.isCallOf(Operator.SUM);
   }
 
   /** Returns the expressions that are evaluated after grouping. */
   Stream<Expression> streamResultExpressions() {
-    return Stream.of(
-            outputs.stream(),
-            Stream.ofNullable(having),
-            orderBy.stream().map(OrderItem::expression))
-        .flatMap(stream -> stream);
+    return Stream.concat(outputs.stream(), orderBy.stream().map(OrderItem::expression));
   }
 
   private long countNodes() {
@@ -145,14 +144,12 @@ record ResolvedSelect(
 
     /** As in PostgreSQL, ORDER BY prefers the select list's names, and GROUP BY the relation's. */
     Expression resolveKey(Expression key, boolean prefersOutputs) {
-      if (key instanceof Literal literal) {
-        if (!(literal.value() instanceof Long position)
-            || position < 1
-            || position > outputs.size()) {
-          throw SqlState.INVALID_COLUMN_REFERENCE.createError(
-              "position %s is not in the select list".formatted(literal.value()));
+      if (!(key instanceof Name) && !(key instanceof Call)) {
+        Integer position = key instanceof NumberLiteral(String text) ? Ints.tryParse(text) : null;
+        if (position == null || position < 1 || position > outputs.size()) {
+          throw Planner.createNoTileError();
         }
-        return outputs.get(position.intValue() - 1);
+        return outputs.get(position - 1);
       }
       if (key instanceof Name(String qualifier, String name)
           && qualifier == null
@@ -205,16 +202,16 @@ record ResolvedSelect(
       return Iterables.indexOf(columns, column -> Ascii.equalsIgnoreCase(column.name(), name));
     }
 
-    /** As in PostgreSQL, a cast or a CASE has its own name only if it passes on no other. */
+    /** As in PostgreSQL, a cast has its own name only if it passes on no other. */
     private String chooseName(Expression output) {
       String name = findName(output);
       if (name != null) {
         return name;
       }
       if (output instanceof Call call && call.operator() == Operator.CAST) {
-        return String.valueOf(((Literal) call.getOperand(1)).value());
+        return ExpressionCompiler.resolveType((TypeName) call.getOperand(1)).getInternalName();
       }
-      return output.isCallOf(Operator.CASE) ? "case" : "?column?";
+      return "?column?";
     }
 
     private @Nullable String findName(Expression output) {
@@ -223,8 +220,7 @@ record ResolvedSelect(
       }
       return switch (call.operator()) {
         case CAST -> findName(call.getOperand(0));
-        case CASE -> findName(call.operands().getLast());
-        case COUNT_DISTINCT -> "count";
+
         default -> call.operator().isFunction() ? call.operator().getFunctionName() : null;
       };
     }

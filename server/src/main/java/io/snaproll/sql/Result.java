@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.sql.error.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a statement, whose memory is accounted for until {@link #release}. */

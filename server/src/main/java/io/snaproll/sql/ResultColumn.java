@@ -1,4 +1,24 @@
 package io.snaproll.sql;
 
-/** A column of a relation or of a result. */
-public record ResultColumn(String name, SqlType type) {}
+import io.snaproll.sql.engine.EngineConnection;
+import java.util.stream.Stream;
+
+/** A column of a view or a result. {@code type} is ENCODED if only the engine knows it. */
+public record ResultColumn(SqlType type, EngineConnection.Field field) {
+  ResultColumn(String name, SqlType type) {
+    this(type, new EngineConnection.Field(name, type.oid(), type.binaryLength(), -1));
+  }
+
+  ResultColumn(EngineConnection.Field field) {
+    this(
+        Stream.of(SqlType.values())
+            .filter(type -> type.oid() == field.typeOid())
+            .findAny()
+            .orElse(SqlType.ENCODED),
+        field);
+  }
+
+  public String name() {
+    return field.name();
+  }
+}

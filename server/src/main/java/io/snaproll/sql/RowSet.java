@@ -19,6 +19,10 @@ public interface RowSet {
     return NO_LONG;
   }
 
+  static RowSet createNullRow(int columnCount) {
+    return of(List.<@Nullable Object[]>of(new Object[columnCount]));
+  }
+
   static RowSet of(List<@Nullable Object[]> rows) {
     return new RowSet() {
       @Override

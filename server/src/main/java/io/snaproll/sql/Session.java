@@ -2,14 +2,19 @@ package io.snaproll.sql;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
 import io.snaproll.access.RequestOwners;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.RequestContext;
-import io.snaproll.sql.Expression.Literal;
-import io.snaproll.sql.Expression.Parameter;
+import io.snaproll.schema.ValueText;
+import io.snaproll.schema.syntax.Expression.Parameter;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.sql.Statement.Control;
+import io.snaproll.sql.error.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +37,10 @@ public final class Session {
   private static final long MAX_MAINTENANCE_INTERVAL_MILLIS = 1_000;
 
   /** The limits of a read and of its evaluation end a statement before a longer timeout can. */
-  private static final long MAX_EFFECTIVE_TIMEOUT_MILLIS = 30_000;
+  private static final long MAX_EFFECTIVE_TIMEOUT_MILLIS = 2 * SqlService.ANALYST_TIMEOUT_MILLIS;
 
+  private static final int MAX_SAVEPOINT_COUNT = 64;
+  private static final int MAX_NAME_LENGTH = 63;
   private static final RowSet NO_ROWS = RowSet.of(List.of());
 
   /** Whether BEGIN has opened a transaction, and whether a statement of it has failed. */
@@ -51,6 +58,9 @@ public final class Session {
     void handleTransactionEnd();
   }
 
+  private record SavedState(String name, Settings settings, Settings settingsAfterCommit) {}
+
+  private final List<SavedState> savepoints = new ArrayList<>(0);
   private final SqlService service;
   private final Caller caller;
   private final String owner;
@@ -116,14 +126,21 @@ public final class Session {
   }
 
   /** Returns a future that is complete or completes on the executor. */
-  public CompletableFuture<Result> execute(Prepared prepared, List<@Nullable Object> parameters) {
+  public CompletableFuture<Result> execute(
+      Prepared prepared, List<@Nullable Object> parameters, boolean[] isBinary) {
     Statement statement = prepared.statement;
-    if (status == Status.FAILED && statement != Control.COMMIT && statement != Control.ROLLBACK) {
+    if (status == Status.FAILED
+        && statement != Control.COMMIT
+        && statement != Control.ROLLBACK
+        && !(statement instanceof Statement.Savepoint(String command, _)
+            && command.equals("ROLLBACK"))) {
       throw SqlState.IN_FAILED_TRANSACTION.createError(
           "a statement of this transaction has failed; send ROLLBACK");
     }
     return switch (statement) {
-      case Statement.Select _ -> select(prepared, parameters);
+      case Statement.Read _ -> select(prepared, parameters, isBinary);
+      case Statement.Savepoint savepoint -> complete(applySavepoint(savepoint));
+      case Statement.Cleanup cleanup -> complete(cleanup.command());
       case Statement.Assign assign -> complete(assign(assign, prepared, parameters));
       case Statement.Show(String name) ->
           completedFuture(
@@ -145,7 +162,10 @@ public final class Session {
       endTransaction(settingsAfterRollback);
     } else {
       status = Status.FAILED;
-      releasePin();
+      // After ROLLBACK TO, the transaction goes on at its snapshot.
+      if (savepoints.isEmpty()) {
+        releasePin();
+      }
     }
   }
 
@@ -185,7 +205,8 @@ public final class Session {
     return completedFuture(new Result(command, NO_ROWS));
   }
 
-  private CompletableFuture<Result> select(Prepared prepared, List<@Nullable Object> parameters) {
+  private CompletableFuture<Result> select(
+      Prepared prepared, List<@Nullable Object> parameters, boolean[] isBinary) {
     ReadOptions options;
     if (pin == null) {
       transactionTimeMillis = service.cluster().environment().currentTimeMillis();
@@ -198,7 +219,14 @@ public final class Session {
     RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
     CompletableFuture<Result> select =
         service.select(
-            caller, prepared, parameters, options, transactionTimeMillis, executor, context);
+            caller,
+            prepared,
+            parameters,
+            isBinary,
+            options,
+            transactionTimeMillis,
+            executor,
+            context);
     runningSelect = select;
     long selectNumber = ++selectCount;
     long timeoutMillis = settings.statementTimeoutMillis();
@@ -255,7 +283,7 @@ public final class Session {
   private String assign(
       Statement.Assign assign, Prepared prepared, List<@Nullable Object> parameters) {
     String name = assign.name();
-    String value = assign.value() instanceof Literal literal ? (String) literal.value() : null;
+    String value = assign.value() instanceof StringLiteral(String text) ? text : null;
     if (assign.value() instanceof Parameter(int index)) {
       Object parameter = parameters.get(index);
       value =
@@ -310,6 +338,31 @@ public final class Session {
     };
   }
 
+  private String applySavepoint(Statement.Savepoint statement) {
+    String name = Ascii.truncate(statement.name(), MAX_NAME_LENGTH, "");
+    if (statement.command().equals("SAVEPOINT")) {
+      if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+        throw SqlState.PROGRAM_LIMIT_EXCEEDED.createError(
+            "a transaction can have " + MAX_SAVEPOINT_COUNT + " savepoints; release some");
+      }
+      savepoints.add(new SavedState(name, settings, settingsAfterCommit));
+      return statement.command();
+    }
+    int index = Lists.transform(savepoints, SavedState::name).lastIndexOf(name);
+    if (index < 0 || status == Status.IDLE) {
+      throw SqlState.INVALID_SAVEPOINT.createError(
+          "savepoint " + ValueText.quote(name) + " does not exist in an open transaction");
+    }
+    boolean isRollback = statement.command().equals("ROLLBACK");
+    if (isRollback) {
+      settings = savepoints.get(index).settings();
+      settingsAfterCommit = savepoints.get(index).settingsAfterCommit();
+      status = Status.OPEN;
+    }
+    savepoints.subList(isRollback ? index + 1 : index, savepoints.size()).clear();
+    return statement.command();
+  }
+
   private void resetSettings(String command) {
     prepareSnapshotChange(command);
     settings = defaults;
@@ -319,6 +372,7 @@ public final class Session {
 
   private void endTransaction(Settings remaining) {
     status = Status.IDLE;
+    savepoints.clear();
     settings = remaining;
     settingsAfterCommit = remaining;
     settingsAfterRollback = remaining;

@@ -8,6 +8,8 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.schema.ValueText;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Map;
@@ -24,7 +26,7 @@ record Settings(
     OptionalLong maxStalenessMillis,
     String applicationName,
     long statementTimeoutMillis) {
-  static final String SERVER_VERSION = "14.0 (snaproll)";
+  static final String SERVER_VERSION = "18.0 (snaproll)";
   static final Settings DEFAULT =
       new Settings(OptionalLong.empty(), Optional.empty(), OptionalLong.empty(), "", 0);
 
@@ -42,12 +44,12 @@ record Settings(
   /** The parameters that have one value, and the spellings of it that SET accepts. */
   private static final Map<String, Pattern> CONSTANT_PATTERNS =
       Map.of(
-          "client_encoding", Pattern.compile("utf-?8|unicode|sql_ascii"),
+          "client_encoding", Pattern.compile("'?(utf[-_]?8|unicode|sql_ascii)'?"),
           "datestyle", Pattern.compile("iso(, *(mdy|dmy|ymd))?"),
           "timezone", Pattern.compile("(etc/)?(utc|gmt)"),
           "standard_conforming_strings", Pattern.compile("on"),
           "search_path", Pattern.compile("(\"?\\$user\"?, *)?public"),
-          // No result has a floating-point number.
+          // A floating-point number always has its shortest exact text.
           "extra_float_digits", Pattern.compile("-?\\d+"));
 
   private static final int MAX_VALUE_LENGTH = 256;

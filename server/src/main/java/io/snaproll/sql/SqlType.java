@@ -19,10 +19,14 @@ public enum SqlType {
   DATE("date", 1_082, 1_182, 4),
   TIMESTAMP("timestamp without time zone", 1_114, 1_115, 8),
   TIMESTAMPTZ("timestamp with time zone", 1_184, 1_185, 8),
-  /** A {@link Times.Interval}, which can only be added to a time or subtracted from it. */
+  /**
+   * A {@link io.snaproll.schema.Interval}, which can only be added to a time or subtracted from it.
+   */
   INTERVAL("interval", 1_186, 1_187, 16),
   /** A quoted literal, NULL or a parameter, whose type follows from its context. */
-  UNKNOWN("unknown", 705, 0, -2);
+  UNKNOWN("unknown", 705, 0, -2),
+  /** Any type whose values only the engine decodes. */
+  ENCODED("encoded", 0, 0, -1);
 
   private final String sqlName;
   private final int oid;
@@ -58,7 +62,7 @@ public enum SqlType {
       case "integer", "int", "int4" -> INTEGER;
       case "bigint", "int8" -> BIGINT;
       case "numeric", "decimal" -> NUMERIC;
-      case "text", "varchar" -> TEXT;
+      case "text" -> TEXT;
       case "date" -> DATE;
       case "timestamp" -> TIMESTAMP;
       case "timestamptz" -> TIMESTAMPTZ;
@@ -106,7 +110,7 @@ public enum SqlType {
     return this == SMALLINT || this == INTEGER || this == BIGINT;
   }
 
-  boolean isNumeric() {
+  public boolean isNumeric() {
     return isInteger() || this == NUMERIC;
   }
 

@@ -1,10 +1,26 @@
 package io.snaproll.sql;
 
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.StatementText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. */
 sealed interface Statement {
+  /**
+   * A query, or COPY of one TO STDOUT with {@code copyOptions}.
+   *
+   * @param tile null unless the query has the syntax of a tile
+   */
+  record Read(StatementText query, @Nullable Select tile, @Nullable String copyOptions)
+      implements Statement {}
+
+  /** {@code command} is SAVEPOINT, RELEASE or ROLLBACK. */
+  record Savepoint(String command, String name) implements Statement {}
+
+  /** A statement with which a pool releases objects that no session can have. */
+  record Cleanup(String command) implements Statement {}
+
   /** A clause that is absent is null or empty. */
   record Select(
       boolean isDistinct,
@@ -12,15 +28,13 @@ sealed interface Statement {
       @Nullable Source from,
       @Nullable Expression where,
       List<Expression> groupBy,
-      @Nullable Expression having,
       List<OrderItem> orderBy,
       @Nullable Expression limit,
-      @Nullable Expression offset)
-      implements Statement {}
+      @Nullable Expression offset) {}
 
   record SelectItem(Expression expression, @Nullable String alias) {}
 
-  record Source(String schema, String name, String alias) {}
+  record Source(String name, String alias) {}
 
   record OrderItem(Expression expression, boolean descending, boolean nullsFirst) {}
 

@@ -3,14 +3,27 @@ package io.snaproll.sql;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
-import io.snaproll.sql.Expression.Literal;
-import io.snaproll.sql.Expression.Name;
+import io.snaproll.schema.ValueText;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Name;
+import io.snaproll.schema.syntax.Expression.NullLiteral;
+import io.snaproll.schema.syntax.Expression.NumberLiteral;
+import io.snaproll.schema.syntax.Expression.StringLiteral;
+import io.snaproll.schema.syntax.ExpressionParser;
+import io.snaproll.schema.syntax.Lexer;
+import io.snaproll.schema.syntax.StatementText;
+import io.snaproll.schema.syntax.SyntaxException;
+import io.snaproll.schema.syntax.Token;
+import io.snaproll.schema.syntax.Token.Kind;
+import io.snaproll.schema.syntax.TokenReader;
 import io.snaproll.sql.Statement.Control;
 import io.snaproll.sql.Statement.OrderItem;
 import io.snaproll.sql.Statement.SelectItem;
-import io.snaproll.sql.Token.Kind;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses one statement. Every token must be consumed, so no clause can be ignored. */
@@ -18,29 +31,107 @@ final class StatementParser {
   private static final Set<String> UNSUPPORTED_COMMANDS =
       TokenReader.splitWords(
           """
-          alter analyze call checkpoint close cluster comment copy create declare delete discard do
+          alter analyze call checkpoint close cluster comment create declare delete discard do
           drop execute explain fetch grant insert listen load lock merge move notify prepare refresh
-          reindex release revoke savepoint table truncate unlisten update vacuum\
+          reindex revoke truncate unlisten update vacuum\
           """);
 
+  static final int MAX_NODE_COUNT = 50_000;
+  private static final int MAX_DEPTH = 100;
+
+  private final StatementText text;
   private final TokenReader tokens;
   private final ExpressionParser expressions;
 
-  private StatementParser(List<Token> statementTokens) {
-    tokens = new TokenReader(statementTokens);
-    expressions = new ExpressionParser(tokens);
+  private StatementParser(StatementText text) {
+    this.text = text;
+    tokens = new TokenReader(text);
+    expressions = createExpressionParser(tokens);
   }
 
-  static Statement parse(List<Token> tokens) {
-    StatementParser parser = new StatementParser(tokens);
-    Statement statement = parser.parseStatement();
-    parser.tokens.expectEnd();
-    return statement;
+  static ExpressionParser createExpressionParser(TokenReader tokens) {
+    return new ExpressionParser(tokens, MAX_DEPTH, MAX_NODE_COUNT);
+  }
+
+  static List<Statement> parseScript(String script) {
+    try {
+      return Lexer.split(script).stream()
+          .map(text -> new StatementParser(text).parseStatement())
+          .toList();
+    } catch (SyntaxException e) {
+      throw SqlState.SYNTAX_ERROR.createError(
+          "syntax error at %s: %s".formatted(ValueText.quote(e.getRemainingSql()), e.getMessage()));
+    }
   }
 
   private Statement parseStatement() {
-    if (tokens.accept("select")) {
-      return parseSelect();
+    if (Stream.of("select", "with", "values", "table", "(").anyMatch(tokens.peek()::is)) {
+      return new Statement.Read(text, tryParseTile(), null);
+    }
+    if (tokens.accept("copy")) {
+      return parseCopy();
+    }
+    Statement statement = parseSessionStatement();
+    tokens.expectEnd();
+    return statement;
+  }
+
+  private Statement.@Nullable Select tryParseTile() {
+    try {
+      tokens.expect("select");
+      Statement.Select select = parseSelect();
+      return tokens.isAtEnd() ? select : null;
+    } catch (SyntaxException e) {
+      return null;
+    }
+  }
+
+  private Statement parseCopy() {
+    Token first = tokens.peek();
+    String query;
+    if (tokens.accept("(")) {
+      for (int depth = 1; depth > 0 && !tokens.isAtEnd(); ) {
+        Token token = tokens.read();
+        depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+      }
+      query = tokens.getSourceFrom(first).toString();
+    } else {
+      do {
+        tokens.readName();
+      } while (tokens.accept("."));
+      CharSequence view = tokens.getSourceFrom(first);
+      CharSequence columns = "*";
+      if (tokens.accept("(")) {
+        Token firstColumn = tokens.peek();
+        tokens.readList(tokens::readName);
+        columns = tokens.getSourceFrom(firstColumn);
+        tokens.expect(")");
+      }
+      query = "SELECT " + columns + " FROM " + view;
+    }
+    if (!tokens.acceptAll("to", "stdout")) {
+      throw SqlException.unsupported("COPY other than TO STDOUT");
+    }
+    return new Statement.Read(Lexer.split(query).getFirst(), null, tokens.getRemainingSql());
+  }
+
+  private Statement parseSavepoint(String command) {
+    tokens.accept("savepoint");
+    return new Statement.Savepoint(command, tokens.readName());
+  }
+
+  private Statement parseSessionStatement() {
+    if (tokens.peek().is("savepoint")) {
+      return parseSavepoint("SAVEPOINT");
+    }
+    if (tokens.accept("release")) {
+      return parseSavepoint("RELEASE");
+    }
+    if (tokens.acceptAll("close", "all")) {
+      return new Statement.Cleanup("CLOSE CURSOR ALL");
+    }
+    if (tokens.acceptAll("unlisten", "*")) {
+      return new Statement.Cleanup("UNLISTEN");
     }
     if (tokens.accept("begin") || tokens.acceptAll("start", "transaction")) {
       skipTransactionWord();
@@ -49,8 +140,11 @@ final class StatementParser {
     boolean isCommit = tokens.accept("commit") || tokens.accept("end");
     if (isCommit || tokens.accept("rollback") || tokens.accept("abort")) {
       skipTransactionWord();
+      if (!isCommit && tokens.accept("to")) {
+        return parseSavepoint("ROLLBACK");
+      }
       if (!tokens.isAtEnd()) {
-        throw SqlException.unsupported("ending a transaction with a savepoint, CHAIN or PREPARED");
+        throw SqlException.unsupported("ending a transaction with CHAIN or PREPARED");
       }
       return isCommit ? Control.COMMIT : Control.ROLLBACK;
     }
@@ -60,7 +154,7 @@ final class StatementParser {
     if (tokens.accept("reset")) {
       return tokens.accept("all")
           ? Control.RESET_ALL
-          : new Statement.Assign(parseSettingName(), Literal.NULL, false);
+          : new Statement.Assign(parseSettingName(), new NullLiteral(), false);
     }
     if (tokens.accept("show")) {
       return new Statement.Show(parseSettingName());
@@ -72,22 +166,20 @@ final class StatementParser {
     if (tokens.acceptAll("discard", "all")) {
       return Control.DISCARD_ALL;
     }
-    throw UNSUPPORTED_COMMANDS.contains(tokens.peek().toSql())
+    throw UNSUPPORTED_COMMANDS.contains(tokens.peek().text())
         ? SqlException.unsupported(Ascii.toUpperCase(tokens.peek().text()))
         : tokens.createError("SELECT");
   }
 
   private Statement.Select parseSelect() {
     boolean isDistinct = !tokens.accept("all") && tokens.accept("distinct");
-    if (isDistinct && tokens.peek().is("on")) {
-      throw SqlException.unsupported("DISTINCT ON");
-    }
+
     List<SelectItem> items = tokens.readList(this::parseSelectItem);
     Statement.Source from = tokens.accept("from") ? parseSource() : null;
     Expression where = parseClause("where");
     List<Expression> groupBy =
         tokens.acceptAll("group", "by") ? tokens.readList(expressions::parseExpression) : List.of();
-    Expression having = parseClause("having");
+
     List<OrderItem> orderBy =
         tokens.acceptAll("order", "by") ? tokens.readList(this::parseOrderItem) : List.of();
     Expression offset = parseOffset();
@@ -98,7 +190,6 @@ final class StatementParser {
         from,
         where,
         groupBy,
-        having,
         orderBy,
         limit,
         offset != null ? offset : parseOffset());
@@ -115,23 +206,18 @@ final class StatementParser {
   }
 
   private @Nullable String parseAlias() {
-    return tokens.accept("as") ? tokens.readLabel() : tokens.isAtName() ? tokens.readName() : null;
+    return tokens.accept("as") ? tokens.readName() : tokens.isAtName() ? tokens.readName() : null;
   }
 
   private Statement.Source parseSource() {
-    String schema = Catalog.VIEW_SCHEMA;
+    if (tokens.peek(1).is(".")
+        && tokens.peek().isIdentifier()
+        && tokens.peek().text().equals(Catalog.VIEW_SCHEMA)) {
+      tokens.read();
+      tokens.expect(".");
+    }
     String name = tokens.readName();
-    if (tokens.accept(".")) {
-      schema = name;
-      name = tokens.readLabel();
-    }
-    Statement.Source source =
-        new Statement.Source(schema, name, requireNonNullElse(parseAlias(), name));
-    if (tokens.peek().is(",") || tokens.peek().is("(")) {
-      throw SqlException.unsupported(
-          tokens.peek().is(",") ? "JOIN" : "a function or a column list in FROM");
-    }
-    return source;
+    return new Statement.Source(name, requireNonNullElse(parseAlias(), name));
   }
 
   private OrderItem parseOrderItem() {
@@ -155,7 +241,7 @@ final class StatementParser {
       return tokens.acceptAll("limit", "all") ? null : parseClause("limit");
     }
     Expression limit =
-        tokens.peek().is("row") ? new Literal(SqlType.INTEGER, 1L) : expressions.parseExpression();
+        tokens.peek().is("row") ? new NumberLiteral("1") : expressions.parseExpression();
     if (!tokens.accept("row")) {
       tokens.expect("rows");
     }
@@ -196,17 +282,18 @@ final class StatementParser {
     }
     Expression value =
         tokens.accept("default")
-            ? Literal.NULL
+            ? new NullLiteral()
             : tokens.peek().kind() == Kind.PARAMETER
                 ? expressions.parseParameter()
-                : new Literal(
-                    SqlType.UNKNOWN, String.join(", ", tokens.readList(this::parseSettingValue)));
+                : new StringLiteral(String.join(", ", tokens.readList(this::parseSettingValue)));
     return new Statement.Assign(name, value, isLocal);
   }
 
   private String parseSettingValue() {
     String sign = tokens.accept("-") ? "-" : "";
-    if (tokens.isAtEnd() || tokens.peek().kind() == Kind.SYMBOL) {
+    if (tokens.isAtEnd()
+        || tokens.peek().kind() == Kind.SYMBOL
+        || tokens.peek().kind() == Kind.ENCODED_STRING) {
       throw tokens.createError("a value");
     }
     return sign + tokens.read().text();
@@ -219,7 +306,7 @@ final class StatementParser {
     if (tokens.acceptAll("transaction", "isolation", "level")) {
       return "transaction_isolation";
     }
-    String name = tokens.readLabel();
-    return Ascii.toLowerCase(tokens.accept(".") ? name + "." + tokens.readLabel() : name);
+    String name = tokens.readName();
+    return Ascii.toLowerCase(tokens.accept(".") ? name + "." + tokens.readName() : name);
   }
 }

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Ascii;
 import com.google.common.math.LongMath;
 import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.Interval;
 import io.snaproll.schema.ValueText;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
@@ -26,10 +29,6 @@ public final class Times {
           "(?<date>[\\d-]{10})(?:[T ](?<minute>\\d\\d:\\d\\d)(?<second>:[\\d.]+)?)?"
               + " ?(?<offset>Z|[+-][\\d:]+)?");
   private static final Pattern TRAILING_ZEROS = Pattern.compile("0+(?=Z?$)");
-  private static final Pattern INTERVAL = Pattern.compile("([+-]?\\d{1,7}) *([a-z]+?)s?");
-
-  /** A month has no fixed length. */
-  record Interval(long monthCount, long micros) {}
 
   private Times() {}
 
@@ -59,21 +58,12 @@ public final class Times {
   }
 
   static Interval parseInterval(String text) {
-    Matcher matcher = INTERVAL.matcher(Ascii.toLowerCase(text));
-    String unit = matcher.matches() ? matcher.group(2) : "";
-    long count = unit.isEmpty() ? 0 : Long.parseLong(matcher.group(1));
-    return switch (unit) {
-      case "year" -> new Interval(12 * count, 0);
-      case "month" -> new Interval(count, 0);
-      case "week" -> new Interval(0, TimeUnit.DAYS.toMicros(7 * count));
-      case "day" -> new Interval(0, TimeUnit.DAYS.toMicros(count));
-      case "hour" -> new Interval(0, TimeUnit.HOURS.toMicros(count));
-      case "minute" -> new Interval(0, TimeUnit.MINUTES.toMicros(count));
-      case "second" -> new Interval(0, TimeUnit.SECONDS.toMicros(count));
-      default ->
-          throw SqlState.INVALID_DATETIME_FORMAT.createError(
-              ValueText.quote(text) + " is not an integer and one unit, such as '30 days'");
-    };
+    try {
+      return Interval.parse(text);
+    } catch (IllegalArgumentException e) {
+      throw SqlState.INVALID_DATETIME_FORMAT.createError(
+          ValueText.quote(text) + ": " + e.getMessage());
+    }
   }
 
   /** Returns PostgreSQL's ISO style. */
@@ -105,11 +95,7 @@ public final class Times {
 
   /** Adds {@code interval} to a timestamp, or with a {@code sign} of -1, subtracts it. */
   static long addInterval(long micros, Interval interval, int sign) {
-    long day = Math.floorDiv(micros, MICROS_PER_DAY);
-    long dayCount =
-        LocalDate.ofEpochDay(day).plusMonths(sign * interval.monthCount()).toEpochDay() - day;
-    return add(
-        SqlType.TIMESTAMP, micros, sign * interval.micros() + TimeUnit.DAYS.toMicros(dayCount));
+    return add(SqlType.TIMESTAMP, (sign < 0 ? interval.negate() : interval).addTo(micros), 0);
   }
 
   static long truncate(String unit, long micros) {

@@ -1,17 +1,32 @@
 package io.snaproll.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ValueText;
+import io.snaproll.sql.engine.EncodedValue;
+import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The text, order and conversions of the values that {@link SqlType} describes. Stateless. */
 public final class Values {
   private static final int BYTES_PER_VALUE = 56;
+
+  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+  private static final Pattern ARRAY_ELEMENT =
+      Pattern.compile(
+          "\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\",{}\\\\]++))(,(?!\\z)|\\z)",
+          Pattern.DOTALL);
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
   private Values() {}
 
@@ -25,6 +40,7 @@ public final class Values {
 
   public static Object parse(SqlType type, String text) {
     return switch (type) {
+      case ENCODED -> EncodedValue.ofText(text);
       case TEXT, UNKNOWN -> ofText(text);
       case BOOLEAN -> parseBoolean(text.strip());
       case SMALLINT, INTEGER, BIGINT -> parseInteger(type, text.strip());
@@ -43,6 +59,37 @@ public final class Values {
     };
   }
 
+  public static List<@Nullable Object> parseArray(SqlType type, String text) {
+    boolean hasBraces = text.startsWith("{") && text.endsWith("}");
+    String body = hasBraces ? text.substring(1, text.length() - 1).strip() : "";
+    List<@Nullable Object> elements = new ArrayList<>();
+    Matcher matcher = ARRAY_ELEMENT.matcher(body);
+    for (int index = 0; index < body.length() || !hasBraces; index = matcher.end()) {
+      if (!matcher.region(index, body.length()).lookingAt()) {
+        throw SqlState.INVALID_TEXT_REPRESENTATION.createError(
+            ValueText.quote(text) + " is not an array with one dimension, such as {1,2}");
+      }
+      String quoted = matcher.group(1);
+      String element =
+          quoted != null ? ESCAPE.matcher(quoted).replaceAll("$1") : matcher.group(2).strip();
+      elements.add(
+          quoted == null && Ascii.equalsIgnoreCase(element, "null")
+              ? null
+              : Values.parse(type, element));
+    }
+    return elements;
+  }
+
+  public static String formatArray(SqlType type, List<?> elements) {
+    return elements.stream()
+        .map(
+            element ->
+                element == null
+                    ? "NULL"
+                    : '"' + format(type, element).replaceAll("[\"\\\\]", "\\\\$0") + '"')
+        .collect(joining(",", "{", "}"));
+  }
+
   /** Compares two values of one type. */
   @SuppressWarnings("unchecked") // Every type's class is comparable with itself.
   static int compare(Object left, Object right) {
@@ -53,9 +100,7 @@ public final class Values {
     if (source == target) {
       return UnaryOperator.identity();
     }
-    if (source == SqlType.TEXT) {
-      return value -> parse(target, format(source, value));
-    }
+
     if (target == SqlType.TEXT && source != SqlType.INTERVAL) {
       return value -> ofText(format(source, value));
     }
@@ -76,6 +121,9 @@ public final class Values {
 
   private static long parseInteger(SqlType type, String text) {
     try {
+      if (!INTEGER.matcher(text).matches()) {
+        throw new IllegalArgumentException("expected digits");
+      }
       return ValueText.parse(type.toColumnType(), text);
     } catch (IllegalArgumentException e) {
       throw SqlState.INVALID_TEXT_REPRESENTATION.createError(

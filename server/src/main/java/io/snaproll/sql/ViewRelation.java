@@ -6,14 +6,15 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.ResultRows;
 import io.snaproll.schema.Measure;
 import io.snaproll.schema.View;
-import io.snaproll.sql.Expression.Slot;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Slot;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A view as a relation: its dimensions, and then its measures, all of which are NUMERIC. */
-final class ViewRelation implements Relation {
+final class ViewRelation {
   private final View view;
   private final List<ResultColumn> columns;
   private final SqlType[] types;
@@ -37,8 +38,7 @@ final class ViewRelation implements Relation {
     return view;
   }
 
-  @Override
-  public List<ResultColumn> columns() {
+  List<ResultColumn> columns() {
     return columns;
   }
 

@@ -80,7 +80,7 @@ class SchemaDefinitionTest {
 
 
                   At_Time timestamp with time zone not null, /* another; */ n int8 null, b bool,
-                  constraint pk primary key ("group"), check (n > -1)
+                  constraint pk primary key ("group"), check (n > -1.5AND b)
                 ) with (version_column = 'at_time');
                 create materialized view v as select count(*) n2, o."group", at_time::date as d, b
                 from "ORDER" o group by "group", at_time::date, 4 -- the end\

@@ -34,19 +34,25 @@ class PlannerTest {
           """
           seller, SUM(cents) c FROM v WHERE unit = 'a&b' GROUP BY 1 ORDER BY c DESC LIMIT 10 => group_by=seller&order_by=-cents&unit=a%26b&limit=10
           * FROM v WHERE seller = 1 OR 2 = seller LIMIT 10 => group_by=seller,day,unit&seller=1,2&limit=10
-          * FROM v WHERE seller = 1 AND seller = 2 LIMIT 10 => group_by=seller,day,unit&seller=1
+          * FROM v WHERE seller = 1 AND seller = 2 LIMIT 10 => engine
           * FROM v WHERE seller >= 1.5 AND day > CURRENT_DATE - 1 => group_by=seller,day,unit&seller.gt=1&day.gt=1969-12-31
-          * FROM v ORDER BY tip DESC LIMIT 10 => group_by=seller,day,unit
+          * FROM v ORDER BY tip DESC LIMIT 10 => engine
           * FROM v ORDER BY tip DESC NULLS LAST LIMIT 10 => group_by=seller,day,unit&order_by=-tip&limit=10
           SUM(cents - 2 * n) / SUM(n) FROM v GROUP BY unit => group_by=unit
-          SUM(cents - tip) FROM v GROUP BY unit => group_by=unit,seller,day
-          SUM(cents) FROM v GROUP BY date_trunc('month', day), unit => group_by=unit,day
-          MAX(day) FROM v => group_by=day,unit
-          COUNT(*) FROM v => group_by=seller,day,unit
+          SUM(cents - tip) FROM v GROUP BY unit => engine
+          SUM(cents) FROM v GROUP BY date_trunc('month', day), unit => engine
+          MAX(day) FROM v => engine
+          COUNT(*) FROM v => engine
           """)
   void pushesDownWhatTheQueryPathCanDo(String sql, String expected) {
-    Statement statement = StatementParser.parse(Lexer.split("SELECT " + sql).getFirst());
-    Plan plan = new Prepared(statement, CATALOG, List.of()).plan;
+    Prepared prepared =
+        Prepared.tryCreate(
+            StatementParser.parseScript("SELECT " + sql).getFirst(), CATALOG, List.of());
+    if (expected.equals("engine")) {
+      assertThat(prepared).isNull();
+      return;
+    }
+    Plan plan = prepared.plan;
     Frame frame = new Frame(Caller.LOCAL, List.of(), 0);
     QueryBuilder builder = new QueryParser(SCHEMA).startQuery("v", null);
     long endRow = Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame);

@@ -219,8 +219,8 @@ class GrantTest {
     return List.of(
         queryColumn(connection, "table_name", "information_schema.tables"),
         queryColumn(connection, "table_name", "information_schema.columns"),
-        queryColumn(connection, "relname", "snaproll.relations"),
-        queryColumn(connection, "relname", "snaproll.attributes"),
+        queryColumn(connection, "relname", "pg_class"),
+        queryColumn(connection, "typname", "pg_type"),
         readColumn(connection.getMetaData().getTables(null, null, "%", null), "TABLE_NAME"),
         readColumn(connection.getMetaData().getColumns(null, null, "%", "%"), "TABLE_NAME"));
   }

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,36 @@ class SqlTest {
         assertThat(total.getLast()).isEqualTo(100L * count);
         assertThat(query(transaction)).isEqualTo(held);
       }
+    }
+  }
+
+  @Test
+  void theEngineReadsEveryShardAndEndsWithAKilledNode() throws SQLException {
+    try (Cluster cluster = Cluster.builder("engine").setReplicas("1").addNodes(2).startCluster();
+        Connection connection = connect(cluster.getClient(0));
+        var statement = connection.createStatement()) {
+      long snapshotId = 0;
+      for (int sellerId = 1; sellerId <= 20; sellerId++) {
+        snapshotId =
+            Fixtures.commitOrders(
+                cluster.getClient(0), Fixtures.formatOrder("o" + sellerId, 1, sellerId, 100));
+      }
+      queryTotal(connection, snapshotId);
+      ResultSet results =
+          statement.executeQuery(
+              """
+              SELECT SUM(net_cents), pg_backend_pid() FROM seller_daily_revenue
+              LEFT JOIN seller_daily_refunds USING (seller_id, day, currency) GROUP BY currency
+              """);
+      results.next();
+      assertThat(results.getLong(1)).isEqualTo(2_000);
+
+      ProcessHandle backend = ProcessHandle.of(results.getLong(2)).orElseThrow();
+      ProcessHandle script = backend.parent().flatMap(ProcessHandle::parent).orElseThrow();
+      ProcessHandle node = script.parent().orElseThrow();
+      assertThat(ProcessHandle.current().descendants()).contains(node);
+      node.destroyForcibly();
+      assertThat(backend.onExit()).succeedsWithin(Duration.ofMinutes(1));
     }
   }
 

@@ -15,15 +15,16 @@ import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.RowSet;
-import io.snaproll.sql.SqlException;
 import io.snaproll.sql.SqlService;
-import io.snaproll.sql.SqlState;
 import io.snaproll.sql.SqlType;
 import io.snaproll.sql.Values;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.JsonNode;
@@ -33,6 +34,8 @@ final class SqlEndpoint {
   private static final int CHUNK_CHARACTER_COUNT = 48 * 1024;
   private static final Set<String> FIELDS =
       Set.of("query", "parameters", "min_snapshot", "snapshot", "tag", "max_staleness_ms");
+
+  private static final Pattern ORDINARY_TIME = Pattern.compile("\\d{4}-.*\\d");
 
   private final SqlService sql;
   private final Environment environment;
@@ -65,7 +68,9 @@ final class SqlEndpoint {
       List<Prepared> statements,
       JsonNode parameters,
       ReadOptions options) {
-    if (statements.size() != 1 || !statements.getFirst().isSelect()) {
+    if (statements.size() != 1
+        || !statements.getFirst().isSelect()
+        || statements.getFirst().isCopy()) {
       throw SqlException.unsupported("a query other than one SELECT");
     }
     Prepared statement = statements.getFirst();
@@ -73,6 +78,7 @@ final class SqlEndpoint {
             request.caller(),
             statement,
             readParameters(parameters, statement.parameterTypes()),
+            new boolean[0],
             options,
             environment.currentTimeMillis(),
             request.eventLoop(),
@@ -83,7 +89,7 @@ final class SqlEndpoint {
   private static ApiResponse encodeRefusal(Throwable failure) {
     SqlException error = SqlException.from(failure);
     return ApiResponse.ofRefusal(new RequestException(error.state().errorCode(), error.detail()))
-        .withHeader("Sql-State", error.state().code());
+        .withHeader("Sql-State", error.code());
   }
 
   private static List<@Nullable Object> readParameters(JsonNode values, List<ParameterType> types) {
@@ -94,6 +100,18 @@ final class SqlEndpoint {
     for (int i = 0; i < types.size(); i++) {
       JsonNode value = values.get(i);
       SqlType type = types.get(i).type();
+      if (type == SqlType.ENCODED && value.isArray()) {
+        parameters.add(
+            Values.parse(
+                type,
+                Values.formatArray(
+                    SqlType.TEXT,
+                    value
+                        .valueStream()
+                        .map(element -> readScalar(element, SqlType.TEXT))
+                        .toList())));
+        continue;
+      }
       if (!value.isNull() && value.isArray() != types.get(i).isArray()) {
         throw RequestException.invalid(
             "parameters[%d] must %sbe an array".formatted(i, value.isArray() ? "not " : ""));
@@ -187,12 +205,24 @@ final class SqlEndpoint {
     private void appendValue(SqlType type, @Nullable Object value) {
       if (value == null) {
         json.append("null");
+      } else if (value instanceof String text) {
+        appendEngineValue(type, text);
       } else if (type.isTemporal()) {
         json.append('"').append(ValueText.format(type.toColumnType(), (Long) value)).append('"');
       } else if (type == SqlType.TEXT) {
         appendString(Values.format(type, value));
       } else {
         json.append(Values.format(type, value));
+      }
+    }
+
+    private void appendEngineValue(SqlType type, String text) {
+      if (type == SqlType.BOOLEAN || (type.isTemporal() && ORDINARY_TIME.matcher(text).matches())) {
+        appendValue(type, Values.parse(type, text));
+      } else if (type.isNumeric() && Character.isDigit(text.charAt(text.length() - 1))) {
+        json.append(text);
+      } else {
+        appendString(text);
       }
     }
 

@@ -5,14 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.snaproll.access.Caller;
 import io.snaproll.api.postgres.NamedObjects.Statement;
+import io.snaproll.sql.EncodedRows;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.Session;
-import io.snaproll.sql.SqlException;
 import io.snaproll.sql.SqlService;
-import io.snaproll.sql.SqlState;
-import io.snaproll.sql.SqlType;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -169,11 +169,9 @@ final class CommandProcessor {
     int byteCount = message.getRemainingByteCount();
     String name = message.readString();
     String text = message.readString();
-    int[] oids = new int[message.readUnsignedShort()];
     List<ParameterType> types = new ArrayList<>();
-    for (int i = 0; i < oids.length; i++) {
-      oids[i] = message.readInt();
-      types.add(ParameterDecoder.decodeType(oids[i]));
+    for (int count = message.readUnsignedShort(); count > 0; count--) {
+      types.add(ParameterType.ofOid(message.readInt()));
     }
     message.expectEnd();
     if (name.isEmpty()) {
@@ -190,7 +188,7 @@ final class CommandProcessor {
           objects.addStatement(
               name,
               new Statement(
-                  text, oids, types, prepared, byteCount + SqlService.countEntries(statements)));
+                  text, types, prepared, byteCount + SqlService.countEntries(statements)));
           writer.begin('1').end();
         });
   }
@@ -227,7 +225,6 @@ final class CommandProcessor {
               Statement current =
                   new Statement(
                       statement.text(),
-                      statement.declaredOids(),
                       statement.declaredTypes(),
                       statements.getFirst(),
                       statement.byteCount());
@@ -284,16 +281,7 @@ final class CommandProcessor {
     Statement statement = objects.getStatement(name);
     List<ParameterType> types = statement.getParameterTypes();
     writer.begin('t').writeShort(types.size());
-    for (int i = 0; i < types.size(); i++) {
-      SqlType type = types.get(i).type();
-      boolean isDeclared =
-          i < statement.declaredTypes().size()
-              && statement.declaredTypes().get(i).type() != SqlType.UNKNOWN;
-      writer.writeInt(
-          isDeclared
-              ? statement.declaredOids()[i]
-              : types.get(i).isArray() ? type.arrayOid() : type.oid());
-    }
+    types.forEach(type -> writer.writeInt(type.oid()));
     writer.end();
     Portal.describe(statement.getColumns(), new boolean[statement.getColumns().size()], writer);
   }
@@ -339,6 +327,9 @@ final class CommandProcessor {
             reportedSnapshotId = session.lastSnapshotId();
             writer.writeParameterStatus(Session.SNAPSHOT_ID, Long.toString(reportedSnapshotId));
           }
+          if (isQuery && portal.isCopy()) {
+            portal.startCopy((EncodedRows) result.rows(), writer);
+          }
           action.accept(result);
         });
   }
@@ -348,12 +339,18 @@ final class CommandProcessor {
       Portal portal, Result result, int startRow, int maxRowCount, Runnable next) {
     int rowCount = result.rows().rowCount();
     int endRow =
-        maxRowCount > 0 && maxRowCount < rowCount - startRow ? startRow + maxRowCount : rowCount;
+        maxRowCount > 0 && !portal.isCopy() && maxRowCount < rowCount - startRow
+            ? startRow + maxRowCount
+            : rowCount;
     portal.writeRows(result.rows(), endRow, writer);
     if (portal.nextRow() < endRow) {
       continuation = () -> sendRows(portal, result, startRow, maxRowCount, next);
     } else if (endRow < rowCount) {
       writer.begin('s').end();
+    } else if (portal.isCopy()) {
+      writer.begin('c').end();
+      writer.begin('C').writeString(((EncodedRows) result.rows()).getCommandTag()).end();
+      next.run();
     } else {
       boolean counts = result.command().equals("SELECT");
       writer

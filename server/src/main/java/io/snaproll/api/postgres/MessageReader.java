@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.snaproll.sql.SqlException;
-import io.snaproll.sql.SqlState;
+import io.snaproll.sql.error.SqlException;
+import io.snaproll.sql.error.SqlState;
 
 /** Reads the fields of a frontend message, and refuses one that is too short. */
 record MessageReader(ByteBuf bytes) {
@@ -27,6 +27,10 @@ record MessageReader(ByteBuf bytes) {
 
   long readLong() {
     return require(Long.BYTES).readLong();
+  }
+
+  byte[] readBytes(int byteCount) {
+    return ByteBufUtil.getBytes(require(byteCount).readSlice(byteCount));
   }
 
   /** Reads a zero-terminated string. */

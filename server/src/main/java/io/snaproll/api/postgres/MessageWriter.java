@@ -9,7 +9,7 @@ import io.snaproll.query.format.TextCache;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.Session;
-import io.snaproll.sql.SqlException;
+import io.snaproll.sql.error.SqlException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -140,7 +140,7 @@ final class MessageWriter {
   void writeError(SqlException error, boolean isFatal) {
     String severity = isFatal ? "FATAL" : "ERROR";
     begin('E').writeByte('S').writeString(severity).writeByte('V').writeString(severity);
-    writeByte('C').writeString(error.state().code());
+    writeByte('C').writeString(error.code());
     writeByte('M').writeString(error.detail()).writeByte(0).end();
   }
 
@@ -163,7 +163,7 @@ final class MessageWriter {
     length = end;
   }
 
-  private MessageWriter writeBytes(byte[] bytes) {
+  MessageWriter writeBytes(byte[] bytes) {
     reserve(bytes.length);
     System.arraycopy(bytes, 0, buffer, length, bytes.length);
     length += bytes.length;

@@ -5,7 +5,7 @@ import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.Session;
-import io.snaproll.sql.SqlState;
+import io.snaproll.sql.error.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +28,8 @@ final class NamedObjects implements Session.Listener {
    * @param byteCount its share of the limit
    */
   record Statement(
-      String text,
-      int[] declaredOids,
-      List<ParameterType> declaredTypes,
-      @Nullable Prepared prepared,
-      int byteCount) {
+      String text, List<ParameterType> declaredTypes, @Nullable Prepared prepared, int byteCount) {
+
     List<ParameterType> getParameterTypes() {
       return prepared == null ? declaredTypes : prepared.parameterTypes();
     }

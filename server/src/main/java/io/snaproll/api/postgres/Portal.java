@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.sql.EncodedRows;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.ResultColumn;
@@ -12,6 +13,7 @@ import io.snaproll.sql.RowSet;
 import io.snaproll.sql.Session;
 import io.snaproll.sql.SqlType;
 import io.snaproll.sql.Values;
+import io.snaproll.sql.engine.EngineConnection;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,10 +48,13 @@ final class Portal {
     }
     writer.begin('T').writeShort(columns.size());
     for (int i = 0; i < columns.size(); i++) {
-      SqlType type = columns.get(i).type();
-      // It belongs to no table, and its type has no modifier.
-      writer.writeString(columns.get(i).name()).writeInt(0).writeShort(0).writeInt(type.oid());
-      writer.writeShort(type.binaryLength()).writeInt(-1).writeShort(isBinary[i] ? 1 : 0);
+      EngineConnection.Field field = columns.get(i).field();
+      // It belongs to no table.
+      writer.writeString(field.name()).writeInt(0).writeShort(0).writeInt(field.typeOid());
+      writer
+          .writeShort(field.typeLength())
+          .writeInt(field.typeModifier())
+          .writeShort(isBinary[i] ? 1 : 0);
     }
     writer.end();
   }
@@ -62,11 +67,26 @@ final class Portal {
   CompletableFuture<Result> execute(Session session) {
     return result != null
         ? completedFuture(result)
-        : session.execute(statement, parameters).thenApply(this::keepResult);
+        : session.execute(statement, parameters, isBinary).thenApply(this::keepResult);
   }
 
   boolean isPendingSelect() {
     return result == null && statement.isSelect();
+  }
+
+  boolean isCopy() {
+    return statement.isCopy();
+  }
+
+  /** Writes CopyOutResponse. The binary format starts with a signature, which is not UTF-8. */
+  void startCopy(EncodedRows rows, MessageWriter writer) {
+    int format =
+        rows.rowCount() == 0 || com.google.common.base.Utf8.isWellFormed(rows.getBody(0)) ? 0 : 1;
+    writer.begin('H').writeByte(format).writeShort(statement.getCopiedColumnCount());
+    for (int i = 0; i < statement.getCopiedColumnCount(); i++) {
+      writer.writeShort(format);
+    }
+    writer.end();
   }
 
   int nextRow() {
@@ -76,6 +96,10 @@ final class Portal {
   /** Writes DataRow messages until {@code endRow} or until the writer is full. */
   void writeRows(RowSet rows, int endRow, MessageWriter writer) {
     for (; nextRow < endRow && !writer.isFull(); nextRow++) {
+      if (rows instanceof EncodedRows encoded) {
+        writer.begin(statement.isCopy() ? 'd' : 'D').writeBytes(encoded.getBody(nextRow)).end();
+        continue;
+      }
       writer.begin('D').writeShort(types.length);
       for (int column = 0; column < types.length; column++) {
         long number = rows.getLong(nextRow, column);

@@ -15,7 +15,7 @@ import io.snaproll.cluster.ConnectionLimiter;
 import io.snaproll.common.RequestException;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
-import io.snaproll.sql.SqlException;
+import io.snaproll.sql.error.SqlException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;

@@ -10,8 +10,10 @@ import io.snaproll.query.execute.RowSource;
 import io.snaproll.query.execute.Rows;
 import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.WorkLimits;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,15 @@ public final class QueryResult {
   /** Returns the values of a query that came from {@link Query#keepRows}. */
   public ResultRows getRows() {
     return new ResultRows(query, getOrderedRows().rows(), getOrderedRows().order());
+  }
+
+  /** Returns the batches of an export, each valid until the next, and then null. */
+  public Supplier<@Nullable ResultRows> openBatches() {
+    RowSource source = stream != null ? stream : new ArrayDeque<>(List.of(getOrderedRows()))::poll;
+    return () -> {
+      OrderedRows batch = source.readBatch();
+      return batch == null ? null : new ResultRows(query, batch.rows(), batch.order());
+    };
   }
 
   /** The result must have its rows in memory, as a partition of an export does. */

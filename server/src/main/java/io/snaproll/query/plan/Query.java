@@ -95,6 +95,19 @@ public final class Query {
     return new Query(this, partition, new QueryKey(shape, filters, limit, true));
   }
 
+  /** Returns this query as an export, which has no row limit, at the snapshot of {@code read}. */
+  public Query toExport(ReadOptions read) {
+    return new Query(
+            view,
+            filters,
+            shape,
+            limit,
+            new ReadOptions(
+                read.minSnapshot(), read.snapshot(), read.tag(), read.maxStalenessMillis(), true),
+            requiresGrant)
+        .keepRows();
+  }
+
   public boolean keepsRows() {
     return cacheKey.keepsRows();
   }

@@ -143,9 +143,17 @@ public final class Lexer {
     } while (depth > 0);
   }
 
-  /** Takes any letters that follow, so that {@code 0x10} is not read as 0 and an alias. */
+  /**
+   * Takes any letters that follow, so that {@code 0x10} is not read as 0 and an alias. After a
+   * point it takes only an exponent, because stored DDL may have {@code 1.5AND}.
+   */
   private void skipNumber() {
+    boolean hasPoint = false;
     while (isWordCharacter(peek(0)) || peek(0) == '.') {
+      if (hasPoint && Character.isLetter(peek(0)) && Character.isLetter(peek(1))) {
+        return;
+      }
+      hasPoint |= peek(0) == '.';
       boolean signedExponent =
           (peek(0) == 'e' || peek(0) == 'E') && (peek(1) == '+' || peek(1) == '-');
       index += signedExponent ? 2 : 1;

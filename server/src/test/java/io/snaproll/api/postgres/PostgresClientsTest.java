@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** pgJDBC, psql and psycopg, with a token and TLS. The last two are skipped unless installed. */
@@ -152,9 +153,10 @@ class PostgresClientsTest {
       DatabaseMetaData metadata = connection.getMetaData();
       assertThat(connection.getSchema()).isEqualTo("public");
       assertThat(readRows(metadata.getCatalogs())).containsExactly(connection.getCatalog());
-      assertThat(readRows(metadata.getSchemas())).containsExactly("public|snaproll");
+      assertThat(readRows(metadata.getSchemas())).contains("public|snaproll");
       assertThat(readRows(metadata.getSchemas(null, "x%"))).isEmpty();
-      assertThat(readRows(metadata.getTables(null, null, null, null), "TABLE_NAME", "TABLE_TYPE"))
+      assertThat(
+              readRows(metadata.getTables(null, "public", null, null), "TABLE_NAME", "TABLE_TYPE"))
           .containsExactly("revenue|VIEW", "shipments|VIEW");
       assertThat(
               readRows(
@@ -162,7 +164,11 @@ class PostgresClientsTest {
                   "TABLE_NAME"))
           .containsExactly("shipments");
       assertThat(readRows(metadata.getTables(null, null, "%", new String[] {"TABLE"}))).isEmpty();
-      assertThat(readRows(metadata.getColumns(null, null, null, null))).hasSize(16);
+      assertThat(readRows(metadata.getColumns(null, "public", null, null))).hasSize(16);
+      assertThat(readRows(metadata.getPrimaryKeys(null, "public", "revenue"))).isEmpty();
+      assertThat(readRows(metadata.getImportedKeys(null, "public", "revenue"))).isEmpty();
+      assertThat(readRows(metadata.getIndexInfo(null, "public", "revenue", false, true))).isEmpty();
+      assertThat(readRows(metadata.getTypeInfo(), "TYPE_NAME")).contains("numeric");
       assertThat(
               readRows(
                   metadata.getColumns(null, "public", "shipments", "s%e"),
@@ -181,13 +187,20 @@ class PostgresClientsTest {
         .isEqualTo("public|revenue|view|snaproll\npublic|shipments|view|snaproll\n");
     assertThat(runPsql("\\dv s*")).isEqualTo("public|shipments|view|snaproll\n");
     assertThat(runPsql("\\dv public.r*")).isEqualTo("public|revenue|view|snaproll\n");
-    assertThat(runPsql("\\dn")).isEqualTo("public|snaproll\n");
+    assertThat(runPsql("\\dn")).isEqualTo("public|pg_database_owner\n");
     assertThat(runPsql("\\dt")).doesNotContain("ERROR", "revenue");
     assertThat(runPsql("\\d revenue"))
         .startsWith("seller_id|bigint||not null|\nday|date|")
         .hasLineCount(6);
     assertThat(runPsql("\\d public.shipments")).hasLineCount(10);
-    assertThat(runPsql("\\df")).contains("pg_catalog is not supported");
+    assertThat(runPsql("\\dm") + runPsql("\\df") + runPsql("\\d+") + runPsql("\\d+ revenue"))
+        .doesNotContain("ERROR");
+    assertThat(runPsql("\\l")).startsWith("snaproll|snaproll|UTF8|");
+    assertThat(
+            runPsql(
+                "\\copy (SELECT DISTINCT currency FROM revenue ORDER BY 1) TO STDOUT CSV HEADER"))
+        .isEqualTo("currency\nEUR\nJPY\nUSD\n");
+    assertThat(runPsql("\\copy revenue (day, seller_id) TO STDOUT")).startsWith("2027-01-25\t0\n");
     assertThat(
             runPsql("BEGIN; SELECT COUNT(DISTINCT currency), true FROM revenue; SELECT ';'; END"))
         .isEqualTo("BEGIN\n3|t\n;\nCOMMIT\n");
@@ -197,6 +210,22 @@ class PostgresClientsTest {
   void psycopgPassesItsChecks() throws Exception {
     assumeTrue(canRun("python3", "-c", "import psycopg"), "python3 on the PATH lacks psycopg");
     assertThat(run("python3", "src/test/python/check_psycopg.py")).isEqualTo("passed\n");
+  }
+
+  @Test
+  void sqlAlchemyPandasAndAsyncpgPassTheirChecks() throws Exception {
+    assumeTrue(
+        canRun("python3", "-c", "import asyncpg, pandas, psycopg, psycopg2, sqlalchemy"),
+        "python3 on the PATH lacks asyncpg, pandas, psycopg, psycopg2 or sqlalchemy");
+    assertThat(run("python3", "src/test/python/check_drivers.py")).isEqualTo("passed\n");
+  }
+
+  /** Superset takes minutes to install; docs/sql.md has the command. */
+  @Test
+  @EnabledIfEnvironmentVariable(named = "SUPERSET_PYTHON", matches = ".+")
+  void supersetListsViewsAndDrawsCharts() throws Exception {
+    assertThat(run(System.getenv("SUPERSET_PYTHON"), "src/test/python/check_superset.py"))
+        .endsWith("passed\n");
   }
 
   private static Connection connect() throws SQLException {

@@ -11,11 +11,13 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,12 +93,75 @@ class PostgresDifferentialTest {
         "SELECT -seller_id AS \"Key\", seller_id AS key FROM revenue ORDER BY key",
         "SELECT current_timestamp, now(), current_date, 1::varchar::int WHERE false",
         "SELECT 1 FROM revenue HAVING true",
+        "SELECT ROUND(7), ROUND(7) / 2",
+        "SELECT 'a'::varchar, COALESCE(NULL, 'abc'::varchar(2))",
+        "SELECT SUM(sale_count) FROM revenue",
+        "SELECT SUM(gross_cents) FROM revenue WHERE currency = 'none'",
         "SELECT COUNT(*) FROM revenue WHERE false GROUP BY 1 + 1"
       })
   void matchesOnChosenStatements(String sql) throws SQLException {
     assertThat(readResult(connection, sql, List.of(), true))
         .isEqualTo(readResult(reference, sql, List.of(), true))
         .isNotEqualTo(DATA_EXCEPTION);
+  }
+
+  /** Each filter is drawn anew, so the scans of one view differ in what the shards can evaluate. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT seller_id, currency, rank() OVER (PARTITION BY currency ORDER BY SUM(gross_cents -"
+            + " refund_cents)), MAX(seller_id), SUM(sale_count) FROM revenue WHERE <f> GROUP BY 1,"
+            + " 2",
+        "SELECT to_char(day, 'YYYY-MM') || currency, extract(dow FROM day) / 2, SUM(gross_cents)"
+            + " FILTER (WHERE seller_id > 2) FROM revenue WHERE <f> GROUP BY 1, 2, currency",
+        "WITH t AS (SELECT seller_id, currency, SUM(gross_cents) g FROM revenue WHERE <f> GROUP BY"
+            + " 1, 2) SELECT currency, SUM(g - gross_cents), COUNT(note) FROM t FULL JOIN shipments"
+            + " USING (seller_id, currency) GROUP BY 1",
+        "SELECT currency, SUM(g), COUNT(*) FROM (SELECT currency, gross_cents g FROM revenue WHERE"
+            + " <f> UNION ALL SELECT currency, -refund_cents FROM revenue WHERE <f>) t GROUP BY 1",
+        "SELECT day, SUM(sale_count) FROM revenue WHERE <f> GROUP BY 1 EXCEPT SELECT day,"
+            + " SUM(sale_count) FROM revenue WHERE <f> GROUP BY 1",
+        "SELECT * FROM revenue r WHERE <f> AND gross_cents > (SELECT AVG(gross_cents) FROM revenue"
+            + " WHERE currency = r.currency AND <f>)",
+        "SELECT s FROM shipments s WHERE NOT EXISTS (SELECT FROM revenue WHERE seller_id ="
+            + " s.seller_id AND <f>)",
+        "SELECT SUM(gross_cents * rate) FROM revenue JOIN (VALUES ('EUR', 1.08), ('USD', 1))"
+            + " r(code, rate) ON code = currency WHERE <f>",
+        "SELECT SUM(CASE currency WHEN 'JPY' THEN gross_cents / 150 ELSE gross_cents END),"
+            + " SUM(refund_cents) FILTER (WHERE currency = 'USD') FROM revenue WHERE <f>",
+        "SELECT currency, day, SUM(gross_cents), COUNT(DISTINCT seller_id) FROM revenue WHERE <f>"
+            + " GROUP BY currency, ROLLUP (day)",
+        "SELECT DISTINCT currency, COUNT(*) OVER () FROM revenue WHERE <f>",
+        "SELECT d, n FROM generate_series(0, 3) d, LATERAL (SELECT SUM(sale_count) n FROM revenue"
+            + " WHERE seller_id = d AND <f>) t"
+      })
+  void matchesOnAnalystStatements(String template) throws SQLException {
+    SplittableRandom random = new SplittableRandom(SEED + template.hashCode());
+    for (int i = 0; i < QUERY_COUNT / 50; i++) {
+      String sql =
+          Pattern.compile("<f>")
+              .matcher(template)
+              .replaceAll(_ -> createFilter(random) + " AND " + createFilter(random));
+      assertThat(readResult(connection, sql, List.of(), false))
+          .as("seed=%d %s", SEED, sql)
+          .isEqualTo(readResult(reference, sql, List.of(), false))
+          .isNotEqualTo(DATA_EXCEPTION);
+    }
+  }
+
+  private static String createFilter(SplittableRandom random) {
+    String operator = List.of(" = ", " < ", " <= ", " > ", " >= ", " <> ").get(random.nextInt(6));
+    LocalDate day = SqlNode.FIRST_DAY.plusDays(random.nextInt(12));
+    return switch (random.nextInt(10)) {
+      case 0, 1 -> "seller_id" + operator + random.nextInt(-1, 7);
+      case 2 -> "seller_id IN (%d, %d, NULL)".formatted(random.nextInt(6), random.nextInt(6));
+      case 3, 4 -> "day" + operator + "'" + day + "'";
+      case 5 -> "day" + operator + "to_date('" + day + "', 'YYYY-MM-DD') + INTERVAL '1 hour'";
+      case 6 -> "currency" + operator + "'JPY'";
+      case 7 -> "extract(day FROM day)" + operator + day.getDayOfMonth();
+      case 8 -> "refund_cents" + operator + 100;
+      default -> "(" + createFilter(random) + " OR " + createFilter(random) + ")";
+    };
   }
 
   @Test
@@ -144,7 +209,9 @@ class PostgresDifferentialTest {
         "ABS(-2147483648)",
         "32767::int2 * 2::int2",
         "-2147483648 / -1",
-        "1 % 0"
+        "1 % 0",
+        "'1.0'::int",
+        "'1e2'::bigint"
       })
   void reportsTheSameDataExceptions(String expression) throws SQLException {
     assertThat(readResult(connection, "SELECT " + expression, List.of(), true))

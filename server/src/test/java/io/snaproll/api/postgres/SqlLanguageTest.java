@@ -88,33 +88,33 @@ class SqlLanguageTest {
       quoteCharacter = '`',
       textBlock =
           """
-          SELECT * FROM revenue JOIN shipments USING (seller_id) => 0A000 => JOIN
-          SELECT * FROM revenue r LEFT JOIN shipments ON true => 0A000 => LEFT JOIN
-          SELECT * FROM revenue, shipments => 0A000 => JOIN
-          SELECT * FROM (SELECT 1) t => 0A000 => subquery
-          SELECT * FROM revenue WHERE seller_id IN (SELECT 1) => 0A000 => subquery
-          WITH t AS (SELECT 1) SELECT * FROM t => 0A000 => WITH
-          SELECT 1 UNION SELECT 2 => 0A000 => UNION
-          SELECT SUM(sale_count) OVER () FROM revenue => 0A000 => OVER
-          SELECT COUNT(*) FILTER (WHERE false) FROM revenue => 0A000 => FILTER
-          SELECT SUM(DISTINCT sale_count) FROM revenue => 0A000 => DISTINCT
-          SELECT DISTINCT ON (day) day FROM revenue => 0A000 => DISTINCT ON
-          SELECT * FROM revenue FOR UPDATE => 0A000 => FOR
-          SELECT * FROM revenue TABLESAMPLE SYSTEM (1) => 0A000 => TABLESAMPLE
-          SELECT * FROM revenue ORDER BY currency COLLATE "C" => 0A000 => COLLATE
-          SELECT now() AT TIME ZONE 'Asia/Tokyo' => 0A000 => AT
-          SELECT CURRENT_DATE - INTERVAL '1 day' hour => 0A000 => INTERVAL
-          SELECT gross_cents::float8 FROM revenue => 0A000 => float8
-          SELECT 1.234::numeric(3, 1) => 0A000 => modifier
-          SELECT * FROM pg_catalog.pg_proc => 0A000 => pg_catalog
+          SELECT * FROM revenue FOR UPDATE => 0A000 => FOR UPDATE
+          SELECT 1 INTO copied => 0A000 => SELECT INTO
+          WITH d AS (DELETE FROM pg_class RETURNING 1) TABLE d => 0A000 => write
+          COPY revenue TO 'file' => 0A000 => TO STDOUT
+          SELECT pg_read_file('PG_VERSION') => 42501 => pg_read_file
+          SELECT lo_import('PG_VERSION') => 42501 => lo_import
+          SELECT query_to_xml('SELECT 1', true, true, '') => 42501 => query_to_xml
+          SELECT pg_sleep(1) => 42501 => pg_sleep
+          SELECT * FROM pg_shards.revenue => 42501 => permission denied
+          SELECT current_setting('data_directory') => 42501 => permission denied
+          SELECT set_config('work_mem', '9GB', false) => 0A000 => set_config
+          SELECT length(repeat('x', 1073000000 + seller_id::int)) FROM revenue => 54000 => out of memory
+          SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY gross_cents) FROM revenue GROUP BY currency => 0A000 => floating point
+          SELECT SUM(g) FROM (SELECT SUM(gross_cents) g FROM revenue GROUP BY currency) t => 42803 => different units
+          SELECT SUM(gross_cents) OVER (PARTITION BY day) FROM revenue => 42803 => partition by currency
+          SELECT SUM(gross_cents) FROM revenue GROUP BY ROLLUP (currency) => 42803 => different units
+          SELECT r.gross_cents - s.gross_cents FROM revenue r JOIN shipments s USING (seller_id) => 42803 => join on currency
+          WITH t AS (TABLE revenue) SELECT SUM(b.gross_cents) FROM t a, t b GROUP BY a.currency => 42803 => different units
+          SELECT SUM(gross_cents) FROM revenue LEFT JOIN (SELECT 1) t ON currency = 'USD' => 42803 => different units
+          SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue UNION SELECT 0) t => 42803 => different units
           DELETE FROM revenue => 0A000 => DELETE
-          SAVEPOINT s => 0A000 => SAVEPOINT
+          RELEASE s => 3B001 => 's'
           SET work_mem = 5 => 0A000 => work_mem
           SET statement_timeout = soon => 22023 => statement_timeout
           SET TIME ZONE 'Asia/Tokyo' => 22023 => always UTC
-          SELECT day FROM revenue GROUP BY ROLLUP (day) => 42883 => rollup
           SELECT * FROM sales => 42P01 => [revenue, shipments]
-          SELECT cents FROM revenue => 42703 => 'cents'
+          SELECT cents FROM revenue => 42703 => cents
           SELECT day, SUM(sale_count) FROM revenue GROUP BY currency => 42803 => day
           SELECT 1 FROM revenue WHERE SUM(sale_count) > 1 => 42803 => WHERE
           SELECT SUM(SUM(sale_count)) FROM revenue GROUP BY currency => 42803 => aggregate
@@ -123,16 +123,16 @@ class SqlLanguageTest {
           SELECT SUM(gross_cents + 1) FROM revenue WHERE currency IN ('USD', 'EUR') => 42803 => different units
           SELECT SUM(gross_cents) FROM revenue GROUP BY currency > 'F' => 42803 => different units
           SELECT day FROM revenue ORDER BY 2 => 42P10 => position 2
-          SELECT * FROM revenue WHERE day = 5 => 42804 => date and integer
-          SELECT * FROM revenue WHERE seller_id = '1,2' => 22P02 => '1,2'
-          SELECT * FROM revenue WHERE day = '2027-02-30' => 22007 => does not exist
+          SELECT * FROM revenue WHERE day = 5 => 42883 => date = integer
+          SELECT * FROM revenue WHERE seller_id = '1,2' => 22P02 => 1,2
+          SELECT * FROM revenue WHERE day = '2027-02-30' => 22008 => out of range
           SELECT * FROM revenue LIMIT -1 => 22023 => negative
           SELECT gross_cents / 0 FROM revenue => 22012 => zero
           SELECT 9223372036854775807 + 1 => 22003 => 9223372036854775808
           SELECT 1e99 * 1e99 => 22003 => 100 digits
           SELECT DATE '9999-12-31' + 1 => 22008 => 9999
-          SELECT 0x10 => 22P02 => 0x10
-          SELECT 1 1 => 42601 => syntax error at '1'
+          SELECT '1.0'::int => 22P02 => 1.0
+          SELECT 1 1 => 42601 => syntax error
           """)
   void refusesByName(String sql, String sqlState, String fragment) throws SQLException {
     try (Connection connection = node.connect()) {
@@ -144,14 +144,19 @@ class SqlLanguageTest {
   @Test
   void boundsTheSizeOfAStatement() throws SQLException {
     try (Connection connection = node.connect()) {
-      for (String expression :
-          List.of(
-              "(".repeat(20_000) + "1" + ")".repeat(20_000),
-              "NOT ".repeat(10_000) + "true",
-              "1" + "+1".repeat(20_000),
-              "(".repeat(40) + "true" + " BETWEEN false AND true)".repeat(40))) {
-        assertRefused(connection, "SELECT " + expression, "54001", "nesting");
+      for (String expression : List.of("1" + "+1".repeat(20_000), "NOT ".repeat(500) + "true")) {
+        assertRefused(connection, "SELECT " + expression, "54001", "");
       }
+      assertRefused(
+          connection,
+          "SELECT " + "(".repeat(20_000) + "1" + ")".repeat(20_000),
+          "42601",
+          "memory exhausted");
+      assertRefused(
+          connection,
+          "SELECT " + "(".repeat(40) + "true" + " BETWEEN false AND true)".repeat(40),
+          "54000",
+          "out of memory");
       assertRefused(connection, "SELECT *" + ", *".repeat(50) + " FROM revenue", "54001", "256");
       assertRefused(connection, "SELECT '" + "x".repeat(70_000) + "'", "54001", "65536");
       String sellers =

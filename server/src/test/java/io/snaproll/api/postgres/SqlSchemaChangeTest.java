@@ -90,6 +90,7 @@ class SqlSchemaChangeTest {
                               seller,
                               listing,
                               List.of(),
+                              new boolean[0],
                               query.options(),
                               0,
                               executor,

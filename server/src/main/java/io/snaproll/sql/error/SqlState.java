@@ -1,4 +1,4 @@
-package io.snaproll.sql;
+package io.snaproll.sql.error;
 
 import io.snaproll.common.ErrorCode;
 
@@ -19,6 +19,7 @@ public enum SqlState {
   INVALID_AUTHORIZATION("28000", ErrorCode.UNAUTHENTICATED),
   INVALID_PASSWORD("28P01", ErrorCode.UNAUTHENTICATED),
   INVALID_CURSOR_NAME("34000"),
+  INVALID_SAVEPOINT("3B001"),
   INSUFFICIENT_PRIVILEGE("42501", ErrorCode.FORBIDDEN),
   SYNTAX_ERROR("42601"),
   AMBIGUOUS_COLUMN("42702"),
@@ -75,6 +76,6 @@ public enum SqlState {
   }
 
   public SqlException createError(String message) {
-    return new SqlException(this, message);
+    return new SqlException(this, code, message, 0);
   }
 }

@@ -1,15 +1,44 @@
-package io.snaproll.sql;
+package io.snaproll.sql.error;
 
 import io.snaproll.common.RequestException;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** A refusal that is reported to a SQL client. It has no stack trace. */
 public final class SqlException extends RuntimeException {
   private final SqlState state;
 
-  SqlException(SqlState state, String message) {
+  private final String code;
+  private final int position;
+
+  SqlException(SqlState state, String code, String message, int position) {
     super(message, null, false, false);
     this.state = state;
+    this.code = code;
+    this.position = position;
+  }
+
+  /** Returns PostgreSQL's own error; {@code position} counts characters from 1, or is 0. */
+  public static SqlException ofEngine(String code, String message, int position) {
+    if (code.startsWith("53")) {
+      // The engine's memory and disk limits are per statement, so a retry would not help.
+      return SqlState.PROGRAM_LIMIT_EXCEEDED.createError(message);
+    }
+    SqlState state =
+        Stream.of(SqlState.values())
+            .filter(known -> known.code().equals(code))
+            .findAny()
+            .orElse(SqlState.INVALID_PARAMETER_VALUE);
+    return new SqlException(state, code, message, position);
+  }
+
+  /** Returns the SQLSTATE, which {@link SqlState} may not list. */
+  public String code() {
+    return code;
+  }
+
+  public int position() {
+    return position;
   }
 
   public static SqlException unsupported(String feature) {

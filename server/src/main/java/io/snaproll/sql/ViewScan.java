@@ -1,0 +1,251 @@
+package io.snaproll.sql;
+
+import com.google.common.math.LongMath;
+import io.snaproll.change.DimensionValue;
+import io.snaproll.query.execute.ResultRows;
+import io.snaproll.query.format.QueryResult;
+import io.snaproll.query.plan.FilterOperator;
+import io.snaproll.query.plan.Query;
+import io.snaproll.query.plan.QueryBuilder;
+import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.query.plan.ShapeSpec;
+import io.snaproll.rollup.DimensionFilter;
+import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.View;
+import io.snaproll.schema.syntax.Expression;
+import io.snaproll.schema.syntax.Expression.Name;
+import io.snaproll.schema.syntax.Expression.Parameter;
+import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.schema.syntax.Lexer;
+import io.snaproll.schema.syntax.StatementText;
+import io.snaproll.schema.syntax.SyntaxException;
+import io.snaproll.schema.syntax.Token;
+import io.snaproll.schema.syntax.TokenReader;
+import io.snaproll.sql.engine.PostgresEngine;
+import io.snaproll.sql.engine.ViewUsage;
+import io.snaproll.sql.error.SqlException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The rows of one view that the engine gets for a statement. The engine evaluates every condition
+ * again, so the shards need only return a superset: they get the conditions that its plan puts on
+ * all scans of the view, and sum over the dimensions that the statement does not need. One thread
+ * at a time uses it.
+ */
+final class ViewScan {
+  private final ViewRelation relation;
+  private final ViewUsage usage;
+  private final boolean acceptsSums;
+  private final List<List<DimensionCondition>> conditionsByScan = new ArrayList<>();
+  private final Set<String> namesInOtherConditions = new HashSet<>();
+
+  /** For each summed dimension that WHERE reads, a value that satisfies its conditions. */
+  private final Map<Integer, DimensionValue> substitutes = new HashMap<>();
+
+  ViewScan(ViewRelation relation, ViewUsage usage, JsonNode plan, boolean isDeterministic) {
+    this.relation = relation;
+    this.usage = usage;
+    acceptsSums = isDeterministic && usage.acceptsSums();
+    addScans(plan);
+  }
+
+  View view() {
+    return relation.view();
+  }
+
+  private void addScans(JsonNode plan) {
+    if (plan.path("Schema").asString().equals("pg_shards")
+        && plan.path("Relation Name").asString().equals(view().name())) {
+      conditionsByScan.add(new ArrayList<>());
+      Lexer.split(plan.path("Filter").asString())
+          .forEach(filter -> addFilter(filter, plan.path("Alias").asString()));
+    }
+    plan.path("Plans").forEach(this::addScans);
+  }
+
+  /** PostgreSQL prints each operator in parentheses, so it is the conjunction that has depth 1. */
+  private void addFilter(StatementText filter, String alias) {
+    List<Token> tokens = filter.tokens();
+    int startIndex = 1;
+    for (int i = 1, depth = tokens.getFirst().is("(") ? 1 : 0; depth > 0; i++) {
+      depth += tokens.get(i).is("(") ? 1 : tokens.get(i).is(")") ? -1 : 0;
+      if (depth == 0 && i < tokens.size() - 1) {
+        addCondition(filter, alias);
+        return;
+      }
+    }
+    for (int i = 1, depth = tokens.getFirst().is("(") ? 1 : 0; depth > 0; i++) {
+      depth += tokens.get(i).is("(") ? 1 : tokens.get(i).is(")") ? -1 : 0;
+      if ((depth == 1 && tokens.get(i).is("and")) || (depth == 0 && startIndex > 1)) {
+        addCondition(filter.slice(startIndex, i), alias);
+        startIndex = i + 1;
+      }
+    }
+    if (startIndex == 1) {
+      addCondition(filter, alias);
+    }
+  }
+
+  private void addCondition(StatementText text, String alias) {
+    if (!tryAddCondition(text, alias)) {
+      text.tokens().forEach(token -> namesInOtherConditions.add(token.text()));
+    }
+  }
+
+  private boolean tryAddCondition(StatementText text, String alias) {
+    List<Expression> names =
+        relation.columns().stream()
+            .<Expression>map(column -> new Name(alias, column.name()))
+            .toList();
+    try {
+      TokenReader tokens = new TokenReader(text);
+      Expression condition =
+          StatementParser.createExpressionParser(tokens)
+              .parseExpression()
+              .replace(node -> names.contains(node) ? new Slot(names.indexOf(node)) : null);
+      return tokens.isAtEnd()
+          && !condition.contains(Parameter.class::isInstance)
+          && DimensionCondition.tryAdd(
+              condition,
+              relation,
+              new ExpressionCompiler(List.of(), new ArrayList<>()),
+              conditionsByScan.getLast());
+    } catch (SyntaxException | SqlException e) {
+      return false;
+    }
+  }
+
+  boolean hasSingleUnit(Frame frame) {
+    return conditionsByScan.stream()
+        .allMatch(conditions -> Pushdown.hasSingleUnit(view(), conditions, frame));
+  }
+
+  /** Returns the export of the rows. Each of {@code builders} applies the caller's filter. */
+  Query buildQuery(Supplier<QueryBuilder> builders, Frame frame, ReadOptions options) {
+    List<Integer> dimensions =
+        new ArrayList<>(IntStream.range(0, view().dimensions().size()).boxed().toList());
+    ShapeSpec.Columns allDimensions = new ShapeSpec.Columns(List.copyOf(dimensions), List.of());
+    List<Query> scans =
+        conditionsByScan.stream()
+            .map(
+                conditions ->
+                    new Pushdown(relation, allDimensions, conditions)
+                        .buildQuery(builders.get(), frame, Long.MAX_VALUE))
+            .toList();
+    QueryBuilder builder = builders.get();
+    for (int dimension : allDimensions.groupBy()) {
+      List<DimensionFilter> filters =
+          scans.stream().map(scan -> scan.filters()[dimension]).filter(Objects::nonNull).toList();
+      if (!filters.isEmpty() && filters.size() == scans.size()) {
+        addUnion(builder, dimension, filters);
+      }
+      if (acceptsSums
+          && dimension != view().unitDimensionIndex()
+          && (!usage.readsColumn(dimension)
+              || (scans.size() == 1 && trySubstitute(dimension, filters)))) {
+        dimensions.removeIf(index -> index == dimension);
+      }
+    }
+    return builder
+        .build(new ShapeSpec.Columns(dimensions, List.of()), scans.isEmpty() ? 0 : Long.MAX_VALUE)
+        .toExport(options);
+  }
+
+  /** Adds conditions that admit at least the values that any of {@code filters} admits. */
+  private static void addUnion(QueryBuilder builder, int dimension, List<DimensionFilter> filters) {
+    TreeSet<DimensionValue> values = new TreeSet<>();
+    boolean hasLowerBound = true;
+    boolean hasUpperBound = true;
+    for (DimensionFilter filter : filters) {
+      values.addAll(listValues(filter));
+      hasLowerBound &= !(filter instanceof DimensionFilter.Range range) || range.lower() != null;
+      hasUpperBound &= !(filter instanceof DimensionFilter.Range range) || range.upper() != null;
+    }
+    Predicate<DimensionValue> isAdmitted =
+        value -> filters.stream().anyMatch(filter -> filter.matches(value));
+    if (filters.stream().allMatch(DimensionFilter.ValueList.class::isInstance)) {
+      values.forEach(
+          value ->
+              builder.addCondition(
+                  dimension,
+                  value.isNull() ? FilterOperator.IS_NULL : FilterOperator.EQUAL,
+                  value.isNull() ? DimensionValue.ofNumber(1) : value));
+    } else if (!values.isEmpty() && !values.last().isNull()) {
+      if (hasLowerBound) {
+        builder.addCondition(
+            dimension,
+            isAdmitted.test(values.first()) ? FilterOperator.AT_LEAST : FilterOperator.ABOVE,
+            values.first());
+      }
+      if (hasUpperBound) {
+        builder.addCondition(
+            dimension,
+            isAdmitted.test(values.last()) ? FilterOperator.AT_MOST : FilterOperator.BELOW,
+            values.last());
+      }
+    }
+  }
+
+  /** Returns a filter's listed values or its bounds. */
+  private static List<DimensionValue> listValues(DimensionFilter filter) {
+    return switch (filter) {
+      case DimensionFilter.ValueList list -> List.of(list.values());
+      case DimensionFilter.Range range ->
+          Stream.concat(Stream.ofNullable(range.lower()), Stream.ofNullable(range.upper()))
+              .map(DimensionFilter.Bound::value)
+              .toList();
+    };
+  }
+
+  /** With one filter that has a value or a bound, {@link #addUnion} admits no other rows. */
+  private boolean trySubstitute(int dimension, List<DimensionFilter> filters) {
+    if (!filters.isEmpty()
+        && !usage.readsColumnOutsideWhere(dimension)
+        && !namesInOtherConditions.contains(view().dimensions().get(dimension).name())) {
+      ColumnType type = view().dimensions().get(dimension).type();
+      listValues(filters.getFirst()).stream()
+          .flatMap(value -> listNeighbors(value, type))
+          .filter(filters.getFirst()::matches)
+          .findFirst()
+          .ifPresent(value -> substitutes.put(dimension, value));
+    }
+    return substitutes.containsKey(dimension);
+  }
+
+  /** Returns {@code value} and the adjacent ones, of which one satisfies an exclusive bound. */
+  private static Stream<DimensionValue> listNeighbors(DimensionValue value, ColumnType type) {
+    return value.isNull() || (!type.isNumeric() && !type.isTemporal())
+        ? Stream.of(value)
+        : LongStream.of(0, 1, -1)
+            .map(offset -> LongMath.saturatedAdd(value.number(), offset))
+            .filter(type::canHold)
+            .mapToObj(DimensionValue::ofNumber);
+  }
+
+  void writeRows(QueryResult result, PostgresEngine engine, WorkLimits limits) throws IOException {
+    try (ViewFileWriter writer = new ViewFileWriter(engine, view(), usage, substitutes)) {
+      Supplier<@Nullable ResultRows> batches = result.openBatches();
+      for (ResultRows rows = batches.get();
+          rows != null && !conditionsByScan.isEmpty();
+          rows = batches.get()) {
+        writer.writeRows(rows, limits);
+      }
+    }
+  }
+}

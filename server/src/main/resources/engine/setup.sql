@@ -1,0 +1,66 @@
+-- Prepares the database of an engine. Statements run as snaproll_reader, which owns nothing.
+SET allow_system_table_mods = on;
+CREATE ROLE snaproll_reader LOGIN;
+ALTER ROLE snaproll_reader SET default_transaction_read_only = on;
+REVOKE TEMPORARY ON DATABASE snaproll FROM PUBLIC;
+UPDATE pg_database SET datistemplate = false;
+CREATE EXTENSION file_fdw SCHEMA pg_catalog;
+CREATE SERVER shards FOREIGN DATA WRAPPER file_fdw;
+
+-- The collations of the C library and of ICU differ between machines.
+DELETE FROM pg_collation WHERE collprovider IN ('c', 'i') AND collname NOT IN ('C', 'POSIX');
+
+-- No function may have a side effect, or run a query that the node has not seen.
+UPDATE pg_proc SET proacl = '{snaproll=X/snaproll}'
+WHERE proname LIKE '%\_to\_xml%' OR (provolatile = 'v' AND proname NOT IN (
+  'random', 'gen_random_uuid', 'clock_timestamp', 'pg_is_in_recovery', 'pg_advisory_unlock_all',
+  'pg_relation_size', 'pg_table_size', 'pg_total_relation_size', 'pg_database_size',
+  'pg_partition_ancestors'));
+
+-- The time zone never changes, so the planner may fold these into constants for the shards.
+UPDATE pg_proc SET provolatile = 'i'
+WHERE provolatile = 's' AND pronargs > 0 AND proname NOT LIKE 'pg\_%'
+  AND prorettype IN ('date'::regtype, 'timestamp'::regtype, 'timestamptz'::regtype);
+
+-- These report the caller's session. A plan is never reused, so the time can be folded too.
+CREATE SCHEMA pg_replaced;
+DO $$
+DECLARE
+  item record;
+BEGIN
+  FOR item IN VALUES
+    ('now', 'time', 'timestamptz', 'IMMUTABLE'),
+    ('transaction_timestamp', 'time', 'timestamptz', 'IMMUTABLE'),
+    ('current_timestamp', 'time', 'timestamptz', 'IMMUTABLE'),
+    ('localtimestamp', 'time', 'timestamp', 'IMMUTABLE'),
+    ('current_date', 'time', 'date', 'IMMUTABLE'),
+    ('current_user', 'principal', 'name', 'STABLE'),
+    ('session_user', 'principal', 'name', 'STABLE'),
+    ('version', 'version', 'text', 'STABLE'),
+    ('snapshot_id', 'snapshot_id', 'bigint', 'STABLE')
+  LOOP
+    UPDATE pg_proc SET pronamespace = 'pg_replaced'::regnamespace WHERE proname = item.column1;
+    EXECUTE format('CREATE FUNCTION pg_catalog.%I() RETURNS %3$s %4$s RETURN current_setting(%2$L)::%3$s',
+      item.column1, 'snaproll.' || item.column2, item.column3, item.column4);
+  END LOOP;
+END $$;
+
+-- asyncpg turns jit off while it reads the catalog.
+UPDATE pg_proc SET pronamespace = 'pg_replaced'::regnamespace WHERE proname = 'set_config';
+CREATE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF $1 = 'jit' AND $2 = 'off' THEN
+    RETURN $2;
+  END IF;
+  RAISE feature_not_supported USING MESSAGE = 'set_config is not supported; use SET';
+END $$;
+
+-- These two list the views alone.
+ALTER VIEW information_schema.tables SET SCHEMA pg_replaced;
+ALTER VIEW information_schema.columns SET SCHEMA pg_replaced;
+CREATE VIEW information_schema.tables AS
+  SELECT * FROM pg_replaced.tables WHERE table_schema = 'public' ORDER BY table_name;
+CREATE VIEW information_schema.columns AS
+  SELECT *, col_description(to_regclass(format('public.%I', table_name)), ordinal_position) AS column_role
+  FROM pg_replaced.columns WHERE table_schema = 'public' ORDER BY table_name, ordinal_position;
+GRANT SELECT ON information_schema.tables, information_schema.columns TO PUBLIC;
