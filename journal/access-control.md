@@ -74,3 +74,19 @@ filter, not its subject, or each new session would bring new pins. The limits ar
 A page of another origin can send a POST without a preflight, and a rebound DNS name makes it same-origin. `Host` names without a dot
 are allowed, since no stranger can register one and scripts do send them; someone on the local network who answers such a name is not stopped.
 On the cluster port, an HTTP method read as a length was over the frame limit by luck, but a TLS hello was not; hence the signature.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Cost
+
+A node's CPU time in microseconds, for 30-day series of 43,000 sellers with a token each. The node had 2 vCPUs of an AMD EPYC
+that other work overloaded, so the figures are high and the ranges overlap. `bin/bench-access 0-1 2-3` repeats the measurement.
+
+| | no secret | tokens | tokens and HTTPS | the same with the JDK's TLS |
+| --- | --- | --- | --- | --- |
+| A tile on a kept connection, 4 runs | 32 to 56 | 40 to 72 | 54 to 73 | 52 to 79 |
+| A tile on a new connection, 3 runs | 84 to 94 | 95 to 121 | 630 to 815 | 6,000 to 7,400 |
+
+Nodes use BoringSSL on Linux x86-64, and the JDK's TLS elsewhere.

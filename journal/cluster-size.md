@@ -115,3 +115,30 @@ The first run on 2 vCPUs of a busy guest, at 5196daf, took 27 minutes and failed
 - With six cold nodes, three answers in the first seconds omitted a commit that was over 10 s old. The processors were saturated, which is not the normal
   load of that guarantee. Skipping the cluster on small machines was tried and reverted: it also drops the checks that passed, and hides a weakness. Backpressure
   counts rows, not time, so it did not engage at 2,000 events/s. **This is not fixed**; a limit on the age of the oldest invisible commit is the next thing to try.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Measurements
+
+One run of each cluster with 87,000 events/s and 2,000 checked queries/s offered. The nodes and the clients shared 10 vCPUs of an
+AMD EPYC, and a busy disk. During these steps the other nodes refused no query. No answer was wrong, and `verify` was clean.
+
+Each cell has the step's duration, then the longest time without a commit or a newly visible snapshot:
+
+| step | 4 nodes, `--replicas all` | 4 nodes, `--replicas 2` | 2 nodes of each role |
+| --- | --- | --- | --- |
+| Drain the leader | 14.6 s; 0.18 s | 9.6 s; 0.26 s | 2.1 s; 0.16 s |
+| Kill the drained node, until its removal | 11.0 s; 0.31 s | 11.0 s; 0.29 s | 11.0 s; 0.27 s |
+| Add a node with an empty disk | 7.9 s; 0.12 s | 6.9 s; 0.15 s | 14.7 s; 0.31 s |
+| Restart each node | 8.8 to 10.7 s; 0.09 to 0.64 s | 7.1 to 8.1 s; 0.18 to 0.30 s | 4.6 to 6.8 s; 0.09 to 0.32 s |
+
+Query p99 was 149 and 297 ms during the first two drains, and at most 47 ms in every other step. Before the first step, while cold JVMs took
+the full load, 1.5% to 7.4% of the queries were refused.
+
+```sh
+bin/test --projects acceptance -Dtest=ElasticityTest -Dsnaproll.elasticity.events=87000 -Dsnaproll.elasticity.queries=2000
+```
+
+[The journal](cluster-size.md) counts each node's messages in clusters of up to 64 nodes.

@@ -3,7 +3,7 @@
 ## The problem
 
 After 540 days a merge node holds about 3.3 TB of index, and replacing it takes about 85 minutes
-([extrapolated](../docs/capacity.md)). The lake already has the same runs, as checkpoints. Could a node keep only a small part of them?
+([extrapolated](../docs/operations.md#sizing)). The lake already has the same runs, as checkpoints. Could a node keep only a small part of them?
 
 ## Design
 

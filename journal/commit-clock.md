@@ -34,3 +34,28 @@ itself be wrong, and a deleted tag's snapshot cannot be held again.
 
 Preferring, of two clocks, the one that leaves no gap would repair two nodes whose first started ahead. It was rejected: a machine without a
 battery resumes at its shutdown time, and would win against a right clock.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Corrections
+
+When the clocks are over 5 s behind the log, the leader shortens the periods in which no node seemed to run, the newest first. The snapshots
+after such a period get their true `committed_at`, so that value can change, and `as_of` finds them. No total changes.
+
+A daily tag that was created too early is renamed to `withdrawn-<date>-<snapshot>`, one for each snapshot; delete it when you no longer need it.
+The day is tagged again when it ends. If it ended during the error and its last snapshot has expired, it gets no tag: use `as_of` and
+[`duckdb-view`](../docs/commands.md#duckdb-view).
+
+If the downtime of the last 7 days is shorter than the difference, the clocks are more likely wrong than the log. They are then followed only
+after they have disagreed for as long as the difference, or as the lake's running time (at least an hour) if that is less. The snapshots that are still in the future
+then get the time of the correction.
+
+A single node has no second clock to check. If its clock stays behind by less than its recent downtime, it takes that for a correction too.
+
+### A lake of release 1
+
+Release 1 froze its commit time after a clock that was ahead. If that time is still in the future, the first new node corrects it and withdraws the
+premature tags. The frozen snapshots' true times were never stored: they get the time of the upgrade, and `as_of` an earlier time returns the last snapshot
+before them. If the frozen time has passed, check the daily tags of those days by their `committed_at`.

@@ -39,7 +39,7 @@ The first version printed the URL after the history's commit but before it was v
 
 ## Speed
 
-[The measurements](../docs/dashboard.md#speed) depend more on the range than on the lake: for a seller, 365 days instead of 30
+[The measurements](#render-times) depend more on the range than on the lake: for a seller, 365 days instead of 30
 doubled a refresh, and 50 times the orders added a quarter.
 
 The guess that the collapsed table of days caused this was wrong. Filling it only while it is open changed the main thread's CPU
@@ -52,3 +52,79 @@ change was dropped. The remainder is presumably Chart.js, but was not profiled.
 - A stale page differed only by a small label and grey tiles. It now has a notice too.
 - On a phone, the finance table cut amounts off without a sign that it scrolls. It now has a shadow at that edge.
 - An axis showed `$0.8`.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Freshness
+
+All figures on the screen come from one `POST /v1/queries`, so from one snapshot. The page repeats it 1 s after each answer
+(3 s in the finance view), and not while its tab is hidden. It sends the highest snapshot id that the tab has seen as
+`min_snapshot`, across reloads too, and discards an older answer. Only a tag shows an older snapshot.
+
+The age beside the snapshot id is an upper bound: the answer's `staleness_ms` plus the time since the request was sent.
+
+| label | meaning |
+| --- | --- |
+| Live | The age is at most 10 s. |
+| Stale | The age is above 10 s. The tiles turn grey. |
+| Unreachable | The last request failed or took 8 s. The last answer stays, and its age grows. |
+| Retrying, No data | The last request was refused or its answer discarded; a notice gives the reason. |
+
+### Amounts
+
+Sums are parsed from the JSON text as `BigInt` and formatted without floating point, so they are exact at any size. Only the
+bars' heights, the axis and percentages are rounded. The decimal point follows the currency's ISO 4217 minor unit in the node's JDK:
+
+| `currency` | stored | shown in `en-US` |
+| --- | --- | --- |
+| `USD`, `usd` | 1234567 | $12,345.67 |
+| `JPY` | 1234567 | ¥1,234,567 |
+| `KWD` | 1234567 | KWD 1,234.567 |
+| Any other text | 1234567 | 1,234,567 minor units |
+
+The page needs a current browser, and is tested in Chromium. One that cannot read a number's JSON text reports an error instead
+of rounding a sum above 2^53.
+
+### Tokens
+
+The static files need no token and hold no data of the lake. On a node with a [secret](../docs/security.md), the page asks for a token,
+keeps it in the tab's `sessionStorage`, and sends it only in the `Authorization` header. When the token expires or the user signs
+out, the page drops it and all figures. A page also drops its figures when the tab leaves it, and reloads after Back or Forward.
+
+The content security policy allows scripts, styles and requests from the page's own origin only, forbids framing, and makes
+assigning markup to the document an error. Behind a proxy, forward `/`, `/dashboard/` and `/v1/`; they may share a path prefix.
+The files are cached under a hash of their content, so during a rolling upgrade a page load that spans two versions fails and must
+be repeated.
+
+### Render times
+
+Milliseconds in headless Chromium without a GPU, against one node that commits up to ten times a second. The browser and the node shared
+6 vCPUs of an AMD EPYC that other work overloaded, so the figures are high. The first render starts at the navigation, with an empty
+cache (range of 3 loads). A refresh runs from the request to the updated document (median and maximum of 9).
+
+| view | first render, 100,000 orders of 200 sellers | refresh | first render, 5,000,000 orders of 60,000 sellers | refresh |
+| --- | --- | --- | --- | --- |
+| Seller, 30 days | 244 to 542 | 39, 48 | 641 to 1,192 | 49, 96 |
+| Seller, 365 days | 384 to 540 | 76, 141 | 817 to 932 | 92, 177 |
+| Marketplace, 30 days | 430 to 699 | 51, 93 | 1,023 to 1,274 | 96, 172 |
+| Marketplace, 365 days | 467 to 728 | 84, 116 | 1,016 to 1,348 | 113, 205 |
+| Finance, all time | 402 to 611 | 46, 79 | 415 to 919 | 47, 92 |
+
+```sh
+./mvnw -q -pl acceptance test -Dtest=DashboardBenchmark && cat acceptance/target/surefire-reports/*DashboardBenchmark-output.txt
+```
+
+### Development
+
+The sources are plain ES modules with JSDoc types in `server/src/main/resources/dashboard`, and the chart library is
+[Chart.js](https://www.chartjs.org/) from its WebJar, so the build needs no Node.js. A new file must be named in `index.html`,
+or the node does not serve it.
+
+```sh
+npm --prefix server ci && npm --prefix server run check    # Prettier, ESLint and TypeScript
+./mvnw -pl acceptance test -Dtest='Dashboard*Test'         # skipped without chromium and chromedriver on the PATH
+```
+
+Each test leaves a screenshot in `acceptance/target/runs/browser-*`.

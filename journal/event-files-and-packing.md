@@ -75,3 +75,92 @@ on an idle node. The alternatives were not measured.
 A queue of replaced files would have to survive leader changes, and orphans would still need a listing. One rule covers
 both: a file below a state's orphan boundary that the state does not reference is garbage. [Merging packs](pack-merging.md)
 explains how the grace period is kept.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Event files
+
+Files are Parquet. A row group has at most 65,536 rows, and one data page for each column. Integers are
+`DELTA_BINARY_PACKED`, strings are `PLAIN` or use a dictionary, and a column chunk of 4 KiB or more is compressed with zstd.
+Integer columns have minimum and maximum statistics.
+
+The table's columns come first, under their own names. A file has the first `column_count` of them, according to its
+reference; a column that was added later is NULL in it. Key and version columns are
+required. All others are optional, even if declared `NOT NULL`, because a delete has no values for them.
+
+| SQL type | Parquet type |
+| --- | --- |
+| `BOOLEAN`, `INTEGER`, `BIGINT` | `BOOLEAN`, `INT32`, `INT64` |
+| `SMALLINT` | `INT32`, `INT(16, signed)` |
+| `DECIMAL(p,s)` | `INT64`, `DECIMAL(p,s)` |
+| `DATE` | `INT32`, `DATE` |
+| `TIMESTAMPTZ` | `INT64`, `TIMESTAMP(UTC, microseconds)` |
+| `VARCHAR` | `BYTE_ARRAY`, `STRING` |
+
+| added column | type | in | meaning |
+| --- | --- | --- | --- |
+| `_deleted` | `BOOLEAN` | both | The event is a delete. |
+| `_request` | `INT32` | small | The index of the row's request in its group. Skip the rows whose index is among the file's `rejected_request_indexes` in the state. |
+| `_snapshot_id` | `INT64` | packed | The snapshot that committed the row. |
+| `_ordinal` | `INT64` | packed | The row's index among the table's rows in its segment. |
+
+A table's event order is snapshot order, then the order of the files in the entry, then row order.
+
+### Packs
+
+Packs are contiguous from snapshot 1. They hold every accepted row in event order, superseded ones included, so every
+snapshot stays recomputable. Twelve consecutive packs of a level become one of the next.
+
+| level | files | index |
+| --- | --- | --- |
+| 0 | At most one for each table, written from small files. | One segment: its snapshots, their commit times, and the size and CRC-32C of each file. |
+| 1, 2 | At most one for each table and `column_count`: the files of level 0, copied whole, and a footer that lists all their row groups. | The segments, with the offset of each copy. A node reads one segment at a time. |
+| 3 and above | None; those of level 2 stay. | The merged packs, as `children`. |
+
+A pack is read back before it is committed. At level 0 its rows are decoded and compared with those of the small files; above,
+each copy must pass its checksum, and the footer must address the copies' row groups.
+
+To find a table's files, follow `children` down from the packs of the state. An event is written four times: in a small
+file and at levels 0 to 2.
+
+At 50 commits/s and 1.5 billion events a day there are about 4,300 packs of level 0 a day. They become 30 of level 2, so
+`data/` grows by 30 files a day for each table and 33 indexes. A manifest lists at most 11 packs of each level once merging has
+caught up, and 540 days need 6 levels. The rest of a manifest depends on the load, not on the age of the lake:
+
+| part | covers |
+| --- | --- |
+| Snapshots | The retention period, and those not yet packed |
+| Replaced files | The grace period, with one record for each directory of a pack's small files, and for each file of a merged pack; longer under a pin |
+| Proposal ids | 2 to 4 minutes |
+| Idempotency keys | 16 minutes, at 43 bytes each and at most 4,000,000 |
+| Pins, tags | At most 10,000 of each |
+| Schema history | At most 1,000 changes, and for each view that one created, a snapshot id for every 20,000 events that the lake had |
+
+### Maintenance
+
+One node runs these jobs every 10 s, and checks for a pack or a merge every second: the first healthy `merge` node, by id, that is not the leader, or else the leader.
+They are safe if two nodes run them at once.
+A shorter interval ([a test setting](../docs/testing.md)) lowers the thresholds for packs, merges and manifests.
+
+| job | runs when | effect |
+| --- | --- | --- |
+| Manifest | The log has grown by 50 entries. | Keeps 3 manifests. Raises the boundary to the oldest, then deletes the entries up to it. |
+| Pack | Unpacked snapshots reach 1,000,000 rows, 32 MiB, 2,000 files or 5,000 snapshots, or an event is 5 minutes old. | Writes a pack of up to twice that size, plus one snapshot. |
+| Merge | A level has 12 packs. | Replaces them with one pack. After a failure it waits 30 times as long as the attempt took. |
+| Orphan boundary | There are new or replaced files, or 50 new entries. | Raises it to the entry that raised it last, once that is 2 minutes old, or as old as a shorter grace period. |
+| Data cleanup | The state's files changed; at most 4 times in a grace period. | See below. |
+| [Iceberg](../docs/architecture.md#iceberg) | The packed tags changed, or the packs did and a quarter of the grace period has passed. | Writes a new version of each table's metadata, and keeps 8. |
+| Derived objects | Always. | Deletes the checkpoints, rollup segments and change log segments that no restore, pin or tag needs. |
+
+Every 10 minutes that node also deletes the files in `tmp/` that are over an hour old.
+
+`<base>` in a data file's name is the newest snapshot that its writer knew, and the base of the proposal that
+references it. So a file whose base is below a state's orphan boundary, and which that state does not reference, can
+never be referenced again. That one rule covers replaced files, the files of failed requests and failed packs.
+
+Cleanup spares the ranges of names in the state's `replaced_files`. A record leaves the state when the orphan boundary rises,
+if `--replaced-file-grace` has passed in log time and no pin from before the replacement holds one of its snapshots. So restarts do
+not delay a deletion, and time during which no node runs does not count. An external reader that may take longer than the
+grace period creates a pin first and then loads the state.

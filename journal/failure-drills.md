@@ -111,3 +111,92 @@ One plain search at `6d825a9` (host wait 30 s) gave **62,500 queries/s**. Page p
 - **Query overload hardly reaches the 429 limit.** Without pipelining, 6,000 connections bound the requests in the
   nodes, and the excess expires in the client. Throughput holds, but this drill does not test the refusal.
 - A lake outage logged one warning for each refused write, 14,119 in 20 s. `6d825a9` logs 9.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### What sellers see
+
+The [production workload](../docs/benchmark.md#workload) with 87,000 events/s goes [through HAProxy](../docs/failures.md#drills).
+A fault lasts 11 or 12 s, and hits a commit of 200,000 events. [The journal](restart.md) has every run, and release 1's.
+
+Three nodes of 4 cores on one machine with 32 vCPUs of an AMD EPYC, at 60,000 tiles/s. One run, until 10 s after the node is ready:
+
+| fault | failed tiles | page p99, ms | in the worst second | longest send to visible, s |
+| --- | --- | --- | --- | --- |
+| The leader is killed | 0 | 21 | 78 | 1.8 |
+| The leader is paused | 0 | 18 | 1,501 | 1.8 |
+| The leader is slowed | 0 | 22 | 97 | 2.2 |
+| The lake hangs | 0 | 216 | 865 | 15 |
+| Analysts and a flood | 0 | 336 | 933 | 2.0 |
+
+Three virtual machines of 4 cores, at 20,000 tiles/s. Their network takes half a core of each, and their speed varies up to twofold.
+Three runs, each of 55 s from the fault:
+
+| fault | failed tiles | page p99, ms | in the worst second | longest send to visible, s |
+| --- | --- | --- | --- | --- |
+| The leader is killed | 0 | 77 to 233 | 584 to 1,017 | 2.2 to 3.8 |
+| The leader is paused | 0 to 0.05% | 49 to 968 | 1,513 to failed | 2.0 to 6.8 |
+| The leader is slowed | 0 | 35 to 65 | 138 to 253 | 1.3 to 3.5 |
+| A follower loses its disk | 0 | 80 to 119 | 441 to 1,210 | 2.4 to 3.5 |
+
+In the two worse pauses, another node was not yet ready after losing its disk.
+
+**A restart of all nodes under load is an outage.** On the virtual machines, commits resume after 14 to 18 s. No tile is answered until a node is
+ready, after 18 to 23 s, and many time out for another 17 to 36 s while the JVMs compile.
+
+### A restart
+
+| phase | what the node does | ends after, on one machine | on the virtual machines |
+| --- | --- | --- | --- |
+| Start | Maps its classes from `--data-dir`, reads the log and listens. | | 3 s |
+| `restoring` | Maps its [segments](rollup-storage.md) and replays the changes since. Its answers are then current. | 9.5 s | 9 to 19 s |
+| `warming_up` | Sends itself tiles for 7 s, so that the JVM compiles them, and begins to copy its shards to the heap. It is then ready, once its key buckets have caught up. | 16.5 s | 17 to 28 s |
+
+With an empty disk, a virtual machine is current after 18 to 22 s, and ready after over a minute.
+
+A lake of under 2,000,000 events gets neither the warm-up nor the class archive. When it grows beyond that, each node warms up in the
+background for up to 20 s. The archive is written once for each build and `JAVA_OPTS`, about a minute after a start, unless the heap is 1 GiB or less.
+
+### Drills without a load balancer
+
+`--drills` injects faults under the [standard workload](../docs/benchmark.md) at 20,000 queries/s and 87,000 events/s, and describes the
+surviving nodes. A wrong answer or a lost event gives exit code 1. The journal has [release 1's results](recovery.md#runs-at-f527c77)
+and its [power losses](power-loss.md).
+
+```sh
+bin/snaproll bench --warm-up 20s --duration 20s --drills kill-leader,kill-follower,pause-leader,pause-follower,kill-all
+bin/snaproll bench --warm-up 20s --duration 20s --drills partition-leader,partition-follower
+bin/snaproll bench --warm-up 20s --duration 20s --drills lake-unreachable,query-overload,ingest-burst
+bin/snaproll bench --warm-up 20s --duration 20s --drills empty-disk --history-events 100000000
+
+sudo mount -t tmpfs -o size=3g tmpfs /mnt
+bin/snaproll bench --warm-up 20s --duration 20s --drills lake-full --lake /mnt/lake
+```
+
+A fault lasts for `--duration`; 20 s includes the removal of a silent node after 10 s. The drills need Linux. Most fit
+in 16 vCPUs; `ingest-burst` and `query-overload` need more than 4 for the generator.
+
+| drill | fault |
+| --- | --- |
+| `kill-leader`, `kill-follower` | SIGKILL, then a restart with the same disk. |
+| `pause-leader`, `pause-follower` | SIGSTOP, then SIGCONT. |
+| `partition-leader`, `partition-follower` | The node's traffic with the other nodes stalls in both directions; it still reaches the lake. In a run with one of these, all cluster traffic passes a TCP proxy. |
+| `empty-disk` | SIGKILL of a follower, deletion of its data directory, and an immediate restart. |
+| `kill-all` | SIGKILL of every node and an immediate restart. A pin and a tag, both older than the retention, must answer as before on every node. |
+| `lake-unreachable` | The lake directory is renamed, so every access fails at once. |
+| `lake-full` | A file fills the lake's file system, which must be a tmpfs of at most 16 GiB. |
+| `ingest-burst` | 15 times the event requests. The client retries each until it is acknowledged, and skips new ones while 2,000 are open. |
+| `query-overload` | `--overload-rate` queries/s over the same connections. |
+
+Clients leave a node 0.5 s before its fault and return when it is ready, so the figures describe the other nodes.
+A `|` separates the phases of a line: the fault, the recovery, and the 5 s after it (`--duration` for `empty-disk`).
+
+| reported | meaning |
+| --- | --- |
+| `unanswered` | Tiles that were refused, failed or timed out. Their latency is `inf`. |
+| `commit gap`, `visibility gap` | The longest time in which no newer snapshot was acknowledged, or answered over all sellers. |
+| `ready` | From the repair until `/health/ready` is 200 and the node answers at the newest acknowledged snapshot. |
+| `backlog visible` | Until no event request older than 1 s is waiting to be acknowledged or visible. |
+| `peak memory` | The highest resident memory of any node since its start, before and after the drill. |

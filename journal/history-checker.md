@@ -99,3 +99,72 @@ store that skips a share of the deletions in `log/` and `data/`:
 
 A draft of the third exempted only `.sst` files in `index/` and failed: RocksDB's `CURRENT`, `OPTIONS` and empty write-ahead log
 never change, so every checkpoint shares the first upload. The test now reads the checkpoint manifests.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Clients
+
+- 20 writers send 80 requests a second, each to both tables. 20% of the events amend, move, cancel, delete, tie with
+  or lose to an earlier event. After an unknown outcome a writer retries on the next node with the same
+  `Idempotency-Key`. Some requests go to two nodes at once, and some are replayed about 10 s later.
+- 256 sessions send tiles and pages to random nodes with `min_snapshot`, and reread snapshots until they expire.
+- Dashboards read closed ranges of days, which a node answers on its event loop and caches: popular tiles, marketplace
+  totals, the top and bottom ten sellers, and pages of five tiles. 30% of these reads name one of the last 32 snapshots.
+  The black-box tests have no such readers.
+- 6 holders pin or tag a snapshot, often one about to expire, and read it past its retention. Two hold theirs for the
+  whole run.
+
+### Faults
+
+Half of the faults target the leader. The next one starts after every node is ready again.
+
+| kind | effect |
+| --- | --- |
+| `kill`, `kill_all` | SIGKILL of one node or of all, then a restart with the same disks. |
+| `empty_disk`, `kill_all_empty_disks` | The same, with the data directories deleted. |
+| `old_disk` | SIGKILL, then a restart with an earlier copy of the data directory. |
+| `corrupt_disk` | SIGKILL; half of the node's files are truncated or get one byte inverted. |
+| `pause` | SIGSTOP, then SIGCONT. |
+| `partition`, `partition_inbound`, `partition_outbound` | TCP proxies stall the bytes between one node and the others, in both directions or one. Clients and the lake stay reachable. |
+
+### Checks
+
+A write must commit above every snapshot that any client had seen when it was first sent. So all snapshots up to the
+lowest such bound of the unresolved writes are fully known, and answers at those snapshots are compared with the
+model. The model keeps the versions of the last 90 s plus twice the retention, those of held snapshots, and the rows of
+the 1,000,000 keys that can be amended; its memory does not grow with the length of the run.
+
+| promise | violation | condition |
+| --- | --- | --- |
+| An answer equals a recompute; requests are atomic | `WRONG_ANSWER` | The rows differ from the model at the snapshot that the answer names. |
+| | `WRONG_SNAPSHOT` | A read, pin or tag names another snapshot than the requested one. |
+| | `SNAPSHOT_REUSED` | A write is acknowledged in a snapshot that existed before it was sent. |
+| | `COMMIT_TIME_INCONSISTENT` | `committed_at` differs for one snapshot, or decreases. |
+| An acknowledged event is saved | `LOST_WRITE` | No answer reaches the last acknowledged snapshot. A run that aborts before its final reads can report it too. Rows missing from an answer are a `WRONG_ANSWER`. |
+| Sessions never go backward | `SESSION_WENT_BACKWARD` | An answer is below its `min_snapshot`. |
+| A commit is visible in 10 s | `NOT_VISIBLE` | Without a fault in the last 10 s, an answer omits a commit acknowledged before then, or a node refused every read. |
+| | `STALENESS_UNDERSTATED` | A later snapshot was acknowledged more than `staleness_ms` before the read was sent. |
+| A request commits at most once | `COMMITTED_TWICE` | A replay returns another `snapshot_id`. |
+| | `WRONG_ROW_COUNT`, `UNRESOLVED_WRITE` | `row_count` is not the number of rows sent; a write is never acknowledged. |
+| Retention, pins and tags hold | `EXPIRED_EARLY` | A retained or held snapshot gets 410 or 404. |
+| Errors are as documented | `UNEXPECTED_STATUS` | A valid read, pin or tag request gets a status that the API rules out, such as 500. |
+| | `TOO_OLD_TO_CHECK` | An answer names a snapshot that the model no longer keeps. |
+
+A node that exits on its own, or is not ready 5 minutes after a fault, also fails the run. `HistoryCheckerTest` shows each
+check firing on a bad history, and `RollupModelTest` compares the model with DuckDB.
+
+### Output
+
+A progress line gives the time of day and, for the past interval, the acknowledged rows (replays included) and each node's answered and
+refused session reads and highest `staleness_ms`.
+
+The summary has one row for each fault, from its start until every node is ready, and one for the time between faults.
+
+| column | meaning |
+| --- | --- |
+| `queries`, `refused`, `p99 ms` | Session reads on the nodes that the fault did not target: their number, the share without a 200, and their latency. |
+| `commit gap ms` | The longest time in which no new snapshot was acknowledged. Writers leave a silent node after about 3 s. |
+| `visibility gap ms` | The longest time in which no answer named a new snapshot. |
+| `ready ms` | From the restart, resumption or healing until every node is ready. |

@@ -71,3 +71,41 @@ was ready, and every tile got 200.
 
 With `rollups/` on a tmpfs of 48 MB and a heap of 512 MiB, a view with a group for each order failed at 15% with the remedy, and writes resumed 5.6 s later. Ordinary growth
 then got 503 with the remedy, while `snaproll_rollup_missing_disk_bytes` was positive. Writes resumed 0.5 s after the mount was enlarged. All 1,179 tiles got 200.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Memory
+
+Requests reserve from one account, which divides 70% of the heap. A pool borrows what the others leave free, beyond their guarantees.
+
+| pool | holds | guaranteed share of the heap | largest share | one owner's part of what is free |
+| --- | --- | --- | --- | --- |
+| `caches` | Cached answers, in a fixed reservation of at most 32 MiB | | 1/64 | |
+| `rollups` | The shards | | The rest | |
+| `writes` | Event bodies and their rows, counted twice | 1/8 | 2/7 | 7/8 |
+| `requests` | Other bodies, long URLs, prepared statements | 1/64 | 1/16 | 1/2 |
+| `seller_queries` | Sellers' results, until they are sent | 1/64 | 1/4 | 1/2 |
+| `queries` | Other results, until they are sent | 1/16 | 1/2 | 3/4 |
+
+A request gets 429 if its memory is in use, and 413 (a query, 422) if an idle node could not hold it either. The rows of one
+event request can take an eighth of the heap, at 9 bytes for each column, NULL or not, plus 16 and the length for each string.
+The first 16 KiB of a request are free, so tiles and health checks need no reservation. JSON over 1 MiB is streamed.
+An HTTP/2 stream that is not answered at once also reserves its head and 2 to 34 KiB from `requests`.
+
+### Threads
+
+| work | runs on | limit |
+| --- | --- | --- |
+| Tiles and other [point queries](rollup-in-place.md#details-and-measurements) | The connection's event loop | An owner gets 10 ms, and then waits for the others' requests. After 2 s of waiting, its queries that are 100 ms old get 429. |
+| Scans and SQL of up to 50 ms of processor time; 5 ms for 10 s after their owner ran one of 250 ms | One thread for each processor | 429 after 900 ms in the queue |
+| Longer ones | Low-priority threads, on which they start again; sellers have their own | 503 after 10 s, or 120 s for each partition of an export |
+| Formatting a streamed response | Low-priority threads | Closed after a minute without progress |
+
+The low-priority threads share all processors of an idle node, and an eighth of them, or half of one, once other work takes half.
+
+With fewer than 4 processors, all threads have normal priority.
+
+The next scan is that of the owner who has used the threads least, and no owner gets more than half of them. Work stops, on every
+node, when its connection closes, its HTTP/2 stream is reset or its SQL statement is cancelled. Events that were parsed by then still commit.

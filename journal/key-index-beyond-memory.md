@@ -44,7 +44,7 @@ built together, so only the ratios separate their gains:
   compaction copies entries unchanged. Storing only the columns that views use was rejected: the orders' view uses all of them, and a new view needs the others.
 
 At ratio 30 about 60% of the filter bytes fit the cache, and at 100 an event makes 2.4 reads. Merging the largest runs
-sooner would reduce that, for more writes. Not built, because [the plan](../docs/capacity.md) keeps the filters in memory.
+sooner would reduce that, for more writes. Not built, because [the plan](../docs/operations.md#sizing) keeps the filters in memory.
 
 ## The cost in memory
 
@@ -63,7 +63,7 @@ runs, so 40 was kept. tmpfs refuses `RWF_NOWAIT`, which costs about 0.1 µs an e
 
 ## In a node
 
-[docs/key-index.md](../docs/key-index.md#beyond-memory) has the run with 374M keys. The first attempt was killed by its cgroup: I had allowed
+[A section below](#beyond-memory) has the run with 374M keys. The first attempt was killed by its cgroup: I had allowed
 the JVM 256 MiB beyond its heap, and it takes about 550. The cache's limit now leaves 768. At 87,000 events/s, the p99 of send to visible
 was 27 to 50 ms in four intervals of 10 s, and 240 and 563 ms in two. Most of that time was before the acknowledgement, on a shared disk; it was not traced.
 
@@ -92,3 +92,93 @@ events/s, but send to visible was 717 ms at p99 in its one run of 20 s. A node o
 - A node needs all of a bucket before it can use it; see [cold keys](cold-keys.md).
 
 [Splits](bucket-splits.md) and [lazy restore](lazy-restore.md) came later.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Beyond memory
+
+Both benchmarks use 4 cores of that guest, random UUIDs, and 12% amendments that are uniformly old. A memory cgroup limits the
+process and its page cache; `bin/bench-keys` needs root and cgroup v1 for that. The virtual disk reads 4 KiB in 115 µs, and 129,000
+times a second at a queue depth of 32. Its host may have cached it. [Capacity](../docs/operations.md#sizing) extrapolates these figures.
+
+**One node through HTTP** had all roles, a directory lake on the same disk, and 3,560 MiB: 2,048 for the heap, 512 for the rest of the JVM,
+and 1,000 for directories and the page cache. It loaded 300M orders, and its index grew from 10.1 to 12.7 times that memory during the runs.
+
+| load | result | disk reads a second |
+| --- | --- | --- |
+| As fast as possible, three runs of 60 s | **355,000, 311,000 and 323,000 events/s**; the goal is 87,000 | 41,000 to 57,000 |
+| 87,000 events/s and 1,000 queries/s for 60 s | None refused. Send to visible: p50 17 ms, p99 267 ms. Tile p99 2.1 ms. | 14,000 |
+| Check of 386M events and 374M keys | All 4.6M groups equal the benchmark's model, and `verify` is clean. | |
+
+```sh
+# 22 minutes and 45 GB
+NODE_CORES=0-3 GENERATOR_CORES=4-5 bin/bench-keys node "$(mktemp -d)" 1000 --days 30 --history-events 300000000 \
+  --ingest 1740,1740,1740 --query-rate 1000 --connections 200 --duration 60s --warm-up 20s
+```
+
+**The merge alone**, over 304M to 364M keys, in three intervals of 10 s each:
+
+| index ÷ memory | events/s | bytes read from disk for an event |
+| --- | --- | --- |
+| 1 | 628,000 to 889,000 | 50 to 116 |
+| 3 | 479,000 to 523,000 | 600 |
+| 10 | 300,000 to 426,000 | 770 to 940 |
+| 30: some directories no longer fit | 60,000 to 89,000 | 3,600 to 4,200 |
+| 100 | 22,000 to 32,000 | 10,000 to 11,300 |
+
+```sh
+# 15 minutes and 16 GB
+taskset -c 0-3 bin/bench-keys curve "$(mktemp -d)" 345 10 30 100 3 1
+```
+
+### Measured inputs
+
+| quantity | measured | the plan uses |
+| --- | --- | --- |
+| Index bytes for an order | 36 with timestamps in seconds, 40 in microseconds | 40 |
+| Of these, filter bytes, which should be in memory | 1.6 in runs of over 2M keys, otherwise 2 | 1.6 |
+| Lake bytes for an event | 30 | 30 |
+| Index checkpoints in the lake | 1.0 times the index; the limit is 1.5, and briefly twice that | 1 to 1.5 |
+| Disk reads for an event, with uniformly old amendments | 0.16 with 12 runs in a bucket | 0.2, for 24 runs |
+| Restore of an empty disk from a directory lake, on 4 cores | 13.3 GB in 19 to 21 s | 0.65 GB/s for a node |
+
+Each bucket has two replicas. Longer keys and rows take more disk, and the same memory up to about 100 bytes an entry.
+
+### Plan (extrapolated)
+
+The machines run only the `merge` role, with `-Xmx8g`. The others have room for the buckets of one that fails.
+
+| history | 30 days | 180 days | 540 days |
+| --- | --- | --- | --- |
+| Keys | 39 billion | 234 billion | 702 billion |
+| Index, both replicas | 3.1 TB | 19 TB | 56 TB |
+| Filters, both replicas | 125 GB | 750 GB | 2,250 GB |
+| Machines of 8 cores | 3 | 7 | 17 |
+| Memory of each | 96 GiB | 192 GiB | 192 GiB |
+| NVMe disk of each | 2.5 TB | 5 TB | 5 TB |
+| Index on each, normally | 1.0 TB | 2.7 TB | 3.3 TB |
+| Disk reads a second on each, at the peak | 12,000 | 5,000 | 2,000 |
+| Key buckets, from the default of 12 | 12 | 48 | 96 |
+| Events in the lake | 1.4 TB | 8.1 TB | 24 TB |
+| Index checkpoints in the lake | 1.6 to 2.3 TB | 9 to 14 TB | 28 to 42 TB |
+| A machine with an empty disk merges after | 1.2 minutes | 3.2 minutes | 3.8 minutes |
+| It has its whole index after | 27 minutes | 70 minutes | 85 minutes |
+
+- **Buckets [split](key-index.md#splits) by themselves** at 320 GiB; the default of 12 lasts for about 100 billion keys. Until its compactions end, a split takes
+  320 GiB more on two machines. Each bucket writes its own change log, so [S3 requests](../docs/operations.md#s3) grow with the count.
+- **Memory for filters** is 3/4 of the machine's or container's memory, after the heap and 768 MiB. With less, a new key costs
+  a disk read in each run whose filter does not fit. [Throughput falls](#beyond-memory) gradually, to the disk's IOPS.
+- **Free disk** must be twice the output of a compaction, or the compaction waits and lookups probe more runs. An output is at
+  most one bucket, and at most 256 GiB. A node writes one large output at a time, and each key about 8 times in all.
+
+### Recovery at this size (extrapolated)
+
+| event | effect |
+| --- | --- |
+| A node restarts with its disk | The index opens in constant time. The filters of a 540-day machine load in about 4 minutes, during which lookups read them from the disk. |
+| A node is away for over 10 s | The others begin to download its buckets, on S3 [as fast as live requests allow](s3.md#live-traffic-first). When it returns under its id, it gets them back and the downloads end. |
+| A disk is lost, or a block fails its check | The node restores the bucket, while the other replica continues. |
+| Both replicas of a bucket are lost | No new snapshot becomes visible until one replica merges and has caught up. Until it has its whole index, an amendment costs a request to the lake. |
+| The checkpoints are lost as well | Every event is merged again. At 330,000 events/s, 540 days take four weeks, so back up `index/` with the events. |

@@ -27,7 +27,7 @@ index needs neither key order nor range scans, deletes nothing, and has the comm
 
 ## Design
 
-[docs/key-index.md](../docs/key-index.md) describes the result. The reasons:
+[A section below](#structure) describes the result. The reasons:
 
 - **Hash order.** A key's block follows from its hash, so there is no block index, and the filter and the block's offset
   share 32 bytes. A writer fills the filters sequentially. The overlay's table is already almost in this order.
@@ -118,3 +118,87 @@ start is the JIT compiler's.
 
 - A process that resumes after a long pause replays all that it missed; only an index that opens considers a download.
 - A workload that keeps overwriting the same keys can hold up to 8 copies of them before a compaction.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Structure
+
+| part | where | content |
+| --- | --- | --- |
+| Overlay | Heap, at most 8 MiB a bucket plus one commit | The rows of the last 5 s. Their changes go to the change log before they go to a run. |
+| Run | A file named `<base>-<last>.run` | Every key that changed after snapshot `<base>`, with its value at `<last>`, in the order of the keys' hashes. |
+| Directory | The start of a run, and a cache outside the heap | For every 32 or 40 keys, 64 bytes: a Bloom filter, the offset of their block and a check. |
+| Block | The rest of a run, read on demand through the page cache | Those keys with their rows, and a CRC-32C. |
+
+The Javadoc of `RunLayout` specifies the file, and that of `RowCodec` a row. A lookup tests one filter in each run, newest first,
+and reads one block where it matches. So a new key usually needs no read, and an amendment one. The disk reads of up to 1,024 keys
+of a bucket overlap, on Linux.
+
+The cache of directories takes up to 3/4 of the machine's or container's memory, after the heap and 768 MiB. If they do not all
+fit, the largest are read from their files. The heap holds nothing in proportion to the keys.
+
+A run is merged with all newer runs once they are 4 to 7 times its size, up to 256 GiB. The factor, and the times of flushes and
+checkpoints, differ between buckets, so that their work does not coincide. Merges of over 256 MiB have a thread of their own.
+
+### Checkpoints
+
+Every 30 s the first live owner of a bucket adds its new runs to the previous checkpoint in the lake, after checking each
+block. It replaces older runs with its compacted ones when the checkpoint would otherwise have over twice the files, or 1.5
+times the bytes, of its own index.
+
+### Recovery
+
+Any chain of runs from snapshot 0 is a valid index, whichever replica wrote them.
+
+| disk at start | what the node does |
+| --- | --- |
+| Current | Opens the runs and replays at most 5 s of events. |
+| Old, or with a missing or truncated run | Restores the checkpoint's runs that end after its own snapshot. It replays instead if they exceed 100 bytes for each event that they would skip. |
+| Empty, or of another lake or history | Restores the whole checkpoint. |
+| A read fails, or a slot or block fails its check, at any time | Deletes the bucket's index and restores the checkpoint. |
+
+A restore is lazy. Of a run over 256 KiB it downloads only the directory and the footer, and then the bucket merges. A lookup reads a
+missing block from the lake and checks it; up to 128 such reads of a node overlap. The blocks follow in the background, newest run first,
+in steps of 32 MiB that survive a crash. `snaproll_key_index_missing_bytes` shows the rest.
+
+With 60M events of the marketplace, 5.05% of the index is downloaded before the first merge. An event then costs 0.13 requests to the lake,
+falling to none in proportion to the download ([method](lazy-restore.md)).
+
+- Lazy buckets merge on their own threads, so they delay no other bucket. If both replicas of a bucket are lazy, visibility waits for those reads.
+- While another replica is current, a serving node restores its shards first. It then postpones the replay until a download of up to 4 GiB has ended, as does any running node.
+- A drain, and a previous owner's deletion of its replica, wait for the end of the download.
+- If a run has expired or is damaged in the lake, the bucket keeps the runs before it and continues from the newest checkpoint.
+
+### Splits
+
+A bucket splits when its entries exceed 320 GiB, so `init --buckets` is only the initial count. Buckets split one at a time and in a
+fixed order, up to 256; `snaproll_key_buckets` is the count. Ingest and queries continue, and shards, pins and tags are not involved.
+
+1. `start_split` adds the next bucket id to the two merge nodes with the fewest buckets. The new bucket restores its parent's checkpoint
+   and merges its parent's events, but publishes no changes.
+2. `finish_split` follows when both replicas have the whole index and the lake has its checkpoint. From the next snapshot on, half of the
+   parent's keys belong to the new bucket.
+3. Each of the two compacts its index to drop the other's keys. Until then the lake and the disks hold the parent's index twice.
+
+The log keeps each split's snapshot, so a replay of any age assigns every event to the same bucket as the first merge did.
+[The journal](bucket-splits.md) has the design and its tests.
+
+### Cost
+
+On one core of an AMD EPYC guest, with the index in the page cache and 12% amendments. CPU includes compaction, and excludes
+Parquet and the change log. Timestamps have microseconds. [The journal](key-index.md) has each run.
+
+| keys of the marketplace's orders | events | CPU for an event | disk for a key |
+| --- | --- | --- | --- |
+| `random` UUIDs | 60M | 1.8 to 2.0 µs | 40 bytes |
+| Time-`ordered` UUIDs | 10M | 1.7 µs | 41 bytes |
+| `long`: 200 bytes | 10M | 2.5 µs | 242 bytes |
+
+```sh
+./mvnw -q -pl server -DskipTests package
+java -XX:+UseZGC -Xmx1g --enable-native-access=ALL-UNNAMED \
+  -cp 'server/target/classes:server/target/test-classes:server/target/lib/*' \
+  io.snaproll.merge.MergeBenchmark "$(mktemp -d)" 60 random
+```

@@ -2,7 +2,7 @@
 
 ## 45 minutes on 20 vCPUs
 
-Commit b40ee7e, "Record that FileCountTest fails on 2 cores"; seed 203702060, one run; `docs/testing.md` has the command. The nodes, the
+Commit b40ee7e, "Record that FileCountTest fails on 2 cores"; seed 203702060, one run; [a table below](#details-and-measurements) has the command. The nodes, the
 checker and `wrk` had 20 vCPUs. Builds and tests saturated the other 12, and shared the disk.
 
 Result: 202,514,812 events in 88,544 snapshots; 14,453,989 tiles checked, in 6,036,852 session answers, 1,889,735 at a retained snapshot and 65,530
@@ -166,3 +166,16 @@ The 45-minute run's options ran for 10 minutes at 1da7864, on 18 vCPUs that a be
 (seed 51699535). It had 16 faults, 3 of them to all nodes, 47.7M events and 3.2M checked tiles. There was no violation, and `verify` exited 0.
 With one node failed, no gap exceeded 2.7 s, and one partition of the leader had 1.6% of queries refused. With all nodes killed, they were ready
 in 24 to 34 s.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Long runs
+
+Both ran on 3 nodes, had no violation, ended with an equal state on every node, and `verify` exited 0.
+
+| run | hardware | result |
+| --- | --- | --- |
+| `--duration 45m --event-rate 87000 --query-rate 1000 --dashboard-rate 3500 --sellers 60000 --retention 10s --node-java-options=-Xmx8g`, with `wrk` offering up to 15,000 unchecked tiles/s more | 20 vCPUs of an AMD EPYC, clients included | 88 faults, 17 of them to all nodes; 203M events; 14.5M tiles checked. 84,800 events/s and 18,600 tiles/s outside those 17 outages, and 74,400 and 15,200 with them |
+| `--duration 28m --faults --retention 3s --event-rate 5000 --query-rate 1000 --node-java-options=-Xmx2g` | 8 vCPUs of an AMD EPYC | 74 commits/s. From minute 16 on: 1.2 to 1.6 GB resident per node, 51,000 to 74,000 small files, and under 3,100 log, manifest and derived files |

@@ -78,3 +78,26 @@ included. The number of remote reads is at the floor for this much memory:
 
 90% by seller needs about 0.08. Not tried: owners in fixed pairs, so that a fan-out asks three nodes; and one node for each ranking, whose cache all
 others would share.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### How a node answers
+
+| query | path |
+| --- | --- |
+| A seller in the node's own shards | Local. |
+| Marketplace totals, and a seller that the node reads often | Local, from a *slice*: a copy of those groups, which the node updates with every commit. So a hot seller's reads do not reach its owners. |
+| Another seller | One owner returns the finished JSON. The requests of one event-loop iteration share a message; under overload, those of up to 20 ms. |
+| Several sellers | Shards and slices locally; the rest from its owners, at the same snapshot. |
+| Top sellers and other scans | One replica of every shard. Callers share the answer for 250 ms. |
+
+A node loads a slice within a second of its fourth recent read, and keeps the most frequently read ones in a thirtieth of its heap, at most 8,192.
+`snaproll_rollup_slices` and `snaproll_remote_reads_total` show the effect. These reads always go to the owners:
+
+- those at a pin, a tag or another snapshot more than 64 commits old, exports, and lists of over 100 sellers;
+- those of a seller, or of totals, that would take over a third of that memory;
+- all reads of a node without shards, which exists only with more serving nodes than `--shards` times `--replicas`.
+
+Every serving node receives the changes of all shards, so partitioning saves no network traffic.

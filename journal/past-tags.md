@@ -23,3 +23,16 @@ One node of 2 GiB, 10M events (8M keys) before the tagged snapshot, no earlier c
 | `rebuild_percent` | 21 | 49 | 75 | 84 | 91 | 100 |
 
 The totals equalled those read at the snapshot before its expiry. All 694 commits meanwhile were visible within 0.52 s.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Rebuilds
+
+A pin or tag may have no checkpoint with all its views: the snapshot was tagged after it expired, a view was dropped before the next checkpoint, or files were lost.
+Serving nodes then replay the changes from the nearest earlier checkpoint, on low-priority threads. They write a checkpoint every 10 s or at a thirtieth of the heap, and
+any node continues from it after a crash.
+
+Where those changes have expired, one merge node for each bucket merges the events again, usually from the first, in `<data-dir>/scratch-index/`. That takes the disk space of a
+second key index until a minute after the rebuild. Meanwhile the lake keeps all later checkpoints and change logs.

@@ -78,3 +78,73 @@ It took four attempts to start Pinot 1.6.1 from `org.apache.pinot:pinot-tools`:
 
 Only one configuration was tried, so these say what query-time
 aggregation costs on this workload and not what Pinot can do at best.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Commands
+
+Each command runs one server on 4 cores. The generator needs 12 more for the highest rates, and 4 otherwise.
+
+| measure | `bin/snaproll bench ...` | reference: add |
+| --- | --- | --- |
+| Standard tiles with 17,400 events/s | `--nodes 1 --event-rate 17400 --start-rate 100000` | `--server postgres`, with `--start-rate 18000` |
+| | `--nodes 1 --event-rate 17400 --query-rate 400` | `--server pinot` |
+| Seller series alone | `--nodes 1 --tiles seller-series --event-rate 0 --start-rate 200000` | `--server netty`; or `--server postgres`, with `--start-rate 50000` |
+| The ceiling of a protocol, on three nodes | `--nodes 3 --workload production --protocol pages --start-rate 500000`; or `http`, `http2` | `--server netty` |
+| CPU time of a top 10 over 7 days | `--nodes 1 --tiles weekly-top-sellers --event-rate 0 --query-rate 5000` | `--server postgres`, with `--query-rate 200` |
+| Durable ingest | `--nodes 1 --ingest 350,10000` | `--server postgres` |
+
+The CPU time of a tile is at the end of the report's `cores` line. It includes the server's background
+work, and snaproll may answer a repeated tile from its cache.
+
+These measure the default cluster of 3 nodes, and have no reference:
+
+| measure | `bin/snaproll bench ...` | line of the report |
+| --- | --- | --- |
+| Tile latency, and freshness, at peak ingest | `--query-rate 20000 --duration 60s` | `any tile`, `send to visible` |
+| The same with a slow store | add `--node-java-options='-Xmx8g -Dsnaproll.store.latency=15..70'` | `send to visible` |
+| A 200,000-row commit, and an export | add `--bulk commit,export` | `commit:`, `export:` |
+
+### PostgreSQL
+
+```sh
+micromamba create --yes --prefix /tmp/postgres-18 --channel conda-forge postgresql=18
+PATH=/tmp/postgres-18/bin:$PATH bin/snaproll bench --server postgres --ingest 350,10000
+```
+
+The benchmark creates a database in its temporary directory. Under root it runs the server as `nobody`,
+who must be able to read the installation. The settings and the SQL are in
+[bench/src/main/resources/postgres](../bench/src/main/resources/postgres).
+
+| part | setup |
+| --- | --- |
+| Durability | `fsync` and `synchronous_commit` are on. No checkpoint falls into a run. |
+| Writes | A request is one transaction: it upserts the orders by version, inserts the refunds, and applies the differences to the rollups by seller and for the marketplace. The events arrive as typed arrays, so the server parses no JSON. 4 writers for `--ingest`, and 2 beside tiles. |
+| Tiles | Prepared statements with binary values, one round trip each. 12 connections, or 36 without events. |
+| Top sellers | In the standard mix, each is answered from precomputed totals of the last 7 days, whatever range it drew. `weekly-top-sellers` scans a covering index. `--ingest` maintains neither. |
+| Checks | Those of snaproll, without `verify`. A one-row table numbers the commits, and only sampled tiles read it. |
+
+### Pinot
+
+ZooKeeper and Pinot's controller, broker and server run in one process on the server's cores. Kafka runs
+on the generator's, and does not fsync. Orders and refunds share one table, which is sorted by seller and
+has a range index on the day. It has no pre-aggregation, so every tile aggregates orders. Read its
+throughput from the progress lines of a held rate above its capacity.
+
+Pinot's answers name no snapshot. Sampled answers are therefore checked only with `--event-rate 0`; the
+final state always is. `send to visible` polls the table's row count every 200 ms.
+
+Pinot listens on all interfaces without authentication, so run it only on a trusted network. Its test is not part
+of the default suite: `bin/test --projects bench -Dsnaproll.pinot=true`.
+
+### Netty
+
+The handler uses `HttpServerCodec` and one epoll loop for each core, and gets the same requests over the
+same 6,000 connections. Its body has the mean length of the model's answers for the chosen `--tiles`;
+every report prints the `mean body` to compare. Events are discarded, and nothing is checked.
+
+With `--protocol pages` a body is six such answers long, and with `http2` the handler uses Netty's HTTP/2 codec. The production
+workload adds TLS; tokens are sent but not checked. `--nodes` starts that many servers, and
+[`bench fixed-body`](../docs/benchmark.md#several-machines) starts one alone.

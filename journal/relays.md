@@ -41,7 +41,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 
 ## Real machines
 
-[docs/scale.md](../docs/scale.md) has the set-up. Three builds ran:
+[Machines](#machines) has the set-up. Three builds ran:
 
 | build | steps |
 | --- | --- |
@@ -86,3 +86,120 @@ The rest was not isolated. The larger run had 2.1 generators for each machine in
   the order of replicas read a peer's liveness during the sort, which `TimSort` detects from 32 elements on. Ranks are now computed first. That run had commit gaps of 2.5 s without a fault and 5 to 6 s with one, and query p99 of 6 to 8 s throughout,
   so its timings say little; the cause was not found.
 - Two windows with 200 nodes had an acknowledgement p99 of 1.6 and 2.9 s. The cause was not found.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Machines
+
+The machines are AMD EPYC guests with 4 GiB for each vCPU, on shared hosts. Under overload the fastest of 32 answered 5 to 8 times as many tiles as the slowest. All traffic
+passes through a tunnel in user space, with a round trip of about 2 ms, and a saturated node gets under half of its machine. Expect more from each core on a real network.
+
+The lake is in one MinIO process on tmpfs, with 8 vCPUs. Three machines of 4 vCPUs ingest and merge the standard workload's 87,000 events/s. Generators have 2 vCPUs.
+Nodes use mutual TLS. Tiles use plain HTTP, with a token for each seller, and their mean body has 2,760 bytes.
+
+```sh
+bin/snaproll init --lake s3://lakes/a --schema examples/marketplace.sql --replaced-file-grace 1m
+JAVA_OPTS='-Xms4400m -Xmx4400m -XX:+AlwaysPreTouch' bin/snaproll node --lake s3://lakes/a --node-id "$HOSTNAME" \
+  --data-dir data --port 8400 --host 0.0.0.0 --secret-file secret --region east --roles serve    # or ingest,merge
+bin/snaproll bench events $COMMON --ingest-url "$INGEST" --history-events 6000000 --output events.gz
+bin/snaproll bench tiles $COMMON --generators 128 --start-at "$TIME" --duration 7s --connections 32768 --protocol pages \
+  --query-rate 400000,1200000,2000000 --routing least-requests --secret-file secret --output "$HOSTNAME.gz"
+```
+
+### From 4 to 64 serving machines
+
+Serving machines have 4 vCPUs, and each row has three steps of 7 s. Lag is the p99 by which one generator sent late. The control is `bench fixed-body` with
+2,300 bytes a tile, on the same machines. All 11,040 sampled answers of this table and the next section equalled the model; `verify` did not complete on that lake.
+
+| machines | tiles/s, as pages | page p99, ms | control's page p99, ms | generators | lag of the median generator, ms | of the worst, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 200,000 | 24 to 36 | 10 (one step) | 12 | 1.1 to 1.4 | 4 |
+| 32 | 1,600,000 | 33 to 44 | 14 and 15 | 96 | 1.2 to 1.3 | 11 to 20 |
+| 64 | 2,000,000 | 31 to 36 | | 128 | 1.3 to 1.5 | 7 to 20 |
+| 64 | 2,400,000 | 32 to 38 | | 128 | 1.3 to 1.6 | 14 to 22 |
+| 64 | 2,800,000 (two steps) | 39 and 42 | | 128 | 1.8 | 22 and 50 |
+
+One of these steps had 16 refused tiles. At 94,000 tiles/s for each machine, both 4 and 32 machines were overloaded.
+
+With one HTTP/1.1 request for each tile, a page waits for the slowest of up to 8 machines. These steps had 100 event requests a second. The 32 nodes
+ran a slightly later build, and had started only one to three minutes earlier. All 14,230 sampled answers of these two lakes equalled the model.
+
+| HTTP/1.1 | 4 machines | 32 machines | share of linear |
+| --- | --- | --- | --- |
+| Tiles/s under overload, by the nodes' counters | 111,000 to 128,000 | 697,000 to 728,000 | 72% |
+| Tiles/s with page p99 <= 100 ms in three steps | 80,000 | 400,000 | 62% |
+| The highest single step that passed | 100,000 | 480,000 | 60% |
+| Lag of the worst generator in the three steps, ms | 15 to 26 | 34 to 41 | |
+
+Each serving node applies every change, which takes 0.1 to 0.25 cores. A [relay](../docs/architecture.md#readers-and-relays) with 8 readers also sends 13 MB/s, for about 0.1 cores.
+
+### 200 serving nodes in three regions
+
+64 readers are beside the core and the lake, and 68 of 2 vCPUs are in each of two other regions, all 80 ms apart. The core sends three streams. A cell covers windows of 30 s.
+
+| event requests/s | serving nodes | windows | commits/s | acknowledgement p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 50 | 4 | 6 | 45 to 50 | 28 to 33, median 32 | 65 to 258 |
+| 50 | 200 | 11 | 44 to 49 | 33 to 51, median 39 | 105 to 298, and once 1,610 |
+| 100 | 4 | 7 | 85 to 96 | 29 to 31, median 30 | 66 to 219 |
+| 100 | 199 | 3 | 77 to 91 | 28 to 40, median 34 | 103, 114 and 2,898 |
+
+With 60,000 tiles/s spread over the regions, page p99 was 17 to 22 ms.
+
+| `staleness_ms`, p50 and p99 | without `min_snapshot` | with an old one, at the [stable snapshot](../docs/architecture.md#reads-at-one-snapshot) |
+| --- | --- | --- |
+| Beside the core | 96 and 225 | 196 and 274 |
+| 80 ms away, the worse region | 189 and 295 | 280 and 392 |
+
+Readers still share the object store with the commits. Each makes about five requests a second for the [check of its store](../docs/operations.md#copies-of-a-lake),
+and restores from the lake. With 200, MinIO used 2.5 to 4 cores instead of 1.5 to 1.9. **Start readers a few at a time on a store that does not scale:** when 68 empty
+ones started at once, commits fell to 11 to 27 a second for a minute, with acknowledgement p99 up to 1.1 s. The event rate held.
+
+### Failures
+
+A slow reader was paused for 97% of 28 s. Each fault ran once.
+
+| fault | result |
+| --- | --- |
+| One reader of 200 is slow | Unready after 1.7 s, and ready 2 s after the end. 49 commits/s; acknowledgement p50 35 ms, p99 110 ms. |
+| The first relay of a region is slow | Unready after 1.0 s, and replaced. 46 commits/s; acknowledgement p50 46 ms, p99 173 ms. `staleness_ms` behind it reached 732. |
+| Two relays are killed | The other 198 readers were ready when checked, and the core still sent three streams. |
+| A region is cut off for 20 s | Its 68 readers were ready within 10 s of its return. |
+| A region is paused for 20 s | Ready 18 s after its return. While it caught up from the lake, the other regions were up to 3.3 s stale. |
+
+The [history checker](../docs/testing.md) read from 27 of 178 readers while two relays were killed, a region was paused and the leader was killed. None of its 365,022 tiles was wrong,
+no write was lost, and `verify` was clean. The run failed for one response with status 500. Its cause is fixed, but the run was not repeated.
+
+### Ten times the standard size
+
+Add `--sellers 600000 --days 760` to `COMMON`, and give `events` `--history-events 114000000 --event-rate 174000 --request-rate 100`. That history has as many
+orders for each seller and day as the standard one, and makes 39M groups. Release 1 ran it on eight serving and four ingest and merge machines of 8 vCPUs, in steps of 17 s.
+
+| at 200,000 queries/s and 174,000 events/s | result |
+| --- | --- |
+| Page p99 | 26 to 36 ms, with no tile refused or failed |
+| Send to visible | p50 57 to 67 ms, p99 0.4 to 0.8 s |
+| Busy cores of a serving node; of an ingest node | 2.0 to 2.9; 0.9 to 1.1 |
+| Rollups on each node | 1.8 to 2.1 GB |
+| `verify` | Clean in 111 s |
+
+#### Dense history
+
+With `--workload production` and `--history-events 6000000`, every seller has an order on every day: over 456M groups. Three serving machines have 4 vCPUs, 16 GiB and `-Xmx6g`;
+four ingest and merge machines have 8 vCPUs, and MinIO spans four of 4. Tiles use TLS, and 20 pins are read. In one run, all 3,236 sampled answers equalled
+the model and 23,941 reads at pins were unchanged; the final state was not compared.
+
+| measure | result |
+| --- | --- |
+| Loading 462M events | 35 minutes |
+| Rollups on each node | At most 1.8 GB of heap when sampled, and 9.6 GB of [segments](rollup-storage.md) in 11 to 15 GB of disk |
+| Ingest | 174,000 events/s for 10 minutes; send to visible p99 1.5 s at 3,000 queries/s |
+| Tiles at 3,000 queries/s, two steps | Top 10: p50 0.4 s, p99 2.4 s. All others: p99 15 to 21 ms. Page p99 0.9 s. |
+| Tiles at 6,000 to 12,000 queries/s | 0.5% to 1.7% are refused or time out. 200,000 was not tried. |
+| A restart with the disk, six times | A current answer after 14 to 33 s; ready after 23 to 35 s |
+| A start with an empty disk | A current answer after 29 s; ready after 34 s. Of 12 reads while it downloaded, 3 took over 5 s. |
+| The first read of a tag, on that node without load | 0.1 s for a seller or the marketplace; 0.4 s for a top 10 |
+
+Rankings are the limit at this size, because they read every block of their days from the segments. [Capacity](../docs/operations.md#sizing) sizes the key index.

@@ -112,3 +112,98 @@ Ordering all 5.4M groups of `equal` fell from 1.7 s to 0.2 s with the radix sort
   the 64 bytes**: 83 (88 before) at 1.3 cells a block, and 105 with 150 currencies. By estimate the 83
   are 37 of slab, 18 of directory, 9 of series, 9 of totals and 4 of leaders. Only narrower cells
   would close that gap. Fewer leaders for rare units took 7 bytes off the 112 of `currencies`.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Storage
+
+| term | meaning |
+| --- | --- |
+| series | The values of all dimensions but the time, such as a seller and a currency. |
+| block | The cells of one series in 32 time buckets, as running totals of the occupied buckets: 32 bits each if all fit, else 64. |
+| page | The blocks of all series of a shard for the same 32 buckets, in one array with a hash directory. |
+| totals | A second table in each shard, summed over the shard column. A node with every shard also keeps their sum. |
+| undo log | The value that each cell had before a snapshot changed it, for the retention window and for pins. |
+
+One thread changes the pages in place. It first logs the old cell and stamps the block with the snapshot id. A reader
+checks the stamp after it has read a block, and takes the changed cells of a newer block from the undo log, so it
+takes no lock and never waits. After a pin the log is consolidated to about one record for each changed group.
+
+### Point queries, scans and exports
+
+A query that lists its sellers, or reads the summed totals, first looks up its series. If they and the time range
+suggest at most 100 us, it runs on the event loop: 43 series over 30 days by day, or 153 as totals.
+One seller's query may take 1 ms, judged by the days that its shard has, so its range can be open. Unless it is ordered
+by a measure or by descending time, or adds series by day, its rows need no sort. Any other query is a *scan*, and
+runs on [other threads](../docs/operations.md#isolation).
+
+Within one snapshot a node reuses the JSON of a repeated point query. It also formats the most popular series by day once for
+each 32 days, and copies any range from that text. Nothing is reused at another snapshot.
+
+A scan builds its rows in [memory](../docs/operations.md#isolation), but a CSV export has no row limit. A large one is read in partitions and sorted
+in the `--data-dir` before its first byte, unless it can be computed seller by seller while it is sent: by day, in the default order, on a
+node with every shard. Pin its snapshot if it may outlast the retention.
+
+### Rankings
+
+A query with a `limit`, a measure first in `order_by`, and one series in each row reads as few blocks as it can:
+
+1. Each page has upper bounds: one for each of the 16 largest series of a unit, and one for all others. On skewed
+   data they leave a few dozen candidates.
+2. If they do not, or the order is ascending, the query reads every block and requests *coarse columns*: 16 bits of
+   each cell of that measure, ordered by day, and of each 32 days' total. They exist within 500 ms (longer for a long range of a large view), follow every change, serve any range, and are
+   dropped after 5 minutes without a reader. They add at most a quarter to the memory of the pages.
+
+A descending top 100 or less, over at most 128 days on the heap, runs on the event loop unless it has to examine more than
+8,192 series. Candidates are always summed exactly. Other rankings, such as one that sums a seller's refund reasons, build every row.
+
+### Measurements
+
+```sh
+bin/bench-rollup              # all data shapes
+bin/bench-rollup zipf equal
+bin/bench-rollup tiles        # the production mix from text to JSON, with the caches
+```
+
+| shape | history |
+| --- | --- |
+| `standard` | That of the [benchmark](../docs/benchmark.md): 60,000 Zipf sellers, 400 days, 4 currencies, 2.4M groups. |
+| `zipf` | 60,000 sellers x 90 days, all present, with Zipf revenue; half are in the ranked currency. |
+| `equal` | The same with equal revenue, and all 60,000 in the ranked currency. |
+| `production` | `zipf` with 400 days; 24M groups. |
+| `equal-year` | `equal` with 400 days. |
+| `mixed` | One order of each seller on each of 400 days, and 12M of Zipf sellers, as in the production workload. |
+| `sparse` | 60,000 equal sellers with ids 2^32 apart, each with an order on 2% of 760 days; 0.9M groups. |
+| `currencies` | `standard` with 150 currencies, in all of which the large sellers have orders. |
+| `large` | `standard` with 600,000 sellers and 760 days; 39M groups. |
+
+Times are one thread's from execution to JSON, without parsing or any cache of answers. A range is that
+of three runs on shared vCPUs of a saturated AMD EPYC guest. "Cold" follows a pass over 64 MB, which
+evicts the code too. The rows from "apply" on follow 60 s of 87,000 events/s; 80% of their ranges end today.
+
+| | `standard` | `zipf` | `equal` | `sparse` | `currencies` | `large` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Live heap bytes for each group | 37 | 22 | 21 | 56 | 62 | 30 |
+| Top 10, 7 days, us | 28-44 | 27-37 | 220-270 | 37-71 | 46-70 | 23-41 |
+| The same, cold | 190-260 | 150-260 | 510-740 | 99-570 | 170-700 | 110-220 |
+| The same, before coarse columns exist | 120-130 | 27-30 | 1,300-3,500 | 37-68 | 19-30 | 23-70 |
+| Top 10, 30 days, us | 42-76 | 35-45 | 600-890 | 69-130 | 21-37 | 28-45 |
+| Bottom 10, 7 days, ms | 3.0-4.1 | 0.49-1.1 | 0.3-0.36 | 1.3-2.5 | 3.3-4.8 | 27-35 |
+| Apply, cold, ns for each event | 660-1,200 | 740-920 | 600-1,000 | 850-1,700 | 1,200-2,200 | 770-1,500 |
+| Apply, bytes allocated for each event | 138 | 148 | 109 | 157 | 182 | 115 |
+| A commit of 200,000 events, ms | 110 | 88-100 | 88-180 | 120-150 | 120-170 | 120-250 |
+| Seller series, 30 days, us | 10-16 | 2.9-4.0 | 2.8-4.0 | 1.4-3.9 | 52-64 | 5.8-8.6 |
+| Seller series, 1 day, us | 1.8-2.7 | 1.1-1.7 | 1.3-2.4 | 1.6-2.0 | 42-60 | 1.9-3.4 |
+| Seller series, 760 days, us | 86-190 | 6.5-10 | 5.5-8.8 | 6.0-7.7 | 460-850 | 110-130 |
+| Seller total, 1 to 365 days, us | 4.5-12 | 1.3-1.8 | 1.6-2.2 | 2.2-3.3 | 71-110 | 4.8-7.6 |
+| Ten sellers, us | 15-31 | 5.9-9.2 | 6.5-8.9 | 7.2-11 | 420-640 | 17-33 |
+| 5,000 sellers, ms | 8.0-9.3 | 4.6-7.8 | 3.9-7.7 | 3.7-9.3 | 16-33 | 7.9-16 |
+| Marketplace series, 1 to 90 days, us | 9.2-16 | 14-18 | 3.5-4.4 | 10-15 | 580-1,000 | 13-21 |
+| Marketplace total, us | 1.1-1.7 | 1.1-1.8 | 0.44-0.52 | 1.1-1.9 | 38-73 | 1.1-2.0 |
+| Top 10, 1 to 30 days, us | 37-71 | 27-29 | 360-460 | 130-220 | 38-80 | 31-49 |
+| Top 10, 760 days, ms | 0.095-0.16 | 0.031-0.034 | 1.2-2.6 | 15-28 | 0.083-0.12 | 0.27-0.37 |
+| Top 1,000, 30 days, ms | 4.1-4.9 | 1.7-2.1 | 3.0-7.8 | 3.1-6.3 | 0.88-1.2 | 25-26 |
+| Seller total pinned for 60 s, us | 32-44 | 11-16 | 9.7-21 | 8.9-15 | 150-190 | 28-67 |
+| CSV of all groups, s | 0.74-1.0 | 0.45-0.77 | 0.54-1.1 | 0.43-1.0 | 0.89-1.3 | 11-18 |

@@ -94,3 +94,64 @@ The late object can still land, as no store can refuse it. Nothing is deleted on
 `LargeViewTest` once waited 180 s for checkpoints of its last commit. The checkpointer read the row count from the log, wrote the shards at the
 snapshot that they had applied, and recorded the log's count. Shards that the remaining commits did not change then looked current until the next
 event. It now records the count of the snapshot that it wrote. No answer depended on this, only the length of a replay.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### Checkpoints, pins and tags
+
+One replica of each shard writes a checkpoint at the newest snapshot every 30 s, or after 1,000,000 events. It appends one segment, and merges an older
+one with its successors once they have about half its size. A restart loads the newest checkpoint and replays only the changes after it.
+
+A pin or tag keeps the first checkpoint at or after its snapshot, so it costs only the segments that later merges replace. If at most four share a
+checkpoint, each gets one without history, unless that would rewrite over 8 times the bytes it frees. Pins also stay in memory while there is room.
+
+A query at any other old snapshot fetches the pages of its shards and time range, on threads that do nothing else, and takes no heap beyond its
+rows. Fetched pages stay on the disk for 5 minutes after their last read. Every read checks the bytes that it uses; a corrupt or missing local page is fetched again.
+
+### Limits
+
+| resource | limit | at the limit |
+| --- | --- | --- |
+| Heap | A third of it, including the versions of the retention window | The largest shards give up those versions, and then their largest tables, which are read from segments from then on. Applies wait if that falls behind. |
+| Page cache | What the machine has beside the heap | Reads wait for the local disk, also on event loops. |
+| Local disk | The *reserve* must be free: the rollups' heap plus half of their segments | `SnaprollRollupDiskFull` fires. If no replica of some shard has its reserve, events get 503 with the remedy, and a view that is being built fails. Reads continue. |
+
+Give a node at least 512 MiB of heap: with 60,000 sellers, nodes of 256 MiB fell behind, and with less a node refuses to start. A restore copies a
+shard's tables to the heap only up to its equal part of 23% of the heap, by an estimate that errs high; the others stay mapped.
+
+A dense group of four measures takes 19 bytes in a segment. Allow three times `snaproll_rollup_segment_bytes` of disk, because replaced segments stay
+for a minute or two. A dropped view's space is freed after the next checkpoint.
+
+### Measurements
+
+`bin/bench-rollup production`: 24M groups, one thread's CPU time, one run on a busy AMD EPYC guest. [Scale](../docs/scale.md#dense-history) has 456M groups.
+
+| read | heap | pin in memory | base and overlay | tag |
+| --- | --- | --- | --- | --- |
+| Seller series, 30 days | 7 us | 20 us | 38 us | 15 us |
+| Seller total, 1 to 365 days | 3 us | 32 us | 33 us | 24 us |
+| Marketplace series | 19 us | 31 us | 21 us | 1.2 ms |
+| Top 10, 1 to 30 days: mean of the first 500 | 0.07 ms | 1.0 ms | 7.0 ms | 4.5 ms |
+| The same afterwards | 0.08 ms | 0.8 ms | 3.8 ms | 1.8 ms |
+| The same for the shapes `standard` and `equal` | 0.05, 0.5 ms | 2.9, 2.8 ms | 3.5, 6.0 ms | 3.2, 3.8 ms |
+
+| operation on 64 shards | CPU | store requests | bytes |
+| --- | --- | --- | --- |
+| Checkpoint after 1,000,000 events | 0.8 to 1.2 s | 192 to 256 | 14 to 23 MB, beside 458 MB of segments |
+| Checkpoint for a tag | 0.24 s | 256 | 4.2 MB |
+| Mapping the segments; copying them to the heap | 14 ms; 1.8 s | 64 | |
+| First seller series at a tag, with an empty disk | 63 ms | 9 | 1.3 MB |
+| First top 10 at a tag, with an empty disk | 0.73 s | 596 | 88 MB |
+
+### Rollup segments
+
+A segment is a body and a footer. The footer is JSON in the envelope, and locates each table (id: twice the view id, plus 1 for totals). The body
+is lines of 64 bytes: seven little-endian words and their checksum, which the Javadoc of `Lines` defines. Offsets count the words alone.
+
+| part of a table | content |
+| --- | --- |
+| Pages | For each 32 time buckets, the blocks and then their directory: series index, slot mask, offset and width. A block has a row of 32-bit or 64-bit running totals for each occupied slot, and then its history. |
+| Keys | The series in ascending order: 4 bytes of the shard column's hash, its value, and the other values. Their offsets and hash buckets follow. |
+| Page entries | Start time, offsets, counts, and an upper bound for each accumulator. Multiples of 2^56 are in pages of their own. |

@@ -110,3 +110,62 @@ store. A checkpoint under a wrong id was rejected by the id inside it, so that m
 only the content.
 
 A disk from another lake and a damaged local index are rejected by the RocksDB code, which the simulation replaces.
+
+## Details and measurements
+
+The state on 2027-01-08, in more detail than the manual gives.
+
+### What is real
+
+Everything behind `Node` is production code: ingest, the sequencer, merge, the key index, serve, maintenance, the Parquet
+files and the wire format of messages. These parts are replaced, and have tests of their own; see [Testing](../docs/testing.md).
+
+| part | in the simulation |
+| --- | --- |
+| Threads and clocks | Each task is a continuation on a seeded event queue. It is suspended in every store operation and, at random, when it reads a clock or submits a task. A monotonic clock has an arbitrary origin. |
+| TCP | Encoded messages with a delay. |
+| The object store | A map in which a write is visible before it is durable, and a delete is never synced. A listing is atomic. |
+| Local disks | Temporary directories. An operation takes no time, and a crash does not interrupt it. |
+| HTTP and request parsing | Clients call the roles as the endpoints do. |
+
+An administrator adds a table and columns, and creates, drops and replaces views, some of which overflow.
+Key buckets split, by their size and at arbitrary times.
+Requests have at most 10 rows, so the limits on bytes and rows are not reached.
+
+### Settings and faults
+
+Each seed draws 1 to 5 nodes, their roles, 1, 2 or all replicas, 1 to 8 shards, 1 to 4 key buckets, a retention of 0.4
+to 6 s, maintenance intervals, latencies and a subset of the faults. A fifth of the seeds add 2 to 5 readers, in two regions 80 ms apart. Faults last for 6 to 45 s; a single one for up to 25 s.
+
+| target | faults |
+| --- | --- |
+| Process | Crash or shutdown of one node, crash of all. Restart with the same, an old or an empty disk, or on another port. Pause of one task, one node or all nodes. Added and drained nodes. Changes of `--replicas`. A node that never returns. |
+| Network | Delay, loss, reordering, duplication. Two-way, one-way and partial partitions. |
+| Store | Stalls. Errors before, during and after a write. Failed writes that happen up to 15 s later. Put-if-absent refused for its own write. Outages for one node or all. Power loss, which drops unsynced writes and restores deleted objects. |
+| Derived data | Change log segments, checkpoints and rollup segments deleted or corrupted. Local files lost, or with a flipped bit. |
+| Wall clock | Jumps of up to 3 days in either direction, on each node. |
+
+A crash, pause, error or power loss can also be aimed at one step of a store operation, such as the moment between the
+creation of a log entry and its sync.
+
+### Checks
+
+Snapshot N is the first content of log entry N that became durable. Expected answers come from a recompute over the
+events, which shares no code with merge, rollups or queries.
+
+| when | check |
+| --- | --- |
+| A commit | Its files are durable. Its events are whole requests, each committed at most once, with at most one for an idempotency key. |
+| An acknowledgement | The request is durable in the snapshot that it names. A request that only got 4xx is in none. |
+| A node applies an entry | The entry is durable and has the one true content. |
+| An answer | It equals the recompute at its snapshot and satisfies `min_snapshot`, `snapshot`, `tag` and `max_staleness_ms`. `staleness_ms` is a true bound. Unless a snapshot was named, it is not older than the lake was when the node started. |
+| An answer from a new view | The view is ready at that snapshot. Every backfill ends within 30 s after the faults. |
+| A 410 | The retention has passed by the true clock, and no acknowledged pin or tag holds the snapshot. |
+| A 404 | The tag was deleted. Or the view was not in the lake when the request was sent, was dropped since, or begins after the requested snapshot. |
+| A delete or a checkpoint | No referenced data file or held checkpoint is deleted. No index checkpoint is ahead of the change log. |
+| Always | No task throws. No leader removes itself. A node becomes ready at most 1 s stale, and stays ready at most 10 s stale. |
+| After the faults | Within 30 s each: every drain completes and every node is ready after its restart, a request commits and is visible, and every held snapshot is readable on every serving node. The next commit is visible in 10 s. In a tenth of the seeds, the snapshot before it must expire. |
+| At the end | After a power loss, a new reader finds exactly the history in the lake. |
+
+The summary counts how often rare paths were reached, such as a failover, a manifest reload, a regeneration of the change
+log, a hedged read or the load of an archived snapshot. The default run fails if one of them never was.

@@ -50,7 +50,7 @@ anyway, so the connection's timer proposes a pin only at half of it.
 
 ## Speed
 
-docs/sql.md has the runs. The machine had a load average near 100, and HTTP reached 68,000 to 88,000 queries/s. Alternating runs gave 94%, 64% and 53%, so they do not
+[The next section](#sql-speed-with-the-former-evaluator) has the runs. The machine had a load average near 100, and HTTP reached 68,000 to 88,000 queries/s. Alternating runs gave 94%, 64% and 53%, so they do not
 show that the target is met. Simultaneous runs, which share the noise, gave 81% and 87%. The node's CPU time for a tile at equal rates, SQL against HTTP, was 38.6 to 37.6 us,
 64.3 to 59.1 us and 71.9 to 60.3 us. The runs should be repeated on an idle machine.
 
@@ -60,6 +60,30 @@ attached to the latter, and its rate still rising.
 The first profile had `NumberOutput` and date formatting among the top frames, so rows now use the tiles' integer formatter and text cache; that gain was not measured alone.
 Shares of the event loops' samples afterwards: system calls 30%, the read 17%, encoding rows 15%, decoding Bind 10%. Rows are 40% larger than JSON, since each value has a
 4-byte length, and a cached result is encoded again for each caller, while HTTP copies its bytes.
+
+### SQL speed, with the former evaluator
+
+Standard tiles on one node with 4 cores of a 32-core AMD EPYC guest, alternately, beside a second benchmark. Each SQL tile also sets its session's token.
+
+```sh
+bin/snaproll bench --protocol sql --nodes 1 --history-events 1500000 --event-rate 1000 --connections 1000 \
+  --start-rate 100000 --warm-up 20s --duration 3s
+```
+
+| `--protocol` | queries/s in each run | of HTTP |
+| --- | --- | --- |
+| `http` | 112,000; 131,000; 151,000 | |
+| `sql`: prepared | 121,000; 112,000; 104,000 | 108%, 85%, 69% |
+
+`simple-sql`, with new literals that are parsed and planned each time, reached 25% of HTTP in two runs on a busy machine.
+
+| a million rows of 7 columns, 4 runs on 6 shared cores | seconds |
+| --- | --- |
+| `SELECT *` over the PostgreSQL protocol | 0.45 to 0.92 |
+| `GET /v1/rollups/VIEW` | 0.47 to 0.59 |
+| `SELECT *` at `POST /v1/sql` | 0.82 to 1.16 |
+| `SELECT COUNT(*)` | 0.09 to 0.24 |
+| With a quotient as a column, ordered by it | 4.7 to 6.1 |
 
 ## Repeated on a quieter machine
 

@@ -60,7 +60,7 @@ alone at 200M. On this data the view's own SQL, with no merge, reaches only 3M t
 
 ## Second round
 
-`docs/commands.md` has the commands. The node shared the 4 cores with `verify`, and so did other jobs at times: CPU time is the better comparison.
+[The last section](#repeating-the-measurement) has the commands. The node shared the 4 cores with `verify`, and so did other jobs at times: CPU time is the better comparison.
 
 | data | version | wall s | CPU s |
 | --- | --- | --- | --- |
@@ -116,3 +116,20 @@ of at most 250,000 events. The cost is that parts do not overlap with the recomp
 - `read_parquet` expands every path as a glob. `[`, `*` and `?` are escaped with brackets. In such a pattern a backslash is a
   directory separator, so it becomes `?`.
 - A cast from text to `DECIMAL` rounds, which would hide a wrong digit. A number in an answer must print back as it was read.
+
+## Repeating the measurement
+
+On 4 vCPUs of an AMD EPYC that it shared with the node, in three runs each:
+
+| data | groups | seconds | events/s |
+| --- | --- | --- | --- |
+| `60000000 zipf` | 2.4M | 22.7 to 23.5, with 2.4 GiB resident | 2.6M |
+| `30000000 uniform` | 6.3M | 22.2 to 33.0 | 0.9M to 1.4M |
+
+With `--memory-limit-mib 256` the first takes 109 s and 0.7 GiB. To repeat it:
+
+```sh
+bin/snaproll cluster --dir /tmp/orders --nodes 1 &
+java server/src/test/java/io/snaproll/tool/verify/OrderLoader.java http://127.0.0.1:8400 60000000 zipf   # JDK 25, once ready
+time taskset -c 0-3 bin/snaproll verify --lake /tmp/orders/lake --url http://127.0.0.1:8400
+```
