@@ -41,7 +41,7 @@ record PostgresProcess(ProcessHandle process, URI url) {
     if (!isInstalled()) {
       throw new RunFailedException(
           "--server=postgres needs the initdb of PostgreSQL 18 first on the PATH; see"
-              + " docs/references.md");
+              + " docs/benchmark.md");
     }
     URI url = ProcessGroup.listFreeNodeUrls(options.firstPort, 1).getFirst();
     Path dataDirectory = Files.createDirectory(processes.getDirectory().resolve("postgres"));

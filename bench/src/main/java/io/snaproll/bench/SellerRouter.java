@@ -6,7 +6,7 @@ import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Finds the owners of a seller, by the rule that docs/partitioning.md gives to load balancers and
+ * Finds the owners of a seller, by the rule that docs/operations.md gives to load balancers and
  * clients. Like them, it learns which shards are hot by counting. One event loop owns it.
  */
 final class SellerRouter {

@@ -38,7 +38,8 @@ final class S3Errors {
           case "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken", "InvalidToken" ->
               "the credentials were refused; check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and"
                   + " AWS_SESSION_TOKEN, or the profile";
-          case "AccessDenied" -> "access is denied; docs/s3.md lists the required permissions";
+          case "AccessDenied" ->
+              "access is denied; docs/operations.md lists the required permissions";
           case "PermanentRedirect", "AuthorizationHeaderMalformed" ->
               "the bucket is in another region; set AWS_REGION to "
                   + details

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
- * The commit times that docs/clocks.md specifies, computed from the log entries without production
- * code.
+ * The commit times that journal/commit-clock.md specifies, computed from the log entries without
+ * production code.
  */
 final class CommitTimeModel {
   private static final long MAX_SLIP_MILLIS = 5_000;

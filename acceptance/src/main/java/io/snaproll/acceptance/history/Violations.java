@@ -10,7 +10,7 @@ import java.util.Set;
 public final class Violations {
   private static final int MAX_EXAMPLES_PER_KIND = 5;
 
-  /** The checks; docs/testing.md describes each. */
+  /** The checks; journal/history-checker.md describes each. */
   public enum Kind {
     WRONG_ANSWER,
     LOST_WRITE,

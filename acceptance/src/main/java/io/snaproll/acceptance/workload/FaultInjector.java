@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 
 /** Injects one fault at a time into a cluster, on the calling thread, and records each. */
 public final class FaultInjector {
-  /** The faults; docs/testing.md describes each. */
+  /** The faults; journal/history-checker.md describes each. */
   public enum Kind {
     KILL,
     OLD_DISK,

@@ -5,8 +5,8 @@ import io.snaproll.rollup.TimeRanges;
 import io.snaproll.schema.View;
 
 /**
- * Estimates the time of a query; docs/rollup-engine.md has the measurements. A query is a scan if
- * it reads every shard, or has too many series or time buckets.
+ * Estimates the time of a query; journal/rollup-in-place.md has the measurements. A query is a scan
+ * if it reads every shard, or has too many series or time buckets.
  */
 public final class QueryCost {
   private static final double MAX_INLINE_NANOS = 100_000;

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file with the sum of the changes of a range of snapshots to the tables of one shard.
- * A shard at a snapshot is the sum of a chain of segments. It is read in place; docs/lake-format.md
- * has the layout. Thread-safe.
+ * A shard at a snapshot is the sum of a chain of segments. It is read in place;
+ * journal/rollup-storage.md has the layout. Thread-safe.
  */
 public final class Segment {
   private final SegmentReference reference;

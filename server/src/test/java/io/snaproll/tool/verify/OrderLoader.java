@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 
 /**
- * Loads the orders on which docs/commands.md times {@code verify}: random UUID keys, 12% of the
+ * Loads the orders on which journal/verify.md times {@code verify}: random UUID keys, 12% of the
  * events amendments, 60,000 sellers, 30 days and 4 currencies. The arguments are a node's URL, the
  * event count, and {@code zipf} for the sellers and currencies of the standard workload or {@code
  * uniform} for far more groups. It needs only the JDK, so {@code java} runs this file.
