@@ -17,12 +17,14 @@
   <modules>
     <module>server</module>
     <module>bench</module>
+    <module>spark</module>
     <module>release</module>
     <module>acceptance</module>
     <module>client</module>
   </modules>
 
   <properties>
+    <duckdb.version>1.5.6.0</duckdb.version>
     <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -76,7 +78,7 @@
       <dependency>
         <groupId>org.duckdb</groupId>
         <artifactId>duckdb_jdbc</artifactId>
-        <version>1.5.6.0</version>
+        <version>${duckdb.version}</version>
       </dependency>
       <dependency>
         <groupId>org.postgresql</groupId>

@@ -21,6 +21,11 @@
       <artifactId>snaproll-bench</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.snaproll</groupId>
+      <artifactId>snaproll-spark</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

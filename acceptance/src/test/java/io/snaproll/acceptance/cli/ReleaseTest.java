@@ -47,7 +47,7 @@ class ReleaseTest {
         List.of("LICENSE", "docs/deployment.md", "deploy/alerts.yml", "deploy/snaproll.service")) {
       assertThat(installation.resolve(name)).isNotEmptyFile();
     }
-    for (String name : List.of("snaproll-server.jar", "snaproll-bench.jar")) {
+    for (String name : List.of("snaproll-server.jar", "snaproll-bench.jar", "snaproll-spark.jar")) {
       Path jarPath = installation.resolve("libexec").resolve(name);
       try (JarFile jar = new JarFile(jarPath.toFile())) {
         assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path").split(" "))

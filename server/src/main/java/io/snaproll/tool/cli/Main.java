@@ -2,6 +2,7 @@ package io.snaproll.tool.cli;
 
 import io.snaproll.lake.UnsupportedFeatureLevelException;
 import io.snaproll.schema.SchemaException;
+import io.snaproll.tool.verify.RecomputeEngine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -63,39 +64,63 @@ public final class Main {
 
   public static void main(String[] args) {
     Locale.setDefault(Locale.ROOT);
+    System.exit(runProgram(createCommandLine(), args));
+  }
+
+  /**
+   * Runs {@code verify} with another engine, as the program {@code name}; returns the exit code.
+   */
+  public static int runVerify(String name, RecomputeEngine.Factory engineFactory, String[] args) {
+    Locale.setDefault(Locale.ROOT);
+    CommandLine commandLine =
+        new CommandLine(new VerifyCommand(engineFactory)).setCommandName(name);
+    commandLine.getCommandSpec().mixinStandardHelpOptions(true);
+    configureUsage(commandLine);
+    return runProgram(configureProgram(commandLine), args);
+  }
+
+  private static int runProgram(CommandLine commandLine, String[] args) {
     // Paths in generated SQL and values in a report must not depend on the terminal's locale.
     var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
     var err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
-    System.exit(executeCommand(out, err, args));
+    return executeCommand(commandLine.setOut(out).setErr(err), args);
   }
 
   /** Runs one command and returns its exit code. */
   static int executeCommand(PrintWriter out, PrintWriter err, String... args) {
-    CommandLine commandLine = createCommandLine().setOut(out).setErr(err);
+    return executeCommand(createCommandLine().setOut(out).setErr(err), args);
+  }
+
+  private static int executeCommand(CommandLine commandLine, String[] args) {
     try {
       return commandLine.execute(args.length == 0 ? new String[] {"--help"} : args);
     } catch (Error e) {
-      return reportFailure(e, err);
+      return reportFailure(e, commandLine.getErr());
     }
   }
 
   static CommandLine createCommandLine() {
-    CommandLine commandLine =
-        new CommandLine(new Main())
-            .registerConverter(Duration.class, Durations::parse)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .setExpandAtFiles(false)
-            .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
-            .setExecutionExceptionHandler(
-                (failure, command, _) -> reportFailure(failure, command.getErr()));
+    CommandLine commandLine = new CommandLine(new Main());
+    commandLine.getSubcommands().values().forEach(Main::configureUsage);
+    return configureProgram(commandLine);
+  }
+
+  private static CommandLine configureProgram(CommandLine commandLine) {
     commandLine
         .getCommandSpec()
         .version("snaproll " + Main.class.getPackage().getImplementationVersion());
-    for (CommandLine command : commandLine.getSubcommands().values()) {
-      command.getCommandSpec().usageMessage().sortOptions(false).sortSynopsis(false);
-      command.getCommandSpec().usageMessage().showDefaultValues(true).longOptionsMaxWidth(32);
-    }
-    return commandLine;
+    return commandLine
+        .registerConverter(Duration.class, Durations::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> reportFailure(failure, command.getErr()));
+  }
+
+  private static void configureUsage(CommandLine command) {
+    command.getCommandSpec().usageMessage().sortOptions(false).sortSynopsis(false);
+    command.getCommandSpec().usageMessage().showDefaultValues(true).longOptionsMaxWidth(32);
   }
 
   private static int reportUsageError(ParameterException failure) {

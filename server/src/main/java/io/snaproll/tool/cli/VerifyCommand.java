@@ -2,6 +2,8 @@ package io.snaproll.tool.cli;
 
 import io.snaproll.lake.Lake;
 import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.verify.DuckDbEngine;
+import io.snaproll.tool.verify.RecomputeEngine;
 import io.snaproll.tool.verify.Verifier;
 import io.snaproll.tool.verify.Workspace;
 import java.io.IOException;
@@ -20,6 +22,16 @@ final class VerifyCommand extends BaseCommand {
   @Mixin private final SnapshotOptions snapshotOptions = new SnapshotOptions();
   @Mixin private final WorkspaceOptions workspaceOptions = new WorkspaceOptions();
 
+  private final RecomputeEngine.Factory engineFactory;
+
+  VerifyCommand() {
+    this(DuckDbEngine::new);
+  }
+
+  VerifyCommand(RecomputeEngine.Factory engineFactory) {
+    this.engineFactory = engineFactory;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
@@ -29,7 +41,7 @@ final class VerifyCommand extends BaseCommand {
       Lake lake = lakeOption.openLake();
       client = urlOption.createClient();
       report =
-          new Verifier(lake, client, workspace, getErr())
+          new Verifier(lake, client, engineFactory, workspace, getErr())
               .verifySnapshot(snapshotOptions.resolveSnapshotId(lake));
     }
     try {

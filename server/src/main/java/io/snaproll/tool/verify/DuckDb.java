@@ -8,7 +8,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.schema.View;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -21,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBDriver;
 
 /** A private in-memory DuckDB in UTC that loads no extension. One thread uses it. */
 public final class DuckDb implements AutoCloseable {
@@ -48,7 +48,9 @@ public final class DuckDb implements AutoCloseable {
     // The page cache has the files already, and a second copy would take memory from the queries.
     properties.put("enable_external_file_cache", "false");
     try {
-      return DriverManager.getConnection("jdbc:duckdb:", properties).unwrap(DuckDBConnection.class);
+      // DriverManager would look for the driver in the class loader of the first thread that calls
+      // it.
+      return new DuckDBDriver().connect("jdbc:duckdb:", properties).unwrap(DuckDBConnection.class);
     } catch (SQLException e) {
       throw convertError(e);
     }
@@ -74,7 +76,7 @@ public final class DuckDb implements AutoCloseable {
             .formatted(memoryLimitMib, threadCount, Sql.quoteText(spillDirectory.toString())));
   }
 
-  void execute(String sql) throws IOException {
+  public void execute(String sql) throws IOException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     } catch (SQLException e) {

@@ -10,7 +10,6 @@ import io.snaproll.schema.Column;
 import io.snaproll.schema.RowText;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
-import io.snaproll.tool.verify.TableSql.Source;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Reader;
@@ -33,7 +32,7 @@ public final class RowHistory {
   private final LocalFiles files;
   private final SnapshotSql snapshot;
   private final Table table;
-  private final List<Source> sources;
+  private final List<EventSource> sources;
   private final String key;
   private final PrintWriter log;
 
@@ -144,8 +143,9 @@ public final class RowHistory {
   private void scanEvents(String name, String query, long skippedCommit) throws IOException {
     defineEvents(List.of());
     database.execute("CREATE TABLE %s AS %s".formatted(name, query));
-    List<Source> selected = sources.stream().filter(s -> s.lastCommit() > skippedCommit).toList();
-    long totalCount = selected.stream().mapToLong(Source::rowCount).sum();
+    List<EventSource> selected =
+        sources.stream().filter(s -> s.lastCommit() > skippedCommit).toList();
+    long totalCount = selected.stream().mapToLong(EventSource::rowCount).sum();
     long scannedCount = 0;
     for (int end = 0; end < selected.size(); ) {
       log.printf("%s: scanning events %,d of %,d%n", table, scannedCount, totalCount);
@@ -162,8 +162,9 @@ public final class RowHistory {
     }
   }
 
-  private void defineEvents(List<Source> batch) throws IOException {
-    List<Source> local = batch.stream().map(s -> s.withPath(files.requestFile(s.path()))).toList();
+  private void defineEvents(List<EventSource> batch) throws IOException {
+    List<EventSource> local =
+        batch.stream().map(s -> s.withPath(files.requestFile(s.path()))).toList();
     files.downloadFiles();
     database.execute(
         "CREATE OR REPLACE VIEW _events AS SELECT %s, _deleted, CAST(_commit AS BIGINT) AS _commit, CAST(_row AS BIGINT) AS _row FROM (%s)"

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A pin that a background thread renews until {@link #close}. A lapsed pin cannot change a result:
- * a query then gets 410, or a file is missing. The pin of a killed process expires by itself.
+ * a query then gets 410, or a file is missing. Ctrl-C releases it, and after SIGKILL it expires by
+ * itself.
  */
 final class SnapshotPin implements AutoCloseable {
   private static final int TTL_SECONDS = 300;
@@ -22,6 +23,7 @@ final class SnapshotPin implements AutoCloseable {
   private final String path;
   private final long snapshotId;
   private final Thread renewalThread;
+  private final Thread cleanup = new Thread(this::releasePin, "pin-cleanup");
 
   /** Pins {@code requestedId}, or the newest snapshot if it is null. */
   SnapshotPin(NodeClient client, @Nullable Long requestedId, PrintWriter log)
@@ -36,6 +38,7 @@ final class SnapshotPin implements AutoCloseable {
     path = "/v1/pins/" + reply.pinId();
     snapshotId = requestedId == null ? reply.snapshotId() : requestedId;
     renewalThread = Thread.ofVirtual().name("pin-renewal").start(this::renewPeriodically);
+    Runtime.getRuntime().addShutdownHook(cleanup);
   }
 
   long getSnapshotId() {
@@ -57,6 +60,16 @@ final class SnapshotPin implements AutoCloseable {
 
   @Override
   public void close() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(cleanup);
+    } catch (IllegalStateException e) {
+      // The JVM is shutting down, so the hook runs.
+      return;
+    }
+    releasePin();
+  }
+
+  private void releasePin() {
     renewalThread.interrupt();
     try {
       client.call("DELETE", path, Map.of());

@@ -13,7 +13,6 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.store.ConcurrentRequests;
-import io.snaproll.tool.verify.TableSql.Source;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +73,12 @@ public final class SnapshotSql {
 
   /** Returns the rows of the table's event files, an upper bound of the groups of its views. */
   long countStoredRows(Table table) {
-    return selectTable(table, key -> key).sources().stream().mapToLong(Source::rowCount).sum();
+    return listSources(table).stream().mapToLong(EventSource::rowCount).sum();
+  }
+
+  /** Returns the table's files in event order, with their keys as paths. */
+  public List<EventSource> listSources(Table table) {
+    return selectTable(table, key -> key).sources();
   }
 
   /** Returns the highest {@code _commit} of {@link #selectTable} that an earlier snapshot has. */
@@ -90,14 +94,16 @@ public final class SnapshotSql {
 
   /** {@code locator} turns the key of a file into the path that DuckDB reads. */
   TableSql selectTable(Table table, UnaryOperator<String> locator) {
-    List<Source> sources = new ArrayList<>();
+    List<EventSource> sources = new ArrayList<>();
     for (Segment segment : segments) {
       for (PackIndex.Slice slice : segment.slices()) {
         if (slice.file().tableId() == table.id() && segment.firstSnapshotId() <= snapshotId) {
           long lastId = Math.min(segment.lastSnapshotId(), snapshotId);
           sources.add(
-              new Source(
+              new EventSource(
                   locator.apply(slice.file().key()),
+                  slice.offset(),
+                  slice.file().sizeBytes(),
                   true,
                   slice.file().rowCount(),
                   slice.file().columnCount(),
@@ -114,8 +120,10 @@ public final class SnapshotSql {
         if (file.tableId() == table.id() && snapshot.id() <= snapshotId) {
           commit++;
           sources.add(
-              new Source(
+              new EventSource(
                   locator.apply(file.key()),
+                  0,
+                  file.sizeBytes(),
                   false,
                   file.rowCount(),
                   file.columnCount(),

@@ -22,32 +22,7 @@ import java.util.stream.IntStream;
  * <p>Table columns are renamed by index, to {@code c0}, {@code c1} and so on, because a column
  * named {@code file_index} or {@code file_row_number} would hide DuckDB's virtual column.
  */
-record TableSql(Table table, List<Source> sources) {
-  /**
-   * A small file, or a segment of a packed file, and the range of {@code _commit} that counts. In a
-   * packed file that is the snapshot id; small files get consecutive numbers above every snapshot
-   * id.
-   */
-  record Source(
-      String path,
-      boolean isPacked,
-      long rowCount,
-      int columnCount,
-      long firstCommit,
-      long lastCommit,
-      List<Integer> rejectedRequestIndexes) {
-    Source withPath(String newPath) {
-      return new Source(
-          newPath,
-          isPacked,
-          rowCount,
-          columnCount,
-          firstCommit,
-          lastCommit,
-          rejectedRequestIndexes);
-    }
-  }
-
+record TableSql(Table table, List<EventSource> sources) {
   /** A named query over {@code _events} and the preceding stage. */
   record Stage(String name, String query) {}
 
@@ -66,7 +41,7 @@ record TableSql(Table table, List<Source> sources) {
         sources.isEmpty()
             ? "false"
             : "_commit BETWEEN %d AND %d"
-                .formatted(sources.getFirst().firstCommit, sources.getLast().lastCommit);
+                .formatted(sources.getFirst().firstCommit(), sources.getLast().lastCommit());
     // A view that a schema change created may overflow on a superseded row, so its WHERE clause
     // must not be pushed into the scan.
     return formatView(
@@ -109,12 +84,12 @@ record TableSql(Table table, List<Source> sources) {
     int startIndex = 0;
     long rowCount = 0;
     for (int index = 0; index < sources.size(); index++) {
-      if (index > startIndex && rowCount + sources.get(index).rowCount > maxRowCount) {
+      if (index > startIndex && rowCount + sources.get(index).rowCount() > maxRowCount) {
         batches.add(new TableSql(table, sources.subList(startIndex, index)));
         startIndex = index;
         rowCount = 0;
       }
-      rowCount += sources.get(index).rowCount;
+      rowCount += sources.get(index).rowCount();
     }
     batches.add(new TableSql(table, sources.subList(startIndex, sources.size())));
     return batches;
@@ -132,28 +107,28 @@ record TableSql(Table table, List<Source> sources) {
     List<String> scans = new ArrayList<>();
     int startIndex = 0;
     for (int index = 1; index <= sources.size(); index++) {
-      Source first = sources.get(startIndex);
+      EventSource first = sources.get(startIndex);
       if (index == sources.size()
-          || sources.get(index).isPacked != first.isPacked
-          || sources.get(index).columnCount != first.columnCount) {
-        List<Source> files = sources.subList(startIndex, index);
-        scans.add(first.isPacked ? formatPackedScan(files) : formatSmallScan(files));
+          || sources.get(index).isPacked() != first.isPacked()
+          || sources.get(index).columnCount() != first.columnCount()) {
+        List<EventSource> files = sources.subList(startIndex, index);
+        scans.add(first.isPacked() ? formatPackedScan(files) : formatSmallScan(files));
         startIndex = index;
       }
     }
     return String.join("\n  UNION ALL\n", scans);
   }
 
-  private String formatPackedScan(List<Source> files) {
+  private String formatPackedScan(List<EventSource> files) {
     return formatScan(files, "_snapshot_id AS _commit, _ordinal AS _row")
         + "\n  WHERE _snapshot_id BETWEEN %d AND %d"
-            .formatted(files.getFirst().firstCommit, files.getLast().lastCommit);
+            .formatted(files.getFirst().firstCommit(), files.getLast().lastCommit());
   }
 
-  private String formatSmallScan(List<Source> files) {
+  private String formatSmallScan(List<EventSource> files) {
     String position =
         "%d + CAST(file_index AS BIGINT) AS _commit, file_row_number AS _row"
-            .formatted(files.getFirst().firstCommit);
+            .formatted(files.getFirst().firstCommit());
     return formatScan(files, position) + formatRejectionFilter(files);
   }
 
@@ -188,11 +163,11 @@ record TableSql(Table table, List<Source> sources) {
   }
 
   /** The files have the same columns, which may be fewer or more than the table's. */
-  private String formatScan(List<Source> files, String position) {
-    int columnCount = files.getFirst().columnCount;
+  private String formatScan(List<EventSource> files, String position) {
+    int columnCount = files.getFirst().columnCount();
     List<String> paths =
         files.stream()
-            .map(Source::path)
+            .map(EventSource::path)
             .distinct()
             .map(path -> "    " + Sql.quotePath(path))
             .toList();
@@ -216,10 +191,10 @@ record TableSql(Table table, List<Source> sources) {
             .formatted(table.columns().get(columnIndex).type(), formatAlias(columnIndex));
   }
 
-  private static String formatRejectionFilter(List<Source> files) {
+  private static String formatRejectionFilter(List<EventSource> files) {
     List<String> rejected = new ArrayList<>();
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
-      for (int requestIndex : files.get(fileIndex).rejectedRequestIndexes) {
+      for (int requestIndex : files.get(fileIndex).rejectedRequestIndexes()) {
         rejected.add(Long.toString(((long) fileIndex << Integer.SIZE) + requestIndex));
       }
     }

@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class Verifier {
   private static final int MAX_LISTED_DIFFERENCE_COUNT = 100;
 
-  /**
-   * Allows 128 bytes a row, so a batch stays small even if every row is superseded or a new group.
-   */
-  private static final long BATCH_ROWS_PER_MIB = 8192;
-
   /** {@code differences} describes the first of the {@code differenceCount} differing groups. */
   public record Report(
       long snapshotId,
@@ -37,12 +32,19 @@ public final class Verifier {
 
   private final Lake lake;
   private final NodeClient client;
+  private final RecomputeEngine.Factory engineFactory;
   private final Workspace workspace;
   private final PrintWriter log;
 
-  public Verifier(Lake lake, NodeClient client, Workspace workspace, PrintWriter log) {
+  public Verifier(
+      Lake lake,
+      NodeClient client,
+      RecomputeEngine.Factory engineFactory,
+      Workspace workspace,
+      PrintWriter log) {
     this.lake = lake;
     this.client = client;
+    this.engineFactory = engineFactory;
     this.workspace = workspace;
     this.log = log;
   }
@@ -72,9 +74,12 @@ public final class Verifier {
           new AnswerDownloads(
               client, selectViews(snapshot, snapshotId), isPrefetched, snapshotId, directory)) {
         DuckDb database = workspace.openDatabase();
-        StoredZones.install(database, snapshot.getSchema());
-        var files = new LocalFiles(lake.store(), directory);
-        return compareViews(database, snapshot, snapshotId, files, downloads);
+        try (RecomputeEngine engine =
+            engineFactory.openEngine(
+                new RecomputeEngine.Context(
+                    lake.store(), snapshot.getSchema(), workspace, database, log))) {
+          return compareViews(database, snapshot, snapshotId, engine, downloads);
+        }
       }
     }
   }
@@ -97,7 +102,7 @@ public final class Verifier {
       DuckDb database,
       SnapshotSql snapshot,
       long snapshotId,
-      LocalFiles files,
+      RecomputeEngine engine,
       AnswerDownloads downloads)
       throws IOException, InterruptedException {
     AnswerComparator comparator = new AnswerComparator(database);
@@ -106,19 +111,13 @@ public final class Verifier {
     long differenceCount = 0;
     List<String> differences = new ArrayList<>();
     for (Table table : snapshot.getSchema().tables()) {
-      TableSql tableSql = snapshot.selectTable(table, files::requestFile);
-      files.downloadFiles();
-      long tableEventCount = database.countRows(tableSql.formatEventQuery());
+      RecomputeEngine.TableEvents events = engine.openTable(table, snapshot.listSources(table));
+      long tableEventCount = events.countEvents();
       eventCount += tableEventCount;
       log.printf("%s: merging %,d events at snapshot %d%n", table, tableEventCount, snapshotId);
-      Recompute recompute =
-          new Recompute(
-              database,
-              tableSql,
-              workspace.getMemoryLimitMib() * BATCH_ROWS_PER_MIB / database.getThreadCount());
       for (View view : downloads.listViews(table)) {
         log.printf("%s: recomputing%n", view);
-        recompute.evaluateView(view);
+        events.evaluateView(view);
         for (AnswerDownloads.Answer answer : downloads.listAnswers(view)) {
           List<Column> dimensions = answer.dimensions();
           List<String> names = dimensions.stream().map(Column::name).toList();

@@ -24,7 +24,7 @@ public final class Workspace implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(cleanup);
   }
 
-  Path getDirectory() {
+  public Path getDirectory() {
     return directory;
   }
 
@@ -33,7 +33,7 @@ public final class Workspace implements AutoCloseable {
   }
 
   /** Waits for the native library, so it is called once, after other work has been started. */
-  DuckDb openDatabase() throws IOException {
+  public DuckDb openDatabase() throws IOException {
     DuckDb opened = new DuckDb();
     database = opened;
     opened.limitMemory(memoryLimitMib, directory.resolve("spill"));

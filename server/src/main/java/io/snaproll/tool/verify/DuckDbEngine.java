@@ -1,0 +1,51 @@
+package io.snaproll.tool.verify;
+
+import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs each table's {@link Recompute} in the database of the comparison. One thread uses it. */
+public final class DuckDbEngine implements RecomputeEngine {
+  /**
+   * Allows 128 bytes a row, so a batch stays small even if every row is superseded or a new group.
+   */
+  private static final long BATCH_ROWS_PER_MIB = 8192;
+
+  private final DuckDb database;
+  private final LocalFiles files;
+  private final long maxBatchRowCount;
+
+  public DuckDbEngine(Context context) throws IOException {
+    database = context.database();
+    files = new LocalFiles(context.store(), context.workspace().getDirectory());
+    maxBatchRowCount =
+        context.workspace().getMemoryLimitMib() * BATCH_ROWS_PER_MIB / database.getThreadCount();
+    StoredZones.install(database, context.schema());
+  }
+
+  @Override
+  public TableEvents openTable(Table table, List<EventSource> sources) throws IOException {
+    TableSql tableSql =
+        new TableSql(
+            table, sources.stream().map(s -> s.withPath(files.requestFile(s.path()))).toList());
+    files.downloadFiles();
+    return new TableEvents() {
+      private @Nullable Recompute recompute;
+
+      @Override
+      public long countEvents() throws IOException {
+        return database.countRows(tableSql.formatEventQuery());
+      }
+
+      @Override
+      public void evaluateView(View view) throws IOException {
+        if (recompute == null) {
+          recompute = new Recompute(database, tableSql, maxBatchRowCount);
+        }
+        recompute.evaluateView(view);
+      }
+    };
+  }
+}
