@@ -75,7 +75,7 @@ The cost of the choice: on such a node, long scans and exports compete equally w
 
 ## Limits that do not depend on speed
 
-Compiler options only moved the margin, so two rules now enforce the limit. `VisibilityScenarioTest` scripts both.
+Compiler options only moved the margin, so two rules now protect the limit. `VisibilityScenarioTest` scripts both.
 
 - Admission cannot recall a commit that it admitted before the cluster slowed down. Such a commit's acknowledgement waits while the views are over 1.5 s stale, for at
   most 5 s. Waiting for visibility always would add it to every acknowledgement, and waiting without a limit would hide durable commits while the views are down.
@@ -83,3 +83,14 @@ Compiler options only moved the margin, so two rules now enforce the limit. `Vis
   the lake. While a merge node is down or the node is partitioned, reads continue too.
 
 `DirectoryCache` now closes its arenas on another thread, and `DirectoryStore` names temporary files with a counter. Neither gain was measured by itself.
+
+With all four changes, each run pinned to 2 cores of a busy machine:
+
+| test | result |
+| --- | --- |
+| `HotSellerExpiryTest` | Passed 3 of 3, in 261, 218 and 179 s |
+| `ElasticityTest`, four nodes with all shards | Passed 2 of 2, in 10 to 11 minutes |
+| Its other four cases | No verdict: their nodes were killed for lack of time |
+
+In one of the passes, an answer was 10.2 s stale, acknowledgements paused for 14.3 s without a fault, and restarts took 46 to 106 s. So the rules are no proof: a node that has not
+learned of a later commit still answers. No baseline ran beside these, and the virtual machines that had failed were not tried again.
