@@ -43,3 +43,13 @@ a `file_fdw` table, whose file exists for one statement. The node parses none of
 A dimension that only `WHERE` reads is summed over too: the file holds one value that satisfies its conditions.
 
 The check of units guards against mistakes, and is no security boundary: an amount that passes through an array or a whole row is not followed.
+
+## Speed
+
+docs/sql.md has one run of `bin/bench-sql` on a busy machine. The first statement took 1.3 s with an installed PostgreSQL, and 4.3 s when the bundle had to
+be extracted. Statements that the shards can sum cost little more on 2 million groups than on 2,000. The others pay for the file: `COUNT(*)` takes 0.65 s for
+a million groups, against 0.09 to 0.24 s in the old evaluator on another day, and a `LIMIT` without an order waits for every row to be written.
+A small statement that is no tile, such as one with `HAVING`, used to run on the event loop and now takes about 20 ms. None of these was profiled.
+Not tried: a pipe in place of the file, a count of groups in the shards, and keeping a statement's analysis between executions.
+
+`initdb` refuses a user id that has no entry in `/etc/passwd`, which a run under an arbitrary id showed.

@@ -220,6 +220,18 @@ class PostgresClientsTest {
     assertThat(run("python3", "src/test/python/check_drivers.py")).isEqualTo("passed\n");
   }
 
+  /** The file has what Superset 4.1.2 sent in the next test; its last statement is a chart. */
+  @Test
+  void answersTheRecordedStatementsOfSuperset() throws Exception {
+    try (Connection connection = connect()) {
+      List<String> rows = List.of();
+      for (String sql : Files.readAllLines(Path.of("src/test/python/superset_statements.sql"))) {
+        rows = query(connection, sql);
+      }
+      assertThat(rows).containsExactly("2027-01-01T00:00:00Z|3000");
+    }
+  }
+
   /** Superset takes minutes to install; docs/sql.md has the command. */
   @Test
   @EnabledIfEnvironmentVariable(named = "SUPERSET_PYTHON", matches = ".+")
