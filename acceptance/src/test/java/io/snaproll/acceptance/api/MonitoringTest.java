@@ -68,7 +68,7 @@ class MonitoringTest {
 
     assertThat(exportedNames)
         .containsAll(findMetricNames(readFile("deploy/alerts.yml")))
-        .containsAll(findMetricNames(readFile("docs/deployment.md")))
+        .containsAll(findMetricNames(readFile("docs/operations.md")))
         .containsAll(documentedNames);
     assertThat(exportedNames)
         .filteredOn(name -> name.startsWith("snaproll_"))
