@@ -15,14 +15,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Writes the pack that replaces consecutive packs of one level; see {@link Pack}. */
 public final class MergedPackWriter {
   private MergedPackWriter() {}
 
-  /** Blocks until the pack is durable. It holds one slice in memory at a time. */
-  public static Pack write(Lake lake, List<Pack> sources, long baseSnapshotId, long randomId)
+  /**
+   * Blocks until the pack is durable. It holds one slice in memory at a time, and fails before the
+   * next once {@code isCancelled}.
+   */
+  public static Pack write(
+      Lake lake,
+      List<Pack> sources,
+      long baseSnapshotId,
+      long randomId,
+      BooleanSupplier isCancelled)
       throws IOException {
     int level = sources.getFirst().level() + 1;
     PackIndex index = new PackIndex(sources, List.of());
@@ -33,11 +42,22 @@ public final class MergedPackWriter {
       }
       index = new PackIndex(List.of(), segments);
     }
-    return write(lake, level, index, baseSnapshotId, randomId);
+    return write(lake, level, index, baseSnapshotId, randomId, isCancelled);
   }
 
   /** Writes a pack with the content of {@code source}. Above level 0 it concatenates the slices. */
   static Pack write(Lake lake, int level, PackIndex source, long baseSnapshotId, long randomId)
+      throws IOException {
+    return write(lake, level, source, baseSnapshotId, randomId, () -> false);
+  }
+
+  private static Pack write(
+      Lake lake,
+      int level,
+      PackIndex source,
+      long baseSnapshotId,
+      long randomId,
+      BooleanSupplier isCancelled)
       throws IOException {
     String indexKey = DataKeys.formatPackIndex(level, baseSnapshotId, randomId);
     List<Pack> children = source.children();
@@ -50,7 +70,9 @@ public final class MergedPackWriter {
       for (Table table : lake.schema().tables()) {
         for (List<Slice> slices : groupSlices(segments, table)) {
           String key = DataKeys.formatPacked(table, level, baseSnapshotId, randomId + files.size());
-          files.add(ParquetConcatenation.write(lake.store(), slices, key, copiesBySource::put));
+          files.add(
+              ParquetConcatenation.write(
+                  lake.store(), slices, key, copiesBySource::put, isCancelled));
         }
       }
       segments = segments.stream().map(segment -> replaceSlices(segment, copiesBySource)).toList();

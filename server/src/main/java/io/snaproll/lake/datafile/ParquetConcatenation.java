@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -42,22 +43,29 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
 
   private final ObjectStore store;
   private final Iterator<Slice> sources;
+  private final BooleanSupplier isCancelled;
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private @Nullable FileMetaData sourceFooter;
   private long sizeBytes;
   private boolean finished;
 
-  private ParquetConcatenation(ObjectStore store, List<Slice> sources) {
+  private ParquetConcatenation(
+      ObjectStore store, List<Slice> sources, BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     this.store = store;
     this.sources = sources.iterator();
   }
 
   /** Durably writes {@code sources}, which are not empty, and reports each one with its copy. */
   static EventFile write(
-      ObjectStore store, List<Slice> sources, String key, BiConsumer<Slice, Slice> copyListener)
+      ObjectStore store,
+      List<Slice> sources,
+      String key,
+      BiConsumer<Slice, Slice> copyListener,
+      BooleanSupplier isCancelled)
       throws IOException {
-    ParquetConcatenation content = new ParquetConcatenation(store, sources);
+    ParquetConcatenation content = new ParquetConcatenation(store, sources, isCancelled);
     store.putParts(key, content);
     List<Slice> copies = new ArrayList<>();
     long offset = 0;
@@ -89,6 +97,9 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
   public byte @Nullable [] readNextPart() throws IOException {
     if (finished) {
       return null;
+    }
+    if (isCancelled.getAsBoolean()) {
+      throw new IOException("the merge was cancelled, because another node has taken it over");
     }
     finished = !sources.hasNext();
     byte[] part = finished ? encodeFooter() : readSource(sources.next());

@@ -7,6 +7,7 @@ import io.snaproll.lake.datafile.MergedPackWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Merges the oldest packs of a level into one of the next level as soon as there are enough, like
@@ -21,11 +22,16 @@ final class PackMerger implements Job {
   private static final int RETRY_DELAY_FACTOR = 30;
 
   private final Cluster cluster;
+  private final BooleanSupplier isMaintainer;
   private final int sourceCount;
   private long nextAttemptMillis = Long.MIN_VALUE;
   private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
 
-  PackMerger(Cluster cluster, double scale) {
+  /**
+   * A merge can slow the store until the maintainer changes, so a former maintainer stops its own.
+   */
+  PackMerger(Cluster cluster, double scale, BooleanSupplier isMaintainer) {
+    this.isMaintainer = isMaintainer;
     this.cluster = cluster;
     sourceCount = Math.max(2, (int) Math.ceil(SOURCE_COUNT * scale));
   }
@@ -63,7 +69,11 @@ final class PackMerger implements Job {
     try {
       Pack merged =
           MergedPackWriter.write(
-              cluster.lake(), sources, baseSnapshotId, cluster.environment().nextRandomLong());
+              cluster.lake(),
+              sources,
+              baseSnapshotId,
+              cluster.environment().nextRandomLong(),
+              () -> !isMaintainer.getAsBoolean());
       return Job.propose(cluster, baseSnapshotId, new Command.MergePacks(merged));
     } catch (IOException e) {
       long nowMillis = cluster.environment().monotonicMillis();

@@ -36,6 +36,9 @@ public final class ArchivedShards {
   private static final int THREAD_COUNT = 32;
   private static final int MAX_PENDING_COUNT = 16_384;
 
+  /** By then the read has timed out, and its fetches would only delay those of later reads. */
+  private static final long MAX_QUEUE_MILLIS = 10_000;
+
   // A shard weighs what its empty overlays take on the heap; the limits bound the mappings too.
   private static final int VIEW_WEIGHT_BYTES = 4 * 1024;
   private static final int MIN_WEIGHED_VIEW_COUNT = 2;
@@ -43,6 +46,7 @@ public final class ArchivedShards {
 
   private record Key(int shardId, long checkpointId) {}
 
+  private final Environment environment;
   private final Lake lake;
   private final CheckpointCatalog catalog;
   private final ShardCheckpoints checkpoints;
@@ -53,6 +57,7 @@ public final class ArchivedShards {
 
   public ArchivedShards(
       Environment environment, Lake lake, CheckpointCatalog catalog, Checkpointer checkpointer) {
+    this.environment = environment;
     this.lake = lake;
     this.catalog = catalog;
     this.checkpointer = checkpointer;
@@ -101,9 +106,13 @@ public final class ArchivedShards {
           new RequestException(ErrorCode.OVERLOADED, "too many queries wait for the lake"));
     }
     CompletableFuture<@Nullable Shard> result = new CompletableFuture<>();
+    long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     executor.execute(
         () -> {
-          Shard shard = tryPrepare(served, queries, snapshotId);
+          Shard shard =
+              environment.monotonicMillis() > deadlineMillis
+                  ? null
+                  : tryPrepare(served, queries, snapshotId);
           pendingPermits.release();
           result.complete(shard);
         });

@@ -382,7 +382,8 @@ class EventFilesTest {
     Pack previous = packThrough(state.getLatest().id());
     append(new Command.ReportErasedBuckets(1, lake.config().bucketCount()));
     Pack merged =
-        MergedPackWriter.write(lake, List.of(previous, packThrough(state.getLatest().id())), 0, 1);
+        MergedPackWriter.write(
+            lake, List.of(previous, packThrough(state.getLatest().id())), 0, 1, () -> false);
 
     while (state.getErasures().rewritesData()) {
       Erasures erasures = state.getErasures();
@@ -424,6 +425,19 @@ class EventFilesTest {
     return pack;
   }
 
+  @Test
+  void cancelledMergeWritesNothing() throws IOException {
+    append(commitFiles(writeFile(createRows(counters, 20, 0, random))));
+    append(commitFiles(writeFile(createRows(counters, 20, 0, random))));
+    List<Pack> packs = List.of(packThrough(1), packThrough(2));
+    List<String> expectedKeys = lake.store().list("data/");
+
+    assertThatThrownBy(() -> MergedPackWriter.write(lake, packs, 0, 1, () -> true))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("cancelled");
+    assertThat(lake.store().list("data/")).isEqualTo(expectedKeys);
+  }
+
   private void packAndMerge() throws IOException {
     packThrough(1);
     packThrough(2);
@@ -437,7 +451,7 @@ class EventFilesTest {
       return;
     }
     List<Pack> sources = packs.subList(packs.size() - 2, packs.size());
-    Pack merged = MergedPackWriter.write(lake, sources, 0, random.nextLong());
+    Pack merged = MergedPackWriter.write(lake, sources, 0, random.nextLong(), () -> false);
     append(new Command.MergePacks(merged));
     if (merged.level() <= Pack.MAX_FILE_LEVEL) {
       for (String key : sources.stream().flatMap(pack -> pack.listKeys().stream()).toList()) {

@@ -115,7 +115,8 @@ public final class LakeBuilder {
   /** Merges all packs, which have one level, deletes their files and returns the snapshot id. */
   long commitMerge() throws IOException {
     List<Pack> sources = state.listPacks();
-    Pack merged = MergedPackWriter.write(lake, sources, state.getLatest().id(), nextId++);
+    Pack merged =
+        MergedPackWriter.write(lake, sources, state.getLatest().id(), nextId++, () -> false);
     if (merged.level() <= Pack.MAX_FILE_LEVEL) {
       for (String key : sources.stream().flatMap(pack -> pack.listKeys().stream()).toList()) {
         lake.store().delete(key);
