@@ -3,6 +3,7 @@ package io.snaproll.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Bytes;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -36,8 +37,8 @@ final class FaultProxy implements AutoCloseable {
         String closingHead =
             head.replaceAll("(?i)\r\nconnection: [^\r]*", "")
                 .replaceFirst("\r\n", "\r\nConnection: close\r\n");
-        server.getOutputStream().write(closingHead.getBytes(ISO_8859_1));
-        server.getOutputStream().write(body);
+        // A body that arrives after a refusal of its head would reset the connection.
+        server.getOutputStream().write(Bytes.concat(closingHead.getBytes(ISO_8859_1), body));
         return server.getInputStream().readAllBytes();
       }
     }
