@@ -120,7 +120,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
         replica.stop();
       } else if (replica.hasMissedErasure()) {
         replica.stop();
-        maxRestoreSnapshotId = context.getLatestSnapshotId();
+        maxRestoreSnapshotId = getMaxStartSnapshotId();
         mustDiscardLocalIndex = true;
       } else {
         replica.maintain();

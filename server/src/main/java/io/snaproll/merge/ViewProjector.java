@@ -39,6 +39,9 @@ final class ViewProjector {
     /** Ingestion has validated every row that reaches a view which is ready. */
     boolean mayOverflow;
 
+    /** A later snapshot drops the view, so a value that it reads may have been erased since. */
+    boolean isDropped;
+
     Target(View view) {
       this.view = view;
       contribution = new Contribution(view);
@@ -66,6 +69,9 @@ final class ViewProjector {
         .flatMap(Arrays::stream)
         .filter(target -> history.backfills().containsKey(target.view.id()))
         .forEach(backfilledTargets::add);
+    Arrays.stream(targetsByTableId)
+        .flatMap(Arrays::stream)
+        .forEach(target -> target.isDropped = history.droppedViewIds().contains(target.view.id()));
   }
 
   /** Returns the key of the entry that describes an overflow of a view, if the bucket had one. */
@@ -198,10 +204,11 @@ final class ViewProjector {
         changes.append(target.view, target.contribution, retraction);
       }
     } catch (ArithmeticException e) {
-      if (!target.mayOverflow) {
+      if (target.mayOverflow) {
+        target.unsavedOverflow = e.getMessage();
+      } else if (!target.isDropped) {
         throw e;
       }
-      target.unsavedOverflow = e.getMessage();
     }
   }
 }

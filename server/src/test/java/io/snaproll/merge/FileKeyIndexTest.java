@@ -12,8 +12,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.LogEntry;
+import io.snaproll.lake.Proposal;
 import io.snaproll.merge.index.FileKeyIndexFactory;
 import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
@@ -364,6 +370,21 @@ final class FileKeyIndexTest {
     }
     assertContent(factory.open(0), 3);
     assertThat(listLocalFiles()).hasSize(1);
+  }
+
+  @Test
+  void indexThatIsBuiltAfterAnErasureHasAppliedIt() throws IOException {
+    LakeState state = new CommitLog(lake).loadLatestState();
+    Erasure erasure = new Erasure(0, List.of(), List.of());
+    List<Proposal> proposals =
+        List.of(
+            new Proposal(1, 0, new Command.StartErasure(erasure, 0)),
+            new Proposal(2, 0, new Command.ReportErasedBuckets(1, lake.config().bucketCount())));
+    var _ = state.apply(new LogEntry(1, 1, 1, proposals));
+
+    write(factory.open(0), 1);
+
+    assertThat(factory.open(0).getErasureCount()).isEqualTo(1);
   }
 
   private KeyIndex createCheckpoints(int count) throws IOException {

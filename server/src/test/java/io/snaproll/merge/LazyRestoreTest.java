@@ -251,6 +251,23 @@ final class LazyRestoreTest {
     assertContent(index, LAST_SNAPSHOT_ID);
   }
 
+  @Test
+  void erasureWaitsForAnOverlappingRunWithEarlierEntries() throws IOException {
+    KeyIndex index = factory.open(0);
+    write(index, 30);
+    write(index, 50);
+    index.restore(Long.MAX_VALUE, Long.MAX_VALUE);
+    index.scheduleErasure(new KeyIndex.PendingErasure(1, 50, () -> (_, _) -> null));
+
+    index.compact(KeyIndex.Tier.SMALL);
+    assertThat(index.getErasureCount()).isZero();
+    downloadAll(index);
+    index.compact(KeyIndex.Tier.SMALL);
+
+    assertThat(index.getErasureCount()).isEqualTo(1);
+    assertThat(scanRows(index)).isEmpty();
+  }
+
   private KeyIndex restoreIndex() throws IOException {
     KeyIndex index = factory.open(0);
     index.restore(Long.MAX_VALUE, Long.MAX_VALUE);

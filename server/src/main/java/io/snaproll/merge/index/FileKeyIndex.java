@@ -127,6 +127,7 @@ final class FileKeyIndex implements KeyIndex {
           try (RunWriter writer =
               new RunWriter(
                   file, getIdentity(range), overlay.getEntryCount(), overlay.getEntryBytes())) {
+            writer.setErasure(range.baseSnapshotId() == 0 ? initialErasureCount : 0, null);
             for (EntryCursor cursor = overlay.openCursor(); cursor.advance(); ) {
               writer.append(cursor);
             }

@@ -78,12 +78,17 @@ final class RunSet {
     return new Lease(free.subList(free.size() - inputCount, free.size()), true);
   }
 
-  /** Leases two or more runs from the first to {@code minSnapshotId} or beyond, if all are free. */
+  /**
+   * Leases two or more runs from the first to {@code minSnapshotId} or beyond, if all are free.
+   * Runs of different replicas overlap, so the next one must not start before it.
+   */
   synchronized @Nullable Lease tryLeaseFirstRuns(Tier tier, long minSnapshotId) {
     List<Run> free =
         runs.stream().takeWhile(run -> run.getDownload() == null && isFree(run)).toList();
     return free.size() > 1
             && free.getLast().range().lastSnapshotId() >= minSnapshotId
+            && (free.size() == runs.size()
+                || runs.get(free.size()).range().baseSnapshotId() >= minSnapshotId)
             && Compaction.getTier(free.stream().mapToLong(Run::sizeBytes).sum()) == tier
         ? new Lease(free, true)
         : null;
