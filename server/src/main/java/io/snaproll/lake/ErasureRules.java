@@ -36,12 +36,13 @@ final class ErasureRules {
               erasures.rewritesData() && !start.erasure().equals(erasures.last());
           default -> false;
         };
-    return conflicts
-        ? new Outcome.Refused(
-            ErrorCode.CONFLICT,
-            "erasure %d is running; GET /v1/erasure reports its progress"
-                .formatted(erasures.count()))
-        : null;
+    return conflicts ? createConflict() : null;
+  }
+
+  Outcome.Refused createConflict() {
+    return new Outcome.Refused(
+        ErrorCode.CONFLICT,
+        "erasure %d is running; GET /v1/erasure reports its progress".formatted(erasures.count()));
   }
 
   /** A step that is stale or repeated has no effect. */

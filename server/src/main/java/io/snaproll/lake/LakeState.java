@@ -309,6 +309,9 @@ public final class LakeState {
       return erasureConflict;
     }
     return switch (command) {
+      case Command.StartErasure _ when !rebuilds.isEmpty() ->
+          new Outcome.Refused(
+              ErrorCode.CONFLICT, "a tag is being rebuilt; GET /v1/tags reports its progress");
       case Command.ErasureStep step ->
           erasureRules.execute(
               step,
@@ -447,6 +450,9 @@ public final class LakeState {
     if (outcome instanceof Outcome.Refused refused
         && refused.code() == ErrorCode.SNAPSHOT_EXPIRED
         && config.findLoss(snapshotId) == null) {
+      if (erasureRules.getErasures().rewritesData()) {
+        return erasureRules.createConflict();
+      }
       long timeMillis = commitTimes.correctTime(snapshotId, command.recordedTimeMillis());
       outcome =
           tags.put(

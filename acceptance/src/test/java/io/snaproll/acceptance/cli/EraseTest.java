@@ -1,5 +1,6 @@
 package io.snaproll.acceptance.cli;
 
+import static io.snaproll.acceptance.Fixtures.assertProblem;
 import static io.snaproll.acceptance.Fixtures.assertRows;
 import static io.snaproll.acceptance.Fixtures.assertTotal;
 import static io.snaproll.acceptance.Fixtures.changeSchema;
@@ -50,9 +51,21 @@ class EraseTest {
 
   @Test
   void valueLeavesEveryFileAndNoTotalChanges() {
-    commitOrders(client, formatOrder("old", 1, 1, 1));
+    long firstSnapshotId = commitOrders(client, formatOrder("old", 1, 1, 1));
     changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
-    commitOrders(client, formatBuyer("old", 2, EMAIL), formatBuyer("deleted", 1, EMAIL));
+    changeSchema(
+        client,
+        "CREATE MATERIALIZED VIEW overflows_without_email AS SELECT seller_id, SUM(amount_cents *"
+            + " CASE WHEN email IS NULL THEN 9223372036854775807 ELSE 1 END) AS n FROM orders"
+            + " GROUP BY 1");
+    Waiting.waitUntil(
+        "the view is ready",
+        () -> client.queryRollup("overflows_without_email?seller_id=1").status() == 200);
+    long viewSnapshotId =
+        commitOrders(client, formatBuyer("old", 2, EMAIL), formatBuyer("deleted", 1, EMAIL));
+    changeSchema(client, "DROP MATERIALIZED VIEW overflows_without_email");
+    long dropSnapshotId = commitOrders(client, formatOrder("old", 1, 1, 1));
+    commitUntil(() -> querySellerTotal(client, 1, "snapshot=" + dropSnapshotId).status() == 410);
     commitOrders(
         client, formatBuyer("changed", 1, EMAIL), formatBuyer("kept", 1, "bo@example.com"));
     client.sendWithRetries("PUT", "/v1/tags/close", "{}").requireStatus(201);
@@ -87,6 +100,22 @@ class EraseTest {
     assertThat(Launcher.runCommand(listArguments("email").toArray()).standardOutput())
         .isEqualTo("Erased [email] of 1 rows of orders\n");
     assertThat(listFilesWithEmail()).isEmpty();
+
+    cluster.killAllNodes();
+    Directories.deleteDirectory(cluster.getLakeDirectory().resolve("index"));
+    Directories.deleteDirectory(cluster.getNode(0).getDataDirectory());
+    Directories.deleteDirectory(cluster.getNode(1).getDataDirectory());
+    cluster.startAllNodes();
+    commitUntil(() -> Files.exists(cluster.getLakeDirectory().resolve("index/0/manifests")));
+    assertProblem(
+        client.sendWithRetries("PUT", "/v1/tags/past", "{\"snapshot_id\":" + viewSnapshotId + "}"),
+        409,
+        "view overflows_without_email reads the erased column email");
+    client
+        .sendWithRetries("PUT", "/v1/tags/past", "{\"snapshot_id\":" + firstSnapshotId + "}")
+        .requireStatus(201);
+    commitUntil(() -> querySellerTotal(client, 1, "tag=past").status() == 200);
+    assertTotal(querySellerTotal(client, 1, "tag=past"), 1, 1);
 
     changeSchema(
         client,

@@ -8,6 +8,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Outcome;
@@ -16,6 +17,7 @@ import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
+import io.snaproll.schema.View;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -108,6 +110,10 @@ final class SnapshotEndpoints {
 
   private Command createTagCommand(String name, long snapshotId) {
     LakeState state = cluster.state();
+    if (snapshotId < state.getErasures().cutoffSnapshotId()
+        && state.findQueryableCommitTime(snapshotId).isEmpty()) {
+      checkNoViewReadsErasedColumn(state.getErasures(), snapshotId);
+    }
     try {
       return snapshotId > state.getLatest().id()
           ? new Command.CreateTag(name, snapshotId)
@@ -117,6 +123,20 @@ final class SnapshotEndpoints {
               SnapshotTimeline.readRecordedTime(cluster.lake(), state, snapshotId));
     } catch (IOException e) {
       throw refuseUnreadableTimes(e);
+    }
+  }
+
+  private void checkNoViewReadsErasedColumn(Erasures erasures, long snapshotId) {
+    for (View view : cluster.lake().catalog().getVersions().findSchema(snapshotId).views()) {
+      for (int index :
+          erasures.columnIndexesByTableId().getOrDefault(view.table().id(), List.of())) {
+        if (view.readsColumn(index)) {
+          throw new RequestException(
+              ErrorCode.CONFLICT,
+              "snapshot=%d cannot be rebuilt: its view %s reads the erased column %s"
+                  .formatted(snapshotId, view, view.table().columns().get(index).name()));
+        }
+      }
     }
   }
 

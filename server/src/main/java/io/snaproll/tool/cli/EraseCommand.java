@@ -93,7 +93,9 @@ final class EraseCommand extends BaseCommand {
         printed = progress;
       }
       Thread.sleep(POLL_INTERVAL);
-      progress = client.callJson("GET", PATH, Map.of(), Progress.class);
+      Progress polled = client.callJson("GET", PATH, Map.of(), Progress.class);
+      // Behind a load balancer, a lagging node may report the previous erasure as complete.
+      progress = polled.erasureCount < started.erasureCount ? progress : polled;
     }
   }
 }
