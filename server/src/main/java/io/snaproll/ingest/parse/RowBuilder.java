@@ -49,6 +49,11 @@ final class RowBuilder {
   /** The fields that have had another spelling, and skip the exception of a first attempt. */
   private final boolean[] normalized;
 
+  /** The fields that have had a number such as 1.000, and one that needs a decimal comma. */
+  private final boolean[] hadAmbiguousPoint;
+
+  private final boolean[] hadCommaNotation;
+
   private int previousFieldIndex = -1;
   private int rowIndex;
   private long sizeBytes;
@@ -64,6 +69,8 @@ final class RowBuilder {
     fields = columns.toArray(Column[]::new);
     claimed = new boolean[fields.length];
     normalized = new boolean[fields.length];
+    hadAmbiguousPoint = new boolean[fields.length];
+    hadCommaNotation = new boolean[fields.length];
     fieldNames = new byte[fields.length][];
     successors = new int[fields.length + 1];
     for (int i = 0; i < fields.length; i++) {
@@ -201,6 +208,9 @@ final class RowBuilder {
         batch.setBytes(fieldIndex, rowIndex, encodeUtf8(text, offset, length));
       } else if (normalized[fieldIndex] || !trySetValue(fieldIndex, text, offset, length)) {
         setNormalizedValue(fieldIndex, new String(text, offset, length));
+      } else if (!hadAmbiguousPoint[fieldIndex]
+          && ValueFormat.hasAmbiguousPoint(text, offset, length)) {
+        hadAmbiguousPoint[fieldIndex] = true;
       }
     } catch (IllegalArgumentException e) {
       throw createValueError(
@@ -223,6 +233,21 @@ final class RowBuilder {
     String value = options.valueFormat().normalizeValue(type.kind(), text);
     if (value != null) {
       setLong(fieldIndex, ValueText.parse(type, value));
+      if (type.isNumeric()) {
+        checkSingleNotation(fieldIndex, text, value);
+      }
+    }
+  }
+
+  private void checkSingleNotation(int fieldIndex, String text, String value) {
+    if (ValueFormat.needsDecimalComma(text)) {
+      hadCommaNotation[fieldIndex] = true;
+    } else if (ValueFormat.hasAmbiguousPoint(value.toCharArray(), 0, value.length())) {
+      hadAmbiguousPoint[fieldIndex] = true;
+    }
+    if (hadCommaNotation[fieldIndex] && hadAmbiguousPoint[fieldIndex]) {
+      throw new IllegalArgumentException(
+          "the column has decimal commas, and a number whose point may separate thousands");
     }
   }
 

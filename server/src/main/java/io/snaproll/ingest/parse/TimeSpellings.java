@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class TimeSpellings {
   private static final String TIME =
       "(?:(?:T|,? +)(?<hour>\\d\\d|\\d(?=:)):?(?<minute>\\d\\d)"
-          + "(?::?(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9})0*)?)?(?:\\h?(?<half>[AP])M)?"
+          + "(?::?(?<second>\\d\\d)(?:[.,](?<fraction>\\d{1,9})0*)?)?(?:\\h?(?<half>[AP])M(?!\\w+/))?"
           + " ?(?:(?:UTC|GMT)?(?<offset>[+-]\\d[\\d:]{0,7})(?:\\[[\\w/+-]+\\]| [A-Z]{3,5})?"
           + "|(?<zone>[A-Z][\\w/-]*))?)?";
   private static final String WEEKDAY = "(?:(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun)[a-z]{0,6},? )?";

@@ -3,6 +3,7 @@ package io.snaproll.ingest.parse;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.snaproll.schema.ColumnType.Kind;
+import java.nio.CharBuffer;
 import java.time.ZoneId;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +22,8 @@ public record ValueFormat(
 
   private static final Pattern SIGNED =
       Pattern.compile("\\+?(\\d.*\\d|\\d)|[-−](.+)|\\((.+)\\)|(.+)-");
+
+  private static final Pattern AMBIGUOUS_POINT = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
 
   public enum DateOrder {
     DMY,
@@ -82,6 +85,20 @@ public record ValueFormat(
       case DATE, TIMESTAMPTZ, TIMESTAMP -> TimeSpellings.normalizeTime(this, kind, value);
       default -> normalizeNumber(value);
     };
+  }
+
+  /** Returns whether a valid value has the shape of 1.000, which is a thousand in other regions. */
+  static boolean hasAmbiguousPoint(char[] text, int offset, int length) {
+    return length > ".000".length()
+        && text[offset + length - ".000".length()] == '.'
+        && AMBIGUOUS_POINT.matcher(CharBuffer.wrap(text, offset, length)).matches();
+  }
+
+  /** Returns whether a valid number has no reading with a decimal point. */
+  static boolean needsDecimalComma(String text) {
+    String unsigned = CharMatcher.inRange('0', '9').negate().trimFrom(text);
+    return DecimalSeparator.POINT.findPlainNumber(unsigned) == null
+        && DecimalSeparator.COMMA.findPlainNumber(unsigned) != null;
   }
 
   private static String normalizeBoolean(String text) {

@@ -76,7 +76,7 @@ final class FileOptions {
       paramLabel = "NAME",
       showDefaultValue = Visibility.NEVER,
       description = "Quoting of text files: csv (the default), spark, escaped or raw.")
-  private Dialect dialect = Dialect.CSV;
+  private @Nullable Dialect dialect;
 
   @Option(names = "--null", paramLabel = "TEXT", description = "Unquoted field that means NULL.")
   private @Nullable String nullMarker;

@@ -48,6 +48,9 @@ interface ChunkReader extends Closeable {
       // An array, an indented object, or an object of columns.
       boolean document =
           prefix.matches("(?s)\\s*(\\[|\\{ *[\r\n]|\\{\\s*\"[^\"]*\"\\s*:\\s*\\{).*");
+      if (!json && options.layout().declaredDialect() == null && SparkCsvInput.hasSparkName(file)) {
+        text = new SparkCsvInput(text);
+      }
       if (mapping.isIdentity() && !(json && document)) {
         return new TextChunkReader(file, text, json, stored::getCount);
       }

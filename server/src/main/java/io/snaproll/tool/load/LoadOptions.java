@@ -34,8 +34,13 @@ public record LoadOptions(
   }
 
   /** {@code names} is empty if the files have a header. */
-  public record Layout(List<String> names, Dialect dialect, @Nullable String nullMarker) {
-    static final Layout CSV = new Layout(List.of(), Dialect.CSV, null);
+  public record Layout(
+      List<String> names, @Nullable Dialect declaredDialect, @Nullable String nullMarker) {
+    static final Layout CSV = new Layout(List.of(), null, null);
+
+    Dialect dialect() {
+      return declaredDialect == null ? Dialect.CSV : declaredDialect;
+    }
   }
 
   public enum Dialect {

@@ -134,6 +134,7 @@ class EventParserTest {
           at_time | 2027-01-05 10:15:00.25 UTC | 2027-01-05T10:15:00.250Z
           at_time | 2027-01-05T10:15+01:00[Europe/Berlin] | 2027-01-05T09:15:00Z
           at_time | 2027-07-05 10:15:00 Europe/Berlin | 2027-07-05T08:15:00Z
+          at_time | 2027-01-05 13:15:00 America/New_York | 2027-01-05T18:15:00Z
           at_time | 2027-01-05 10:15:00 +0100 CET | 2027-01-05T09:15:00Z
           at_time | 1900-01-01 00:19:32+00:19:32 | 1900-01-01T00:00:00Z
           at_time | 20270105T101500,5Z | 2027-01-05T10:15:00.500Z
@@ -177,6 +178,15 @@ class EventParserTest {
             .isEqualTo(expected);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"1.000 | 12,50", "1.234,5 | -2.500"})
+  void refusesAPointBeforeThreeDigitsInAColumnWithDecimalCommas(String first, String second) {
+    String csv = "id,v,quantity,price\n1,1,1,\"%s\"\n2,1,1,\"%s\"".formatted(first, second);
+    assertInvalid(csv, CSV, ITEMS, "line 3: ", "may separate thousands");
   }
 
   @Test

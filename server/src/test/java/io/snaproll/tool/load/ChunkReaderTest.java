@@ -111,6 +111,17 @@ final class ChunkReaderTest {
     assertThatThrownBy(() -> readFirstChunk(nested, null)).hasMessageContainingAll("'a'", "nested");
   }
 
+  @Test
+  void refusesADoubledBackslashOnlyInAFileOfSpark() throws IOException {
+    String text = "a,b\n\"x,\\\\y\",1\n";
+    Path sparkFile = directory.resolve("part-00000-0f8fad5b-d9cb-469f-a165-70867728950e-c000.csv");
+    Path otherFile = Files.writeString(directory.resolve("a.csv"), text);
+
+    assertThatThrownBy(() -> readFirstChunk(Files.writeString(sparkFile, text), null))
+        .hasMessageContaining("--dialect spark");
+    assertThat(readFirstChunk(otherFile, null).body()).asString(UTF_8).isEqualTo(text);
+  }
+
   private static Chunk readFirstChunk(Path file, @Nullable String timeZone) throws IOException {
     try (ChunkReader reader = openReader(file, timeZone)) {
       return requireNonNull(reader.readChunk());
