@@ -224,9 +224,10 @@ final class ChangeOrder {
       transactionStartOffset = position.offset();
       if (position.hasGtid()) {
         Long highest = gtidNumbers.remove(position.parseGtidOrigin());
+        // Without a run id, a lower number may begin a replay, all of which must then be applied.
+        long minNumber = highest == null || change.runId.isEmpty() ? 0 : highest;
         gtidNumbers.put(
-            position.parseGtidOrigin(),
-            Math.max(highest == null ? 0 : highest, position.parseTransactionNumber()));
+            position.parseGtidOrigin(), Math.max(minNumber, position.parseTransactionNumber()));
         if (gtidNumbers.size() > MAX_GTID_ORIGIN_COUNT) {
           gtidNumbers.remove(gtidNumbers.keySet().iterator().next());
         }

@@ -254,7 +254,7 @@ final class DebeziumDecoder {
       output.accept(row, sequencer.versions.findVersionBefore(read.position()));
     } else if (mayChangePartition(table, record.key())) {
       // Another partition may have a later change from before the snapshot's position.
-      sequencer.addCurrentRow(row, output);
+      sequencer.addMovableSnapshotRow(row, read, output);
     } else {
       sequencer.addSnapshotRow(row, read, output);
     }
@@ -296,6 +296,7 @@ final class DebeziumDecoder {
     Supplier<List<SourceRow>> rows =
         () -> displaced ? List.of() : convertChange(table, message, state, output);
     if (relation == Relation.NEW) {
+      sequencer.checkFollowsSnapshot(change.position());
       checkPartitionCount(change.position(), state);
       sequencer.addNewChange(change, rows.get(), output);
     } else {

@@ -56,6 +56,9 @@ final class RowSequencer {
   /** An operator has accepted that the current replay is applied in order. */
   private boolean replayAccepted;
 
+  /** A snapshot of movable rows, which would lose to the changes that are still to be streamed. */
+  private @Nullable SourcePosition unorderedSnapshot;
+
   boolean hasDeferredRows() {
     return deferred.hasRows();
   }
@@ -226,7 +229,25 @@ final class RowSequencer {
     }
   }
 
-  void addCurrentRow(SourceRow row, ObjLongConsumer<SourceRow> output) {
+  /** Adds a snapshot's row, whose key may have a later change in another partition. */
+  void addMovableSnapshotRow(SourceRow row, Change read, ObjLongConsumer<SourceRow> output) {
+    unorderedSnapshot = order.findLatest() == null ? null : read.position();
+    addCurrentRow(row, output);
+  }
+
+  /** Stops at a new change that may take a movable row back from its state in a snapshot. */
+  void checkFollowsSnapshot(SourcePosition position) {
+    if (unorderedSnapshot != null && precedesSnapshot(position, unorderedSnapshot)) {
+      throw new PartitionStoppedException(
+          ("the change at %s precedes a snapshot that was applied, and the record key is not the"
+                  + " primary key. A skip continues, so rows may be at earlier states until %s")
+              .formatted(position, unorderedSnapshot),
+          accepted -> accepted.sequencer.unorderedSnapshot = null);
+    }
+    unorderedSnapshot = null;
+  }
+
+  private void addCurrentRow(SourceRow row, ObjLongConsumer<SourceRow> output) {
     deferred.removeKey(row);
     output.accept(row, versions.assignHighestVersion(row.deleted()));
   }

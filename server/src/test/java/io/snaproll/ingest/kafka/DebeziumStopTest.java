@@ -58,6 +58,20 @@ final class DebeziumStopTest extends DebeziumFixture {
   }
 
   @Test
+  void stopsAtAChangeFromBeforeABlockingSnapshotOfMovableRows() {
+    keyFormat = "{'seller':1,'id':%d}";
+    partitionCount = 2;
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    readChange("r", 1, 10, formatWal(2, 0, 140));
+    readChange("u", 1, 11, formatWal(3, 150, 200));
+    readChange("r", 1, 13, formatWal(6, 0, 900));
+
+    assertStopAndSkip("precedes a snapshot", () -> readChange("u", 1, 12, formatWal(4, 250, 300)));
+    readChange("u", 1, 13, formatWal(5, 350, 400));
+    assertRows("1=13");
+  }
+
+  @Test
   void stopsAtNewPartitionsIfVersionsAreAheadOfPositions() {
     readChange("c", 1, 10, formatBinlog("a:1", 6, 100, 1));
     partitionCount = 2;
