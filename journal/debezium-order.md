@@ -89,3 +89,10 @@ records, stale previous commits, both kinds of snapshot, and failovers to overla
 Two histories can give the same records: a connector that has finished, and one that stalls behind its snapshot or tombstone. Waiting for the next change
 would leave a deleted row in a quiet table for good, so the rows are written after 3 s and also stay deferred, and a replay corrects them. With such stalls
 the model checks the final state only. It does not reach the size at which rows are written early; one scripted test does.
+
+## Connectors without a run id
+
+The new model always sends a run id, and had replaced a random test that sends none. Restored, that test ended with wrong rows for MySQL with GTIDs, first at
+seed 463: a replay from a replica with higher positions passed for a transaction out of order, and after another restart its remainder was dropped as known.
+Without a run id, such a transaction now lowers the origin's highest number, and 6,000 seeds end with the source's rows. In 18 of them, none among the default
+600, a repeat after a gap shows a state older than the source's; in the two that were read, the lake was still catching up in order.

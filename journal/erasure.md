@@ -24,3 +24,8 @@ Only the last was built; the others were judged by reading.
 - A new view is backfilled from the index but verified from the events, so none can be created while they differ.
 - One thread decodes every column of every pack. Decoding only the key, on several nodes, would be the next step.
 - The simulation does not draw erasures.
+
+## Found in review
+
+No test rebuilt an index after an erasure. Its first run had the count 0, so the replica discarded it at every flush, and the replay stopped the node where a
+dropped view overflowed on an erased value. A past tag of such a view cannot be recomputed either, and is refused.

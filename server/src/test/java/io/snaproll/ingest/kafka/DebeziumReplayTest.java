@@ -1,6 +1,5 @@
 package io.snaproll.ingest.kafka;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
@@ -13,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,7 +112,10 @@ final class DebeziumReplayTest extends DebeziumFixture {
         boolean deleted = String.valueOf(entry.value).contains("'op':'d'");
         sourceRows.compute(entry.id, (_, _) -> deleted ? null : entry.changeIndex);
       } else if (IntStream.range(1, 5)
-          .anyMatch(id -> isCurrent(previousRows, id, sourceRows) && !isCurrent(formatRows(), id, sourceRows))) {
+          .anyMatch(
+              id ->
+                  isCurrent(previousRows, id, sourceRows)
+                      && !isCurrent(formatRows(), id, sourceRows))) {
         repeats.add(entry);
       }
       maxChangeIndex = Math.max(maxChangeIndex, entry.changeIndex);
