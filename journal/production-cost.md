@@ -42,6 +42,9 @@ The event loops, from 8 s of async-profiler with kernel frames. Its totals are 1
 
 The largest single Java method is `CellScanner.readBatch`, which only waits for memory, with 1.1 to 1.5 µs.
 
+The standard workload was profiled once, at c48e172 on an overloaded node and a very busy machine. Of its event loops' time, `send` took 36%, `recv` and `epoll_wait` 13%,
+execution and formatting 23%, and top 10, query parsing and the copy to the response 3% each.
+
 ## Roofline
 
 At 90% utilization and 0.9 cores outside the event loops, they have 2.7 cores. The floor is the measured kernel and TLS time plus the 1.4 µs of the query's floor in `tile-cost.md`.
@@ -53,7 +56,7 @@ At 90% utilization and 0.9 cores outside the event loops, they have 2.7 cores. T
 | HTTP/1.1 | 107,000 | 25.3 | 24.1 | 37.1 |
 
 Pages and HTTP/1.1 need nearly every Java part at its floor. HTTP/2 has room, but must lose a third of its time, and no part has over a fifth.
-Costs for each tile fall as the rate rises, so these figures overstate the gap.
+The standard workload's goal allows 20.3 µs, against a floor of 12.4 to 14.4 (`serving-path.md`). Costs for each tile fall as the rate rises, so these figures overstate the gap.
 
 ## Attempts
 
@@ -61,16 +64,20 @@ Costs for each tile fall as the rate rises, so these figures overstate the gap.
 against 18.5, and 23.2 over HTTP/2 against 20.7. The kernel's and the cipher's times rose too, so the machine's load differed, and these figures decide nothing.
 The pauses did: 10 to 28 ms every 2 s on average, which is 0.8% of the time, against a tile p99 of 2.5 ms. The heap also grew to 7.4 of its 8 GiB.
 
-**Less transport work: kept.** The first column is what the profile attributed to the removed work; the changes were timed only together.
+**Less transport work: kept.** One process switched each change on or off at random every 40 ms, and summed its event loops' CPU time and requests. The machine was busy: a tile
+took 24 µs in pages, 26 over HTTP/2 and 45 over HTTP/1.1. Each has 1,200 intervals, without those above 1.5 times the median. Switches without an effect on a protocol
+measured up to 0.4 µs, and 0.8 over HTTP/1.1.
 
-| µs for each tile | change |
-| --- | --- |
-| 0.5 | `SimpleJsonParser` reads a page's body, instead of a new Jackson parser. |
-| 0.4 | A response of several TLS records bypasses the pipeline. The mean page has 17 KB, and a record 16 KiB. |
-| 0.3 | A page is routed by one comparison, instead of 24 regular expressions. |
-| 0.1 | A small body needs no `RequestContext`. |
-| 0.3, HTTP/2 | Frames collect in a recycled buffer, instead of one that grows in each round. They also bypass the pipeline. |
-| 0.5, HTTP/1.1 | The allocator is a constant, instead of the end of four of the connection's references. |
+| change | gain, µs for each tile | kept |
+| --- | --- | --- |
+| A response of several TLS records bypasses the pipeline. The mean page has 17 KB, and a record 16 KiB. | Pages 1.15 | yes |
+| `SimpleJsonParser` reads a page's body, instead of a new Jackson parser. | Pages 1.13 | yes |
+| A page is routed by one comparison, instead of 24 regular expressions. | Pages 0.81 | yes |
+| HTTP/2 frames collect in a recycled buffer, and bypass the pipeline. | HTTP/2 1.17 | yes |
+| The allocator is a constant, instead of being read through four of the connection's objects. | HTTP/1.1 1.00 | yes |
+| A small body gets no `RequestContext`. | Pages -0.17 | no |
+| Batches of 128 requests instead of 32. | Pages -0.03; HTTP/1.1 -0.15 | no |
+| `IntegerText` again (`tile-cost.md`). | Pages 0.26; HTTP/2 0.12; HTTP/1.1 0.02 | no |
 
 **The old generation's collector thread at nice 10: not kept.** The guess was that a major collection fails a step by taking a core from the event loops.
 
@@ -85,9 +92,13 @@ The three variants ran once, side by side on an otherwise idle guest, each as on
 The transport changes gained 0.3 to 2.8 µs, and the priority nothing that shows. HTTP/2 passed at 112,068 beside them, with 32.9 µs, and had no control.
 A timeout ended all four before their final checks, so these are not scores.
 
-## An overloaded warm-up lowers the score
+## Why steps fail below full utilization
 
-The standard workload on three nodes, with `--start-rate 360000`, answered 160,000, 261,000 and 259,000 tiles/s in the thirds of its warm-up. The steps at 360,000 and 310,000 then failed
+**The fair share lengthens the busiest caller's tail.** Single tiles of the marketplace and of ten sellers all carry one admin's token, and 73% of the pages have one. In a step of HTTP/2
+at 130,000 tiles/s on one node, those tiles had p99 350 to 364 ms, and the sellers' own 95 ms. The likely cause is `EventLoopQuota`: after a stall it gives each caller 10 ms of a round, so the whole backlog
+ends up in that caller's queue. A larger quota for a new backlog was not tried; it would weaken the isolation from floods.
+
+**An overloaded warm-up lowers the score.** The standard workload on three nodes, with `--start-rate 360000`, answered 160,000, 261,000 and 259,000 tiles/s in the thirds of its warm-up. The steps at 360,000 and 310,000 then failed
 within 2 s each, and a search never returns to a rate that failed; 290,000 later passed with page p99 38 ms. The likely cause, which was not isolated, is that four saturated event loops leave the compiler
 too little time. Start a search below the expected score.
 

@@ -14,8 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body and the context of a request. Both are created on first use, so a tile or a page that is
- * answered at once has no context. Owned by the connection's event loop.
+ * The body and the context of a request. Both are created on first use, so a tile that is answered
+ * at once has neither. Owned by the connection's event loop.
  */
 final class RequestResources implements Supplier<RequestContext> {
   private static final int CHUNK_OVERHEAD_BYTES = 32;
@@ -45,20 +45,11 @@ final class RequestResources implements Supplier<RequestContext> {
 
   /** Copies a part of the body, or throws the refusal of the memory account. */
   void addBodyChunk(ByteBuf content) {
-    if (bodyChunks.isEmpty()) {
+    if (bodyContext == null) {
+      bodyContext = selectPool() == MemoryPool.WRITES ? get() : createContext(MemoryPool.REQUESTS);
       bodyChunks = new ArrayList<>();
     }
-    boolean isSmallQuery =
-        bodyBytes == 0
-            && content.readableBytes() <= MAX_SMALL_QUERY_BYTES
-            && selectPool() != MemoryPool.WRITES;
-    if (bodyContext == null && !isSmallQuery) {
-      bodyContext = selectPool() == MemoryPool.WRITES ? get() : createContext(MemoryPool.REQUESTS);
-      bodyContext.reserve(bodyBytes);
-    }
-    if (bodyContext != null) {
-      bodyContext.reserve((long) content.readableBytes() + CHUNK_OVERHEAD_BYTES);
-    }
+    bodyContext.reserve((long) content.readableBytes() + CHUNK_OVERHEAD_BYTES);
     bodyBytes += content.readableBytes();
     bodyChunks.add(ByteBufUtil.getBytes(content));
   }
@@ -94,8 +85,8 @@ final class RequestResources implements Supplier<RequestContext> {
     hasEnded = true;
     if (bodyContext != null) {
       bodyContext.close();
+      bodyChunks = List.of();
     }
-    bodyChunks = List.of();
     if (context != null) {
       context.close();
     }
