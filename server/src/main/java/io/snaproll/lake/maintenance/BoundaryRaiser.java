@@ -18,6 +18,9 @@ import java.util.function.LongSupplier;
 final class BoundaryRaiser implements Job {
   private static final long MAX_MIN_AGE_MILLIS = 120_000;
 
+  /** An erasure waits for two raises. This is still longer than a proposal's timeout. */
+  private static final long ERASURE_MIN_AGE_MILLIS = 20_000;
+
   /** Without new files, the boundary rises only to free the proposal ids of this many entries. */
   private static final long IDLE_ENTRY_COUNT = 50;
 
@@ -46,7 +49,8 @@ final class BoundaryRaiser implements Job {
     long logAgeMillis = state.getLatest().logTimeMillis() - boundary.raiseLogTimeMillis();
     long ageMillis =
         Math.max(logAgeMillis - state.getWriteAllowanceMillis(), nowMillis - seenMillis);
-    if (ageMillis < minAgeMillis
+    boolean delaysErasure = state.getErasures().phase() == Erasures.Phase.REPLACED_FILES;
+    if (ageMillis < (delaysErasure ? Math.min(minAgeMillis, ERASURE_MIN_AGE_MILLIS) : minAgeMillis)
         || boundary.raiseSnapshotId() > limitSupplier.getAsLong()
         || !isUseful(state)) {
       return Job.done();

@@ -87,7 +87,8 @@ final class EraseCommand extends BaseCommand {
         getErr()
             .println(
                 progress.phase.equals("replaced_files")
-                    ? "deleting the replaced files, in a few minutes and once older pins have ended"
+                    ? "deleting the replaced files, in about a minute and once older pins have"
+                        + " ended"
                     : "rewriting the %s: %d%%"
                         .formatted(progress.phase.replace('_', ' '), progress.phasePercent));
         printed = progress;
