@@ -100,7 +100,9 @@ final class SegmentFile {
         long word = getWord(line, i);
         checksum += Lines.mixWord(word, i);
         if (first + i >= 0 && first + i < count) {
-          words[first + i] = word;
+          // The mask keeps C2 from hoisting the range check out of the loop. That check fails for
+          // a short array, and the method then deoptimizes on every call.
+          words[(first + i) & Integer.MAX_VALUE] = word;
         }
       }
       if (checksum != getWord(line, WORD_COUNT)) {
