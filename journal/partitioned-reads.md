@@ -101,3 +101,21 @@ A node loads a slice within a second of its fourth recent read, and keeps the mo
 - all reads of a node without shards, which exists only with more serving nodes than `--shards` times `--replicas`.
 
 Every serving node receives the changes of all shards, so partitioning saves no network traffic.
+
+## Alternating runs
+
+A route now covers its shards greedily, with the fewest nodes. It was measured only together with a smaller data set, so its own gain is unknown.
+
+Eight machines of 2 vCPUs, 60,000 sellers, 43,500 events/s and two generators of 4 vCPUs. `replicas --set` switched one cluster back and forth. A figure is the nodes' count over 6 s of overload, in 1,000 tiles/s.
+
+| round | `all`, least requests | 2, random | 2, by seller |
+| --- | --- | --- | --- |
+| 1 | 75 | 30 (40%) | 48 (64%) |
+| 2 | 74 | 49 (66%) | 65 (87%) |
+| 3 | 91 | 45 (49%) | 68 (75%) |
+| Remote reads for each tile | 0 | 0.22 to 0.26 | 0.10 |
+
+**Both goals are still missed.** All 4,353 sampled answers equalled the model. The JVMs were 2 to 5 minutes old, and C2 still had 12% of one node's samples in the last round; `http` had 32%, and `apply` and `cluster-io` 15% each.
+The slowest machine answered a half to a ninth of what the fastest did. `all` with least requests avoids it, whereas its shards have only one other owner.
+
+Machines of 1 vCPU were tried first and given up: three minutes after their start they answered about 1,500 tiles/s each.

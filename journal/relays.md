@@ -78,6 +78,11 @@ The goals were 90% under overload and 85% at page p99 <= 100 ms; the results are
 `cluster-io` at 0.03, or 0.15 on a relay. The four machines that gave 121,000 alone are the relays of the 32, and gave 60,000 to 73,000 there. That explains a fifth of the shortfall.
 The rest was not isolated. The larger run had 2.1 generators for each machine instead of 3, their median lag was 19 ms instead of 3, and the control did not run over HTTP/1.1. The four steps before the reported ones, on nodes that had just started, had page p99 131 to 1,558 ms.
 
+The generators' own logs of those steps, read later, show that they do not set the limit. In the 32-machine steps at 400,000 tiles/s that passed, one or two of 67 had a page p99 over 100 ms, except in one step at the limit. In the three that failed,
+55 to 67 did, and the best had 92, 103 and 578 ms. At 560,000 the median was 98 ms, and 89 among those that lagged under 10 ms; at 640,000 the best had 188.
+So the limit is about 560,000 against 80,000 to 100,000, or 70% to 88%, and the 62% comes from stalls that all generators saw. Their cause, and the share of unequal machines, are still unknown:
+the serving nodes' records were not kept, and there was no control. Handing reads to idle peers was not built, because a forwarded read [costs more](partitioned-reads.md#what-is-left) than a local one.
+
 ### Spoiled runs
 
 - `bench report` found wrong answers. The previous run's `events` process had retried 35 requests into the new lake at the same addresses. With those added to the model, all 11,040 samples were equal.
@@ -203,3 +208,12 @@ the model and 23,941 reads at pins were unchanged; the final state was not compa
 | The first read of a tag, on that node without load | 0.1 s for a seller or the marketplace; 0.4 s for a top 10 |
 
 Rankings are the limit at this size, because they read every block of their days from the segments. [Capacity](../docs/operations.md#sizing) sizes the key index.
+
+### The history checker again
+
+Both runs had 3 ingest and merge nodes, two regions without a delay, and 8,700 events/s. The relays were killed, a region was paused for 20 s, and a node of the core was killed. Neither had a violation, and `verify` was clean.
+
+| run | tiles checked | remark |
+| --- | --- | --- |
+| 16 readers, two on each of 8 machines of 2 vCPUs | 213,358 | The leader had changed 6 s before the kill, which therefore hit a follower. The cold readers were overloaded: after the relays' kill, 8.7% of the others' reads were refused, and the last node was ready after 89 s. |
+| 5 readers, all processes on one busy machine | 308,902 | The leader was killed; commits paused for 4.4 s. |
