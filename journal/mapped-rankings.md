@@ -28,22 +28,23 @@ A point read now resolves a seller with one bucket read in each layer, interpola
 
 ## Results
 
-Mean CPU time of `mixed` (24M groups), three runs of each build on a busy machine. The mapped columns leave out one run of the new build; see below.
+Mean CPU time of `mixed` (24M groups), on a busy machine: three runs before and four after, not alternated.
 
 | | pin in memory | base and overlay | within a history | tag |
 | --- | --- | --- | --- | --- |
 | Top 10, 1 to 30 days, before, ms | 1.5-2.3 | 13-18 | 20-25 | 9.4-15 |
-| After | 0.8-1.8 | 0.33-0.47 | 0.8-1.1 | 0.28-0.41 |
-| Its p99 | 2.7-4.1 | 1.2-2.0 | 1.8-2.0 | 0.9-1.3 |
+| After | 0.9-1.3 | 0.37-0.55 | 0.8-1.1 | 0.37-0.46 |
+| Its p99 | 2.4-3.2 | 1.4-2.5 | 1.4-2.1 | 1.0-1.3 |
 | 365 days, before | 3.3-3.7 | 63-205 | 160-273 | 49-140 |
-| After | 0.9-2.2 | 2.7-3.1 | 2.9-3.6 | 0.9-1.3 |
-| Seller series, before; after, us | | 51-65; 20-30 | 78-88; 44-56 | 42-53; 22-28 |
-| Seller total, before; after, us | | 85-108; 30-39 | 105-132; 47-63 | 63-79; 30-37 |
+| After | 1.3-2.3 | 1.3-3.5 | 2.8-3.1 | 1.4-1.8 |
+| Its p99 | 1.9-3.6 | 2.1-5.0 | 4.2-4.4 | 2.1-2.7 |
+| Seller series, before; after, us | | 51-65; 23-41 | 78-88; 34-58 | 42-53; 20-29 |
+| Seller total, before; after, us | | 85-108; 38-47 | 105-132; 49-86 | 63-79; 35-40 |
 
-On the heap, 1 to 30 days take 0.04 to 0.09 ms, against 0.09 to 0.13. With 600,000 sellers (`mixed-large`, one run of the first version) base and overlay take 0.77 ms.
+On the heap, 1 to 30 days take 0.08 to 0.10 ms, against 0.09 to 0.13. With 600,000 sellers (`mixed-large`, one run of the first version) base and overlay take 0.77 ms.
 
-In that other run, and in 3 of 7 repeats, every mapped read took 30 times as long. `-Xlog:deoptimization=debug` showed a failing loop predicate in `SegmentFile.copyWords` on every call: C2 hoists the range
-check of its conditional store, and the new reads of two words fail it. With an index that C2 cannot hoist, four runs had 7 to 9 traps there instead of over 100, and a seller series took 23 to 41 us.
+In 4 of 10 runs of an earlier version, every mapped read took 30 times as long. `-Xlog:deoptimization=debug` showed a failing loop predicate in `SegmentFile.copyWords` on every call: C2 hoists the range
+check of its conditional store, and the new reads of two words fail it. With an index that C2 cannot hoist, four runs had 7 to 9 traps there instead of over 100.
 The run with 456M groups was made before this fix.
 
 **3 ms is missed for equal sellers**, which no bound tells apart, and the failed attempt makes some of their cases slower. One run each, in ms, before and after:
