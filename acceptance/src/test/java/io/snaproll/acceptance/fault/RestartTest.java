@@ -43,9 +43,10 @@ class RestartTest {
           IntStream.rangeClosed(1, SELLER_COUNT)
               .mapToObj(id -> formatOrder("first-" + id, 1, id, 100))
               .toArray(String[]::new));
-      Waiting.waitUntil("the classes are archived", () -> countLogLines(node, "Archived") > 0);
+      Waiting.waitUntil("the classes are archived", () -> node.readLog().contains("Archived"));
 
       node.killProcess();
+      int logOffset = node.readLog().length();
       node.startProcess();
       node.waitUntilReady();
       Path archive = findArchive(node);
@@ -54,7 +55,8 @@ class RestartTest {
           "the node has warmed up and copied its shards",
           () -> {
             commitAndCheckOrder(node);
-            return countLogLines(node, "FINISH_COPY") == 2 && countLogLines(node, "Warmed up") > 0;
+            String log = node.readLog().substring(logOffset);
+            return countLines(log, "FINISH_COPY") == 2 && log.contains("Warmed up");
           });
       assertThat(node.readLog()).containsPattern("\"answered_count\":\\d+,\"refused_count\":0");
 
@@ -79,8 +81,8 @@ class RestartTest {
         100L * orderCount);
   }
 
-  private static long countLogLines(Node node, String text) {
-    return node.readLog().lines().filter(line -> line.contains(text)).count();
+  private static long countLines(String log, String text) {
+    return log.lines().filter(line -> line.contains(text)).count();
   }
 
   private static Path findArchive(Node node) throws IOException {
