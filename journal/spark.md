@@ -49,3 +49,16 @@ Of the samples, 30% are in parquet-java's value-at-a-time readers, about 20% in 
 Decoding a column chunk at a time is the next thing to try. A core does 0.4M events/s, against DuckDB's 0.65M from local files.
 
 The shuffle files had 3.0 GB on each of two workers: 20 bytes an event, or 16 TB at 540 days.
+
+## Extrapolation
+
+At the rate of 16 workers, 810 billion events take 595 core-hours. But the shuffle has one block for each pair of tasks, so its cost grows with the square of the lake.
+To price a block, one run on 16 cold workers had 300 readers and 10,000 partitions. It was stopped after 5,495 partitions and 93 s of that stage: at most 0.9 ms of a core for each block.
+
+| events in a task | blocks at 540 days | core-hours for them, at most | cores for 4 hours |
+| --- | --- | --- | --- |
+| 8M, the default | 10 billion | 2,560 | 790 |
+| 64M | 160 million | 40 | 160 |
+
+This extends the measured size 2,700 times, and no measured task had more than 2M events. It leaves out the comparison on the driver, a second pass for each further view,
+and the many more groups of a long history. A shuffle in two rounds would remove the square.
