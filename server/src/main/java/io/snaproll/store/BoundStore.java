@@ -4,6 +4,7 @@ import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.store.ObjectStore.PartSource;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -230,6 +231,11 @@ public final class BoundStore implements ObjectStore {
   public void discardIncompleteWrites() throws IOException {
     checkBeforeRequest();
     store.discardIncompleteWrites();
+  }
+
+  @Override
+  public void discardStalledPuts(Duration minAge) throws IOException {
+    store.discardStalledPuts(minAge);
   }
 
   @Override

@@ -145,7 +145,12 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public void discardIncompleteWrites() throws IOException {
-    long cutoffMillis = System.currentTimeMillis() - TEMPORARY_FILE_MAX_AGE.toMillis();
+    discardStalledPuts(TEMPORARY_FILE_MAX_AGE);
+  }
+
+  @Override
+  public void discardStalledPuts(Duration minAge) throws IOException {
+    long cutoffMillis = System.currentTimeMillis() - minAge.toMillis();
     for (String key : list("tmp/")) {
       if (root.resolve(key).toFile().lastModified() < cutoffMillis) {
         delete(key);

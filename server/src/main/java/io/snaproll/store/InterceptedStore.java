@@ -2,6 +2,7 @@ package io.snaproll.store;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,11 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
   @Override
   public void discardIncompleteWrites() throws IOException {
     delegate.discardIncompleteWrites();
+  }
+
+  @Override
+  public void discardStalledPuts(Duration minAge) throws IOException {
+    delegate.discardStalledPuts(minAge);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.snaproll.store;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -123,6 +124,12 @@ public interface ObjectStore {
 
   /** Frees the space of writes that a crash interrupted long ago. */
   void discardIncompleteWrites() throws IOException;
+
+  /**
+   * Deletes the readable remains of puts that have stalled for {@code minAge}, which then fail.
+   * Only a directory has any.
+   */
+  default void discardStalledPuts(Duration minAge) throws IOException {}
 
   /**
    * Returns attributes of the store, or of its existing and unchanging object {@code key}, that

@@ -50,7 +50,7 @@ class EraseTest {
   private long lastSnapshotId;
 
   @Test
-  void valueLeavesEveryFileAndNoTotalChanges() {
+  void valueLeavesEveryFileAndNoTotalChanges() throws IOException {
     long firstSnapshotId = commitOrders(client, formatOrder("old", 1, 1, 1));
     changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
     changeSchema(
@@ -78,6 +78,10 @@ class EraseTest {
         .contains(cluster.getNode(1).getDataDirectory().toString());
     assertThat(Launcher.runCommand(listArguments("currency").toArray()).standardError())
         .contains("view seller_daily_revenue reads it");
+
+    for (Path store : List.of(cluster.getLakeDirectory(), backup)) {
+      Files.writeString(store.resolve("tmp/interrupted-write"), EMAIL);
+    }
 
     // Node 1 misses the rewrite of the index, and returns with the value on its disk.
     cluster.getNode(1).killProcess();

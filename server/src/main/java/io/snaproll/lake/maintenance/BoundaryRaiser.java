@@ -4,6 +4,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.DataReferences;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.OrphanBoundary;
 import io.snaproll.lake.SnapshotKeys;
@@ -37,6 +38,11 @@ final class BoundaryRaiser implements Job {
     minAgeMillis = Math.min(cluster.lake().config().replacedFileGraceMillis(), MAX_MIN_AGE_MILLIS);
   }
 
+  /** Returns the least time between an erasure's last rewrite and the raise that passes it. */
+  static long getErasureAgeMillis(LakeConfig config) {
+    return Math.min(config.replacedFileGraceMillis(), ERASURE_MIN_AGE_MILLIS);
+  }
+
   @Override
   public CompletableFuture<?> run() {
     LakeState state = cluster.state();
@@ -50,7 +56,7 @@ final class BoundaryRaiser implements Job {
     long ageMillis =
         Math.max(logAgeMillis - state.getWriteAllowanceMillis(), nowMillis - seenMillis);
     boolean delaysErasure = state.getErasures().phase() == Erasures.Phase.REPLACED_FILES;
-    if (ageMillis < (delaysErasure ? Math.min(minAgeMillis, ERASURE_MIN_AGE_MILLIS) : minAgeMillis)
+    if (ageMillis < (delaysErasure ? getErasureAgeMillis(cluster.lake().config()) : minAgeMillis)
         || boundary.raiseSnapshotId() > limitSupplier.getAsLong()
         || !isUseful(state)) {
       return Job.done();

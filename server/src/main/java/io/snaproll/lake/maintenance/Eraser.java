@@ -8,6 +8,7 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.datafile.PackEraser;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,8 @@ public final class Eraser implements Job {
         || references.replacedFiles().stream().anyMatch(erasures::awaitsDeletion)) {
       return Job.done();
     }
+    long minAgeMillis = BoundaryRaiser.getErasureAgeMillis(cluster.lake().config());
+    cluster.lake().store().discardStalledPuts(Duration.ofMillis(minAgeMillis));
     return new DataCleaner(cluster, deletePool)
         .run()
         .thenCompose(

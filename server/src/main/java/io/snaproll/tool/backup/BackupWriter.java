@@ -1,5 +1,6 @@
 package io.snaproll.tool.backup;
 
+import com.google.common.base.Stopwatch;
 import io.snaproll.lake.Backup;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
@@ -44,6 +45,7 @@ public final class BackupWriter {
   /** Returns a summary. */
   public String writeBackup() throws IOException {
     checkTarget();
+    Stopwatch stopwatch = Stopwatch.createStarted();
     Set<String> missingKeys = Set.of();
     for (int passCount = 1; passCount <= MAX_PASS_COUNT; passCount++) {
       // In this order, no derived object is newer than the state.
@@ -58,6 +60,8 @@ public final class BackupWriter {
         Backup backup = new Backup(lake.config(), manifest, derivedKeys);
         backup.write(target);
         deleteObsoleteObjects(backup);
+        // An interrupted backup may have left values that are erased by now.
+        target.discardStalledPuts(stopwatch.elapsed());
         return "Backed up snapshot %d to %s; %s"
             .formatted(manifest.snapshotId(), target.locate(""), copier.describeProgress());
       }
