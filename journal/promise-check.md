@@ -99,3 +99,69 @@ The system does not pass all restored tests on a guest of 2 vCPUs. One run each;
 | `HotSellerExpiryTest` | **519 violations** | 3,092 violations |
 
 These were not repeated after 8be969e, which changes thread priorities below 4 processors.
+
+## The second check: rankings, SQL, lookups, backups and erasure
+
+### Method
+
+The history checker ran with `--url` beside a second client, which wrote its own table and compared every answer with its own model:
+
+- top N at the newest snapshot, pins, tags, past tags and a dropped view; row lookups;
+- SQL tiles and statements of the engine (windows, joins, `HAVING`, `COUNT`), in sessions, at tags and in transactions of 27 s;
+- `staleness_ms` and `max_staleness_ms` against its acknowledgements; that a request with 429 wrote nothing;
+- every row of `diff`; a restored lake's totals, rows, tags and `verify`, after a `backup` and a `restore` were killed;
+- the erased value in the table's Parquet files, in the lake and a later backup, and as bytes on the nodes' disks.
+
+Each cluster had three nodes with every role and a reader of 512 MiB (256 in runs 2 and 7), with tokens, without TLS, and with a retention of 10 s. The reader's rollups stopped growing
+on its heap in runs 2 and 3, so it read mapped shards. Runs 3 and 6 had a guest for each node, run 4 one of 8 vCPUs, and the others 6 cores of a busy machine.
+
+The faults were a kill, a pause of 14 s, wiped disks, two nodes stopped for 96% of 20 s, and a kill of all. On guests that kill was a power loss, in run 4 with the lake.
+Runs 3 and 6 added partitions. Run 5 is `bin/check-history` alone, on three nodes, with its ten faults.
+
+Not checked: Kafka, sellers' tokens, TLS, HTTP/2, splits, wrong clocks, a power loss of MinIO, and peak rates. The acknowledgement's wait was checked only through visibility.
+
+### Results
+
+| run | commit | lake | `--replicas` | checker's events | tiles | checker | second client |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 5bbdd81 | Directory | 2 | 2.0M | 146,000 | Passed | **Failed: two past tags never became ready** |
+| 2 | c88125bc | MinIO | all | 2.6M | 141,000 | **11 `UNEXPECTED_STATUS`** | Passed |
+| 3 | b3b1f6b0 | MinIO | all | 9.3M | 457,000 | **7 `UNEXPECTED_STATUS`** | **Erasure timed out** |
+| 4 | b3b1f6b0 | Directory | 2 | 5.3M | 410,000 | **4 `UNEXPECTED_STATUS`** | **Erasure timed out; one `72000`** |
+| 5 | 9c64a608, then b448053a | Directory | all | 6.0M | 676,000 | Passed | Not run |
+| 6 | 0604a94b | MinIO | 2 | 6.6M | 339,000 | Passed | Passed, without an erasure |
+| 7 | 0604a94b | Directory | all | | | Not run | **Erasure timed out** |
+
+No run had a wrong answer, a lost event, a session that went backward or a `NOT_VISIBLE`, and `verify` always exited 0. Recoveries overlapped later faults, so visibility
+was checked in only part of each run. A rebase during run 5 made its launcher rebuild. That build raced with another, whose incomplete jar kept the first attempts at runs 6 and 7 from starting.
+
+### Findings
+
+- **After an erasure, a past tag stayed at 0% for good.** Its scratch buckets restored and rewound every few seconds. 126d6eae fixed it, and the client's 14 past tags of the later runs
+  became ready. One node with a few hundred rows did not reproduce it.
+- **After a crash, an erasure's last phase can take 10 minutes.** The client's timeout was 5. The cause is a pin of 10 minutes that nobody holds: that of a SQL transaction
+  on a killed node, or possibly of a `POST /v1/pins` whose reply was lost. No request lists pins, so an operator cannot delete it. Run 4 had completed 626 s into the phase, and run 3 was stopped before.
+  Run 7 completed after 612 s, 3 s after such a pin had expired. As in run 2, the value was then in no file of the lake, the backup or the nodes.
+- **The checker does not know the 409** that a past tag gets during an erasure, which the manual states. All 14 of the 22 violations that it printed were that one. Its own past tags
+  also made `erase` exit with 409 nine times in run 2.
+- **A SQL transaction lost its snapshot** in run 4, with `72000`: its node was paused for longer than the retention. That is a refusal, but the manual does not name the case.
+- **A node can answer over 10 s stale after a pause or partition has ended,** with a true `staleness_ms`: up to 18 s in run 3, and 28 s in run 1.
+- In run 1 a rebuild on the reader logged `MissingExtentException` once. It was not traced.
+
+### Times of the commands
+
+One run at 5bbdd81: three nodes and the commands on one AMD EPYC guest of 8 vCPUs, and a directory lake of 11 to 12M events with 3.4M groups. Ingest continued at 17,400 events/s,
+and was visible within 0.19 s of sending. The last phase of `erase` was shortened afterwards, in 81b9a39e.
+
+| command | seconds | result |
+| --- | --- | --- |
+| `backup`, full | 10.5 | 1,462 MB |
+| `backup`, 30 s later | 4.4 | 216 MB |
+| `restore`; until a node answers; until it is ready | 9.4; 17.9; 24.9 | 1,239 MB |
+| `diff`, one seller | 3.5 | 149 rows |
+| `diff`, all | 5.1 | 804,272 rows |
+| `erase`: finding the keys; `key_index`; `event_files`; `replaced_files` | 3; 68; 21; 199 | 1,554 rows |
+
+### Changes to fault tests
+
+`RestartTest` (d1f51414) is as strict: it keeps its counts, and the first process's log lines can no longer satisfy them. `EraseTest` (b448053a) is stricter.

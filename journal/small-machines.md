@@ -93,4 +93,22 @@ With all four changes, each run pinned to 2 cores of a busy machine:
 | Its other four cases | No verdict: their nodes were killed for lack of time |
 
 In one of the passes, an answer was 10.2 s stale, acknowledgements paused for 14.3 s without a fault, and restarts took 46 to 106 s. So the rules are no proof: a node that has not
-learned of a later commit still answers. No baseline ran beside these, and the virtual machines that had failed were not tried again.
+learned of a later commit still answers. No baseline ran beside these.
+
+## On guests of 2 vCPUs
+
+The unchanged tests at 5bbdd81, each case on its own AMD EPYC guest. Every completed run passed. A third run of each `ElasticityTest` case was stopped
+for lack of time, and its output was not read. No baseline ran beside them.
+
+| test | run | seconds | without a fault: refused, % | p99, s | commit gap, s | stalest answer, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `HotSellerExpiryTest` | 1 | 250 | 12.5 | 12.4 | 9.7 | 13.3 |
+| | 2 | 289 | 14.6 | 21.4 | 11.9 | |
+| | 3 | 197 | 13.6 | 21.1 | 10.4 | |
+| `ElasticityTest`, four nodes with all shards | 1 | 1,091 | 2.4 | 10.7 | 11.3 | 17.8 |
+| | 2 | 808 | 1.2 | 6.2 | 7.1 | 16.0 |
+| `ElasticityTest`, four nodes with 2 replicas | 1 | 1,249 | 8.7 | 19.8 | 8.5 | 25.1 |
+| | 2 | 1,014 | 10.0 | 18.8 | 11.4 | 19.6 |
+
+The last column is the highest `staleness_ms` of the progress lines. It exceeds 10 s without a violation, because the checker counts from the acknowledgement to the sending
+of the read, and exempts drains and restarts. Those are over 85% of `ElasticityTest` here: a restart took 74 to 216 s.
