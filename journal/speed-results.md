@@ -4,6 +4,48 @@ Every run behind the published figures, on guests with 32 vCPUs of an AMD EPYC a
 28 GiB were touched first, because these guests supply untouched pages slowly. Unless noted, the sampled answers and the
 final state equalled the model, and `verify` was clean.
 
+## All rows of d1f5141
+
+### Standard workload
+
+`bin/snaproll bench --start-rate N`, alternately with release 1, each build with its own generator.
+
+| build, run | tiles/s | node CPU per tile, us | page p99, ms | vCPUs' wait for the host, s | steps in thousands; † failed |
+| --- | --- | --- | --- | --- | --- |
+| Release 1, 1 | 212,413 | 45.2 | 32 | 35 | 220†, 190, 205, 212 |
+| d1f5141, 1 | 336,000 | 31.7 | 32 | 3 | 300, 348†, 324, 336 |
+| Release 1, 2 | 266,223 | 37.9 | 68 | 2 | 220, 255, 343†, 299†, 277†, 266, 272† |
+| d1f5141, 2 | 363,033 | 29.4 | 68 | 2 | 300, 348, 468†, 408†, 378†, 363, 371† |
+| Release 1, 3 | 255,199 | 38.8 | 49 | 4 | 220, 255, 343†, 299†, 277†, 266†, 261† |
+| d1f5141, 3 | 289,655 | 35.4 | 42 | 95 | 300†, 259, 279, 290 |
+
+The ratio of the medians is 1.32. **The goals, 400,000 and 1.5, are missed,** and no gain over 4e4ec78 is shown.
+
+### One node, on a busy machine
+
+The server and the generator had 4 vCPUs each, beside test suites during the first two rounds. Steps took 5 s, and `verify` did not run.
+The generator was a limit in the first two rows: except against PostgreSQL, its lag had p99 21 to 254 ms in the failed steps. These runs decide no goal, and are not published.
+
+| snaproll; reference | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| Standard tiles/s with 17,400 events/s; PostgreSQL | 66,832; 14,655 | 89,654; 12,302 | 115,999; 16,413 |
+| Seller series/s; Netty | 105,190; 91,628 | 120,689; 135,172 | 116,814; 125,516 |
+| CPU for a seller series, us | 28.5; 25.2 | 24.4; 19.5 | 23.8; 19.6 |
+| Events/s in requests of 350, after a warm-up of 10 s; PostgreSQL | 297,892; 56,935 | 355,031; 76,787 | 317,454; 78,279 |
+
+**Ingest was 4.1 to 5.2 times PostgreSQL's, against 7.5 or more for release 1.** Release 1 did not run under these conditions, so a regression is possible but not established.
+The latency at 20,000 tiles/s was not measured.
+
+`bin/bench-rollup rankings mixed`, three processes at once on the same machine. Times are ms of CPU for a top 10 at 24M groups.
+
+| snapshot | 1 to 30 days, means | 365 days, means | first query, with compilation |
+| --- | --- | --- | --- |
+| Newest | 0.07 to 0.12 | 0.19 to 0.43 | 22 to 39 |
+| Pin | 1.0 to 1.4 | 1.5 to 1.6 | 10 to 18 |
+| Newest, mapped | 0.4 to 0.9 | 1.3 to 5.2 | 53 to 72 |
+| A checkpoint's history | 0.6 to 0.7 | 1.8 to 2.2 | 8 to 10 |
+| Tag | 0.4 to 0.5 | 1.7 to 2.8 | 2.4 to 2.5 |
+
 ## The production workload
 
 `bin/snaproll bench --workload production --protocol P --start-rate N`, with the protocols in turn and the default steps. Run 1 is of af98dd3, and
