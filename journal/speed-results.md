@@ -21,6 +21,26 @@ final state equalled the model, and `verify` was clean.
 
 The ratio of the medians is 1.32. **The goals, 400,000 and 1.5, are missed,** and no gain over 4e4ec78 is shown.
 
+### Production workload
+
+`bin/snaproll bench --workload production --protocol P --start-rate N --duration 10s`, with the protocols in turn. `verify` ran only in the first run, and was clean.
+The vCPUs waited at most 14 s for the host.
+
+| protocol, run | tiles/s | node CPU per tile, us | page p99, ms | longest pinned read, ms | steps in thousands; † failed |
+| --- | --- | --- | --- | --- | --- |
+| `http`, 1 | 222,757 | 49.7 | 56 | 126 | 170, 197, 265†, 231†, 214, 223 |
+| `http`, 2 | 205,719 | 49.9 | 34 | 184 | 170, 197, 265†, 231†, 214†, 206, 210† |
+| `http`, 3 | 222,757 | 48.9 | 77 | 398 | 170, 197, 265†, 231†, 214, 223 |
+| `http2`, 1 | 302,400 | 36.6 | 63 | 7,287 | 270, 313†, 292, 302 |
+| `http2`, 2 | 421,441 | 26.9 | 70 | 5,386 | 270, 313, 421, 763†, 592†, 507†, 464†, 443†, 432† |
+| `http2`, 3 | 353,790 | 31.1 | 40 | 5,353 | 270, 313, 421†, 367†, 340, 354 |
+| `pages`, 1 | 494,065 | 20.8 | 39 | 362 | 400, 464, 624†, 544†, 504†, 484, 494 |
+| `pages`, 2 | 447,999 | 20.2 | 12 | 580 | 400, 464†, 432, 448 |
+| `pages`, 3 | 624,357 | 18.1 | 65 | 202 | 400, 464, 624, 1130†, 877†, 751†, 688†, 656†, 640† |
+
+**All three goals are missed;** HTTP/1.1 has 66% of the standard workload's median. The medians are 25 to 36% above the earlier ones, but those had steps of 15 s and start rates
+above their scores, and the builds did not alternate. Part of the difference may therefore be the method. A pinned read took over 5 s in every run of HTTP/2, which is not explained.
+
 ### One node, on a busy machine
 
 The server and the generator had 4 vCPUs each, beside test suites during the first two rounds. Steps took 5 s, and `verify` did not run.
