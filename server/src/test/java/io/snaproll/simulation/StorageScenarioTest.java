@@ -6,6 +6,7 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
@@ -84,6 +85,33 @@ class StorageScenarioTest {
       cluster.waitUntil(
           "the tag has its checkpoints", () -> storage.list("checkpoints/").containsAll(lostKeys));
       cluster.readAnswer(node, createRequest(VIEW_NAME, 0, 1L));
+    }
+  }
+
+  /** The commit exceeds the heap for 8 shards, but not for the 4 that remain after a handover. */
+  @ScriptedTest
+  void spillThatOutlivesItsReplayCountsNoSnapshotTwice(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, 1, 600_000)) {
+      Machine node = cluster.getNode(0);
+      node.setRollupHeapBytes(500_000);
+      cluster.restartNode(node);
+      node.slowDownExecutor("snapshot-spill", 10 * SECOND);
+      CompletableFuture<Long> commit = new CompletableFuture<>();
+      cluster.simulation.writes.sendDenseRequest(node, 120, commit::complete);
+      long snapshotId = cluster.awaitResult(commit);
+      cluster.assertInvariant(
+          "the spill is suspended", SECOND / 2, () -> node.getServedSnapshotId() < snapshotId);
+
+      cluster.simulation.addMachine(List.of(Role.values()));
+      assertThat(
+              cluster.scheduler.runUntil(() -> node.getServedSnapshotId() > snapshotId, 8 * SECOND))
+          .as("a new replay has applied the commit in place")
+          .isTrue();
+      node.slowDownExecutor("snapshot-spill", 0);
+      cluster.scheduler.runFor(45 * SECOND);
+
+      cluster.restartNode(node);
+      cluster.readAnswer(node, createRequest(VIEW_NAME, 0, snapshotId));
     }
   }
 

@@ -69,6 +69,19 @@ final class WriteClients {
     sendAttempt(machine, createRequest(null), callback);
   }
 
+  /** Sends one request that adds a row to each day of {@code sellerCount} sellers. */
+  void sendDenseRequest(Machine machine, int sellerCount, LongConsumer callback) {
+    Schema schema = simulation.history.getSchemas().getLatest();
+    Request request = new Request(FIRST_REQUEST_KEY + requests.size(), null, schema);
+    for (int i = 0; i < sellerCount * EventModel.DAY_COUNT; i++) {
+      long id = i == 0 ? request.id : i;
+      request.events.add(
+          new Event(0, id, request.id, false, i % sellerCount, i / sellerCount, 100, 0));
+    }
+    requests.add(request);
+    sendAttempt(machine, request, callback);
+  }
+
   private Request createRequest(String idempotencyKey) {
     Schema schema = simulation.history.getSchemas().getLatest();
     Request request = new Request(FIRST_REQUEST_KEY + requests.size(), idempotencyKey, schema);

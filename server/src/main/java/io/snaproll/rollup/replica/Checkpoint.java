@@ -22,6 +22,18 @@ record Checkpoint(
     return new Checkpoint(shardId, 0, 0, 0, List.of());
   }
 
+  /** Returns whether each segment ends after its predecessor, and none after the snapshot. */
+  boolean hasOrderedSegments() {
+    long previousId = 0;
+    for (SegmentReference segment : segments) {
+      if (segment.lastSnapshotId() <= previousId) {
+        return false;
+      }
+      previousId = segment.lastSnapshotId();
+    }
+    return previousId <= snapshotId;
+  }
+
   boolean hasSegment(String key) {
     return segments.stream().anyMatch(segment -> segment.key().equals(key));
   }

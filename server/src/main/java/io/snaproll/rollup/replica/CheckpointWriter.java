@@ -1,5 +1,7 @@
 package io.snaproll.rollup.replica;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.github.luben.zstd.Zstd;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Lake;
@@ -142,13 +144,19 @@ final class CheckpointWriter {
   }
 
   /**
-   * Checkpoints {@code shard} before {@code snapshotId}, and then that snapshot, whose {@code
-   * changes} are local.
+   * Checkpoints {@code shard} at {@code previousId}, whatever it has applied since, and then {@code
+   * snapshotId}. {@code changes} are local, and the sum of the snapshots after {@code previousId}.
    */
   Checkpoint writeSuccessor(
-      Shard shard, long snapshotId, List<SegmentReference> changes, Retention retention)
+      Shard shard,
+      long previousId,
+      long snapshotId,
+      List<SegmentReference> changes,
+      Retention retention)
       throws IOException {
-    Checkpoint parent = writeChanges(shard, shard.snapshotId(), retention);
+    checkArgument(
+        previousId < snapshotId, "snapshot=%s must follow previous_id=%s", snapshotId, previousId);
+    Checkpoint parent = writeChanges(shard, previousId, retention);
     Draft draft = new Draft(shard.shardId(), snapshotId, parent.segments());
     if (draft.chain.addAll(changes)) {
       draft.compactInherited(parent.snapshotId());

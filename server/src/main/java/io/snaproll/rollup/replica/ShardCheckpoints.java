@@ -1,5 +1,7 @@
 package io.snaproll.rollup.replica;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
@@ -176,6 +178,7 @@ final class ShardCheckpoints {
    * targetId}, because the segments of a writer that was paused may have been deleted as garbage.
    */
   void write(Checkpoint checkpoint, long targetId) throws IOException {
+    checkArgument(checkpoint.hasOrderedSegments(), "the segments of %s overlap", checkpoint);
     String key = getKey(checkpoint.shardId(), checkpoint.snapshotId());
     byte[] content = Json.encode(FORMAT, checkpoint);
     if (!lake.store().putIfAbsent(key, content)) {

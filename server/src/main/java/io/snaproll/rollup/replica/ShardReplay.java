@@ -174,8 +174,10 @@ public final class ShardReplay {
     }
   }
 
+  /** A spill or an eviction in progress may outlast the call, but changes no shard. */
   void close() {
     closed = true;
+    spills.forEach(SnapshotSpill::cancel);
     subscription.close();
     evictor.close();
   }
@@ -319,13 +321,16 @@ public final class ShardReplay {
     long groupBytes = context.memory().getSnapshotBytes() / groups.size();
     spills =
         groups.stream()
-            .map(group -> new SnapshotSpill(context, group, targetId, groupBytes))
+            .map(group -> new SnapshotSpill(context, group, snapshotId, targetId, groupBytes))
             .toList();
     subscription.close();
     subscription = subscribeToChanges();
   }
 
   private void finishSpillBatch(boolean endsSnapshot) {
+    if (closed) {
+      return;
+    }
     List<Shard> replacements = new ArrayList<>(shards);
     replacements.removeIf(shard -> shard.snapshotId() == snapshotId);
     for (SnapshotSpill spill : spills) {
@@ -343,7 +348,7 @@ public final class ShardReplay {
     }
     if (endsSnapshot) {
       replaceShards(replacements);
-    } else if (!closed) {
+    } else {
       finishBatch(List.of());
       trigger.fire();
     }

@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * local disk, which is cheap, and then sums one shard at a time, so that a group is usually sorted
  * once however many records it has. Sums that still do not fit are written as several local
  * segments and merged. The result extends the shard's checkpoint, from which it loads a new shard.
- * The old shards are only read, so they serve meanwhile. One thread at a time uses it, and blocks
- * on the store.
+ * The old shards are only read, at {@code previousId}, so they serve meanwhile, and another replay
+ * may advance them. One thread at a time uses it, and blocks on the store; any may call {@link
+ * #cancel}.
  */
 final class SnapshotSpill {
   private static final int FAN_IN = 16;
@@ -44,17 +45,24 @@ final class SnapshotSpill {
   private final CheckpointCatalog catalog;
   private final CheckpointWriter writer;
   private final Schema schema;
+  private final long previousId;
   private final long snapshotId;
   private final long maxAppliedBytes;
   private final List<Shard> shards;
   private final @Nullable SpilledChanges[] changesByShardId;
   private final List<Shard> newShards = new ArrayList<>();
   private @Nullable Exception failure;
+  private volatile boolean cancelled;
 
-  /** {@code shards} are at the snapshot before {@code snapshotId}. */
+  /** The chunks that it gets are the changes after {@code previousId}, up to {@code snapshotId}. */
   SnapshotSpill(
-      ShardReplay.Context context, List<Shard> shards, long snapshotId, long maxAppliedBytes) {
+      ShardReplay.Context context,
+      List<Shard> shards,
+      long previousId,
+      long snapshotId,
+      long maxAppliedBytes) {
     this.context = context;
+    this.previousId = previousId;
     this.snapshotId = snapshotId;
     this.maxAppliedBytes = maxAppliedBytes;
     catalog = context.catalog();
@@ -82,6 +90,11 @@ final class SnapshotSpill {
     return newShards;
   }
 
+  /** Makes it fail at its next frame or shard, so that it frees its thread and its heap. */
+  void cancel() {
+    cancelled = true;
+  }
+
   void addChunks(ChangeFeed.Chunks chunks) {
     if (failure != null) {
       return;
@@ -106,6 +119,13 @@ final class SnapshotSpill {
     }
   }
 
+  private void checkNotCancelled() throws IOException {
+    Interrupts.checkNotInterrupted();
+    if (cancelled) {
+      throw new IOException("the spill of snapshot=" + snapshotId + " was cancelled");
+    }
+  }
+
   private void partitionRecords(byte[] changes) throws IOException {
     for (ChangeReader reader = new ChangeReader(changes); reader.nextRecord(); ) {
       SpilledChanges target = changesByShardId[reader.shardId()];
@@ -125,13 +145,13 @@ final class SnapshotSpill {
   }
 
   private Shard createShard(Shard previous, List<Run> runs) throws IOException {
-    Interrupts.checkNotInterrupted();
+    checkNotCancelled();
     while (runs.size() > 1) {
       mergeLastRuns(previous.shardId(), runs);
     }
     Retention retention = context.cluster().state().getRetention();
     Checkpoint checkpoint =
-        writer.writeSuccessor(previous, snapshotId, listSegments(runs), retention);
+        writer.writeSuccessor(previous, previousId, snapshotId, listSegments(runs), retention);
     // The previous shard may have been replayed for a held snapshot that the lake has lost.
     var _ = writer.coverHolds(previous, retention);
     List<Segment> segments = catalog.getSegments().openShared(checkpoint);
@@ -160,7 +180,7 @@ final class SnapshotSpill {
     }
 
     void addChanges(byte[] changes) throws IOException {
-      Interrupts.checkNotInterrupted();
+      checkNotCancelled();
       Shard.stage(scratchShards, SCRATCH_SNAPSHOT_ID, staged, List.of(changes));
       if (staged.estimateAppliedBytes() > maxAppliedBytes) {
         writeRun();

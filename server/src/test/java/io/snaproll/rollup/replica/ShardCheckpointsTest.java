@@ -75,6 +75,38 @@ class ShardCheckpointsTest {
   }
 
   @Test
+  void successorExtendsItsPreviousSnapshotAlthoughTheShardHasAdvanced() throws IOException {
+    long previousId = commitAmendments(3);
+    RollupFixture changes = new RollupFixture(rollups.schema, 1);
+    changes.addRow(1, 0, "USD", 999);
+    changes.commitSnapshot();
+    rollups.addRow(1, 0, "USD", 999);
+    long snapshotId = commitSnapshot();
+    commitAmendments(2);
+
+    fixture.writer.writeSuccessor(
+        rollups.shards[0],
+        previousId,
+        snapshotId,
+        fixture.writer.writeLocalSegment(changes.shards[0], snapshotId),
+        createRetention(0));
+
+    fixture.replaceDisk();
+    assertArchivedTotal(snapshotId);
+  }
+
+  @Test
+  void publishesNoChainThatHasALaterSnapshot() throws IOException {
+    writeEveryTenthCheckpoint(10);
+    Checkpoint later = fixture.checkpoints.findKnown(0, 10);
+    Checkpoint invalid = new Checkpoint(0, 9, 9, later.schemaVersion(), later.segments());
+
+    assertThatThrownBy(() -> fixture.checkpoints.write(invalid, ChangeFeed.END_OF_LOG))
+        .hasMessageContaining("overlap");
+    assertThat(listIds()).containsExactly(0L, 10L);
+  }
+
+  @Test
   void holdJustAfterALoadDoesNotRewriteIt() throws IOException {
     long heldId = commitHistory();
     long lastId = commitAmendments(2);
