@@ -325,6 +325,7 @@ final class BenchCommand implements Callable<Integer> {
         option
             + " needs --query-rate and an --event-rate above 0, and excludes --drills and --bulk");
     requireOption(hasMinio, option + " excludes --lake");
+    requireOption(protocol != TileProtocol.HTTP2, option + " excludes --protocol=http2");
     requireOption(ProcessGroup.isOnPath("haproxy"), option + " needs haproxy on the PATH");
   }
 

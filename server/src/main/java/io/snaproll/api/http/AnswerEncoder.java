@@ -78,9 +78,18 @@ final class AnswerEncoder {
   }
 
   static ApiResponse streamSingle(Answer answer, WorkLimits limits) {
-    return nameSnapshot(
-        answer,
-        ApiResponse.ofStream(ApiResponse.JSON_TYPE, new JsonStream(answer, "", "}"), limits));
+    return streamJson(answer, new JsonStream(answer, "", "}"), limits);
+  }
+
+  /** Other threads format the chunks, so transient results are copied first. */
+  private static ApiResponse streamJson(Answer answer, JsonStream stream, WorkLimits limits) {
+    for (QueryResult result : answer.results()) {
+      if (result.isTransient()) {
+        limits.reserve(result.estimateJsonBytes());
+        result.retainJson();
+      }
+    }
+    return nameSnapshot(answer, ApiResponse.ofStream(ApiResponse.JSON_TYPE, stream, limits));
   }
 
   static ApiResponse encodeSingle(Answer answer, ByteBufAllocator allocator) {
@@ -100,8 +109,7 @@ final class AnswerEncoder {
   }
 
   static ApiResponse streamPage(Answer answer, WorkLimits limits) {
-    return nameSnapshot(
-        answer, ApiResponse.ofStream(ApiResponse.JSON_TYPE, createPageStream(answer), limits));
+    return streamJson(answer, createPageStream(answer), limits);
   }
 
   private static JsonStream createPageStream(Answer answer) {

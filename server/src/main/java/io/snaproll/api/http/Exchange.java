@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.access.RequestOwners;
 import io.snaproll.api.http.ApiResponse.BodyStream;
 import io.snaproll.api.http.ApiRouter.Accepted;
@@ -16,6 +17,8 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One request and its response, in any version of HTTP: admission, the body's limits, the owner's
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Exchange {
   static final long UNKNOWN_LENGTH = -1;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   enum State {
     RECEIVING,
@@ -179,7 +184,7 @@ abstract class Exchange {
             .whenCompleteAsync(
                 (hasMore, failure) -> {
                   if (failure != null) {
-                    abortExchange();
+                    abortResponse(RequestException.from(failure).detail());
                   } else if (state == State.SENDING) {
                     remainingBody = hasMore ? stream : null;
                     if (writeChunk(chunk)) {
@@ -198,9 +203,20 @@ abstract class Exchange {
   /** Aborts a request after one stall timeout without progress, and a response after two. */
   final void checkStall() {
     stalledTickCount = state == State.ANSWERING ? 0 : stalledTickCount + 1;
-    if (state == State.RECEIVING
-        ? stalledTickCount > HttpConnection.TICKS_PER_STALL_TIMEOUT
-        : stalledTickCount >= 2 * HttpConnection.TICKS_PER_STALL_TIMEOUT) {
+    if (state == State.RECEIVING && stalledTickCount > HttpConnection.TICKS_PER_STALL_TIMEOUT) {
+      abortExchange();
+    } else if (stalledTickCount >= 2 * HttpConnection.TICKS_PER_STALL_TIMEOUT) {
+      abortResponse("the response made no progress within the stall timeout");
+    }
+  }
+
+  /** The client cannot be told the {@code reason} after the status, so it is logged. */
+  final void abortResponse(String reason) {
+    if (state != State.ENDED) {
+      LOG.atWarn()
+          .addKeyValue("path", new QueryStringDecoder(head.uri()).rawPath())
+          .addKeyValue("reason", reason)
+          .log("Aborting a response");
       abortExchange();
     }
   }
@@ -291,9 +307,8 @@ abstract class Exchange {
     }
     try {
       resources.get().reserve(Math.max(0, contentLength));
-    } catch (RequestException _) {
-      // The caller has left too many responses unread.
-      abortExchange();
+    } catch (RequestException e) {
+      abortResponse("the caller has too many unread responses: " + e.detail());
     }
   }
 }

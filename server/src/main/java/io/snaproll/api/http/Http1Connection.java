@@ -81,6 +81,11 @@ final class Http1Connection extends HttpConnection
     return current != null && current.getState() != Exchange.State.RECEIVING;
   }
 
+  @Override
+  boolean hasIncompleteHead() {
+    return state == State.OPEN && exchange == null && !decoder.isBetweenRequests();
+  }
+
   /** Takes what the direct socket has read between two requests. */
   @Override
   public boolean tryReceive(byte[] input) {
@@ -134,6 +139,7 @@ final class Http1Connection extends HttpConnection
 
   @Override
   public void channelReadComplete(ChannelHandlerContext unused) {
+    recordInput();
     endRound();
   }
 
@@ -157,7 +163,7 @@ final class Http1Connection extends HttpConnection
     if (exchange == null || output == null) {
       return;
     }
-    if (output.currentProgress() != lastWriteProgress) {
+    if (output.currentProgress() != lastWriteProgress || hasSocketProgress()) {
       lastWriteProgress = output.currentProgress();
       exchange.recordProgress();
     }

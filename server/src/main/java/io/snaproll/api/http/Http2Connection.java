@@ -106,6 +106,7 @@ final class Http2Connection extends HttpConnection {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext unused) {
+    recordInput();
     endRound();
   }
 
@@ -119,10 +120,24 @@ final class Http2Connection extends HttpConnection {
     return !streamsById.isEmpty();
   }
 
+  /** A partial frame of any type blocks all streams, so it counts too. */
+  @Override
+  boolean hasIncompleteHead() {
+    return !hasFrame() && (input.isReadable() || headerBlockBytes > 0);
+  }
+
   @Override
   void checkStalls() {
+    if (output.getBlockedBytes() > 0 && hasSocketProgress()) {
+      // No stream can send or receive until the socket has taken the blocked buffer.
+      blockedTickCount = 0;
+      streamsById.values().forEach(Exchange::recordProgress);
+      return;
+    }
     blockedTickCount = output.getBlockedBytes() == 0 ? 0 : blockedTickCount + 1;
     if (blockedTickCount >= 2 * TICKS_PER_STALL_TIMEOUT) {
+      List.copyOf(streamsById.values())
+          .forEach(stream -> stream.abortResponse("the client stopped reading the connection"));
       closeChannel();
     } else if (!streamsById.isEmpty()) {
       List.copyOf(streamsById.values()).forEach(Exchange::checkStall);

@@ -56,7 +56,7 @@ final class Http2Stream extends Exchange {
       }
     } catch (RequestException e) {
       if (getState() == State.SENDING) {
-        abortExchange();
+        abortResponse(e.detail());
       } else {
         sendRefusal(e);
       }

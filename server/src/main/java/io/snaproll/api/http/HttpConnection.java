@@ -2,6 +2,8 @@ package io.snaproll.api.http;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.snaproll.access.Caller;
 import io.snaproll.cluster.ConnectionLimiter;
 import io.snaproll.runtime.Environment;
@@ -46,6 +48,7 @@ abstract class HttpConnection extends ChannelInboundHandlerAdapter
   private @Nullable Caller lastCaller;
   private long lastRequestNanos = System.nanoTime();
   private int idleTickCount;
+  private int stalledHeadTickCount;
   private boolean countedAsActive;
   private MemoryAccount.@Nullable Reservation bufferReservation;
   private long reservedBytes;
@@ -58,6 +61,9 @@ abstract class HttpConnection extends ChannelInboundHandlerAdapter
   /** Returns whether a complete request awaits the end of its response. Any thread calls it. */
   abstract boolean isAnswering();
 
+  /** Returns whether the connection waits for the rest of a request's head. */
+  abstract boolean hasIncompleteHead();
+
   /** Calls {@link Exchange#checkStall} for each open request. */
   abstract void checkStalls();
 
@@ -68,7 +74,7 @@ abstract class HttpConnection extends ChannelInboundHandlerAdapter
   public void handlerAdded(ChannelHandlerContext addedContext) {
     context = addedContext;
     id = context.channel().id().hashCode();
-    long tickNanos = services.stallTimeout().toNanos() / TICKS_PER_STALL_TIMEOUT;
+    long tickNanos = getTickInterval().toNanos();
     timer =
         context
             .executor()
@@ -119,6 +125,23 @@ abstract class HttpConnection extends ChannelInboundHandlerAdapter
     idleTickCount = 0;
   }
 
+  final void recordInput() {
+    stalledHeadTickCount = 0;
+  }
+
+  /**
+   * Returns whether the kernel has sent new data since the last tick. A send buffer of megabytes
+   * becomes writable only after a third has drained, which can take a slow reader minutes.
+   */
+  final boolean hasSocketProgress() {
+    if (!(context.channel() instanceof EpollSocketChannel channel) || !channel.isOpen()) {
+      return false;
+    }
+    EpollTcpInfo statistics = channel.tcpInfo();
+    return statistics.retransmits() == 0
+        && statistics.lastDataSent() < getTickInterval().toMillis();
+  }
+
   /** Sets whether a shutdown waits for this connection. */
   final void setActive(boolean isActive) {
     if (countedAsActive != isActive) {
@@ -151,10 +174,15 @@ abstract class HttpConnection extends ChannelInboundHandlerAdapter
     var _ = context.close();
   }
 
+  private Duration getTickInterval() {
+    return services.stallTimeout().dividedBy(TICKS_PER_STALL_TIMEOUT);
+  }
+
   private void handleTick() {
     checkStalls();
     idleTickCount = countedAsActive ? 0 : idleTickCount + 1;
-    if (idleTickCount > MAX_IDLE_TICK_COUNT) {
+    stalledHeadTickCount = hasIncompleteHead() ? stalledHeadTickCount + 1 : 0;
+    if (idleTickCount > MAX_IDLE_TICK_COUNT || stalledHeadTickCount > TICKS_PER_STALL_TIMEOUT) {
       closeChannel();
     }
   }

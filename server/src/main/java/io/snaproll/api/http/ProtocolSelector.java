@@ -24,6 +24,7 @@ final class ProtocolSelector extends HttpConnection {
 
   @Override
   public void channelRead(ChannelHandlerContext unused, Object message) {
+    recordInput();
     ByteBuf input = (ByteBuf) message;
     int earlierBytes = matchedBytes;
     for (int index = input.readerIndex(); index < input.writerIndex(); index++) {
@@ -54,6 +55,11 @@ final class ProtocolSelector extends HttpConnection {
   @Override
   boolean isAnswering() {
     return false;
+  }
+
+  @Override
+  boolean hasIncompleteHead() {
+    return matchedBytes > 0;
   }
 
   @Override

@@ -71,6 +71,10 @@ public final class QueryResult {
         : ofRows(query, OrderedRows.merge(query, partials, limits));
   }
 
+  public boolean isTransient() {
+    return bufferedJson != null && retainedJson == null;
+  }
+
   /** Returns the number of rows that are in memory. */
   public int rowCount() {
     return rowCount;

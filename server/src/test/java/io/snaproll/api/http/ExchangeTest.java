@@ -98,6 +98,11 @@ class ExchangeTest {
     }
 
     @Override
+    boolean hasIncompleteHead() {
+      return false;
+    }
+
+    @Override
     void checkStalls() {}
 
     @Override

@@ -33,6 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -203,6 +205,35 @@ final class Http2ConnectionTest {
     assertThat(client.readResponse(export).isComplete).isFalse();
     assertThat(client.readResponse(client.sendGet(LIVENESS)).getStatus()).isEqualTo(200);
     waitUntil(this::isIdle, TIMEOUT);
+  }
+
+  @Test
+  void closesAConnectionThatStallsInAHeaderBlock() throws Exception {
+    RawHttp2Client idle = startServer(SHORT_STALL_TIMEOUT);
+    idle.exchangePing();
+    RawHttp2Client stalled = openConnection();
+
+    stalled.writeFrame(Http2FrameTypes.HEADERS, 0, 1, new byte[] {(byte) 0x82});
+
+    assertThat(stalled.readConnectionError()).isEqualTo(Http2Error.NO_ERROR);
+    assertThat(idle.readResponse(idle.sendGet(LIVENESS)).getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void keepsSendingToAReaderThatIsTooSlowToMakeTheSocketWritable() throws Exception {
+    node.waitUntilVisible(node.commitRows(20_000, 1_000));
+    RawHttp2Client client = startServer(HttpServerTest.SLOW_READER_STALL_TIMEOUT);
+    client.increaseWindow(0, LARGE_WINDOW_BYTES);
+    Stream export = client.sendGet(EXPORT);
+
+    for (int i = 0; i < 30; i++) {
+      int expectedBytes = i * 32_000;
+      client.readUntil(() -> export.body.length() > expectedBytes);
+      Thread.sleep(HttpServerTest.SLOW_READER_STALL_TIMEOUT.dividedBy(10));
+    }
+
+    assertThat(client.readResponse(export).isComplete).isTrue();
   }
 
   @Test

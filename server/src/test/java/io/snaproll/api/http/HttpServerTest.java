@@ -5,6 +5,7 @@ import static io.snaproll.api.http.RawHttpClient.formatPost;
 import static io.snaproll.api.http.RawHttpClient.formatPostHead;
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -29,8 +30,11 @@ import java.nio.file.Path;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +54,7 @@ class HttpServerTest {
   private static final String ALL_GROUPS = "/v1/rollups/totals";
 
   private static final Duration SHORT_STALL_TIMEOUT = Duration.ofMillis(700);
+  static final Duration SLOW_READER_STALL_TIMEOUT = Duration.ofMillis(1_500);
   private static final Duration LONG_STALL_TIMEOUT = Duration.ofMinutes(5);
 
   private final List<RawHttpClient> clients = new ArrayList<>();
@@ -249,6 +256,38 @@ class HttpServerTest {
     assertThat(idle.readResponse().status()).isEqualTo(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"P", "GET /v1/ta", "GET /v1/tags HTTP/1.1\r\nHost: localhost\r\n"})
+  void closesAConnectionThatStallsInAHead(String partialHead) throws Exception {
+    startServer(SHORT_STALL_TIMEOUT);
+    RawHttpClient idle = send(formatGet("/health/live"));
+    assertThat(idle.readResponse().status()).isEqualTo(200);
+
+    RawHttpClient stalled = send(partialHead);
+
+    assertThat(stalled.read(1)).isEmpty();
+    // Both would be closed together if only the idle timeout applied.
+    idle.send(formatGet("/health/live"));
+    assertThat(idle.readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void streamsALargePageOfPointQueries() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    node.waitUntilVisible(node.commitRows(80, 1_000));
+    String ids = IntStream.range(0, 80).mapToObj(Integer::toString).collect(joining(","));
+    String page =
+        Json.MAPPER.writeValueAsString(
+            Map.of("queries", Collections.nCopies(16, "totals?id=" + ids)));
+
+    RawHttpClient client = send(formatPost("/v1/queries", page).replace("HTTP/1.1", "HTTP/1.0"));
+
+    assertThat(client.readHead().status()).isEqualTo(200);
+    assertThat(Json.MAPPER.readTree(client.read(Integer.MAX_VALUE)).path("results"))
+        .hasSize(16)
+        .allMatch(result -> result.path("rows").size() == 80);
+  }
+
   @Test
   void abortedRequestCommitsNothingAndReleasesItsMemory() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
@@ -368,6 +407,24 @@ class HttpServerTest {
       body.append(part);
     }
     assertThat(Json.MAPPER.readTree(body.toString()).path("rows").size()).isEqualTo(20_000);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void keepsSendingToAReaderThatIsTooSlowToMakeTheSocketWritable() throws Exception {
+    startServer(SLOW_READER_STALL_TIMEOUT);
+    commitLargeView();
+    RawHttpClient client = send("GET " + ALL_GROUPS + " HTTP/1.0\r\n\r\n");
+    assertThat(client.readHead().status()).isEqualTo(200);
+
+    StringBuilder body = new StringBuilder();
+    for (int i = 0; i < 30; i++) {
+      Thread.sleep(SLOW_READER_STALL_TIMEOUT.dividedBy(10));
+      body.append(client.read(32_000));
+    }
+    body.append(client.read(Integer.MAX_VALUE));
+
+    assertThat(body.substring(body.length() - 3)).isEqualTo("]]}");
   }
 
   @Test
