@@ -32,7 +32,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The node has not caught up. Its snaproll_lag_seconds shows the stage.
+          summary: The node has not caught up (see snaproll_lag_seconds), or cannot write to the lake (see its log).
       - alert: SnaprollNoLeader
         expr: max by (job) (snaproll_has_leader) == 0
         for: 30s

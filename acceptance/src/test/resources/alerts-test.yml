@@ -88,7 +88,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: snaproll, instance: a, severity: warning}
             exp_annotations:
-              summary: The node has not caught up. Its snaproll_lag_seconds shows the stage.
+              summary: The node has not caught up (see snaproll_lag_seconds), or cannot write to the lake (see its log).
 
   - interval: 1m
     input_series:

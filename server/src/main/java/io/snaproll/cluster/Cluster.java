@@ -31,11 +31,17 @@ public final class Cluster {
   private volatile long unwritableAtSnapshotId = -1;
 
   /** Blocks while it reads the log. Nothing runs until {@link #start}. */
-  public Cluster(Environment environment, Transport network, Lake lake, Member self)
+  public Cluster(Environment environment, Transport network, Lake openedLake, Member self)
       throws IOException {
     this.environment = environment;
+    LakeWriteMonitor writeMonitor = new LakeWriteMonitor(environment, openedLake.store(), self);
+    lake =
+        new Lake(
+            writeMonitor.createMonitoredStore(),
+            openedLake.config(),
+            openedLake.catalog(),
+            openedLake.smallFileCache());
     transport = new SameStoreTransport(environment, network, lake.store(), self);
-    this.lake = lake;
     this.self = self;
     memory = new MemoryAccount(environment.heapBytes());
     CommitLog commitLog = new CommitLog(lake);
@@ -50,16 +56,27 @@ public final class Cluster {
             relayLinks,
             logExecutor);
     lake.catalog().startEagerCompilation();
-    peers = new Peers(environment, transport, follower, relayLinks, self);
+    peers = new Peers(environment, transport, follower, relayLinks, writeMonitor, self);
     stableSnapshots =
         new StableSnapshots(environment::monotonicMillis, () -> state().getMembership());
-    health = new NodeHealth(self, follower, peers, relayLinks, transport::getReceiveIdleMillis);
+    health =
+        new NodeHealth(
+            self, follower, peers, relayLinks, writeMonitor, transport::getReceiveIdleMillis);
     smallFiles =
         new SmallFileExchange(
             transport, lake.smallFileCache(), self, () -> state().getMembership());
     proposer = new Proposer(environment, transport, follower, peers, logExecutor);
     sequencer =
-        new Sequencer(environment, transport, commitLog, follower, peers, self, lake, logExecutor);
+        new Sequencer(
+            environment,
+            transport,
+            commitLog,
+            follower,
+            peers,
+            writeMonitor,
+            self,
+            lake,
+            logExecutor);
     failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers);
   }
 

@@ -22,6 +22,8 @@ public final class NodeHealth {
   private final Peers peers;
   private final RelayLinks links;
   private final LongSupplier receiveIdleMillis;
+  private final LakeWriteMonitor writeMonitor;
+  private volatile long lastWritableSnapshotId;
   private int bridgeTickCount;
 
   NodeHealth(
@@ -29,9 +31,11 @@ public final class NodeHealth {
       LogFollower follower,
       Peers peers,
       RelayLinks links,
+      LakeWriteMonitor writeMonitor,
       LongSupplier receiveIdleMillis) {
     this.receiveIdleMillis = receiveIdleMillis;
     this.links = links;
+    this.writeMonitor = writeMonitor;
     this.self = self;
     this.follower = follower;
     this.peers = peers;
@@ -101,7 +105,17 @@ public final class NodeHealth {
     return 2 * freshCount > servers.size();
   }
 
-  /** Returns whether no live member of the core reaches the lake. */
+  /**
+   * Returns whether the lake refuses the writes of this node while it takes those of others. Only a
+   * new log entry proves the latter: an idle node does not know that the lake is full.
+   */
+  public boolean hasLocalWriteFailure() {
+    return !writeMonitor.isWritable()
+        && follower.getState().getLatest().id() > lastWritableSnapshotId
+        && !isLakeDown();
+  }
+
+  /** Returns whether no live member of the core can read and write the lake. */
   public boolean isLakeDown() {
     return peers.listCoreMembers().stream().noneMatch(peers::canLead);
   }
@@ -117,6 +131,9 @@ public final class NodeHealth {
 
   /** Returns what this node offers to readers. The heartbeat executor calls it once in a tick. */
   FeedState assessFeedState() {
+    if (writeMonitor.isWritable()) {
+      lastWritableSnapshotId = follower.getState().getLatest().id();
+    }
     boolean missesCoreMember =
         links.isFedByCore()
             && peers.listCoreMembers().stream().anyMatch(peers.getReachability()::isBridged);

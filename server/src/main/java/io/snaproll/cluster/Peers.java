@@ -103,6 +103,7 @@ public final class Peers {
   private final Environment environment;
   private final Transport transport;
   private final LogFollower follower;
+  private final LakeWriteMonitor writeMonitor;
   private final Member self;
   private final Executor executor;
   private final Trigger broadcastTrigger;
@@ -125,7 +126,9 @@ public final class Peers {
       Transport transport,
       LogFollower follower,
       RelayLinks relayLinks,
+      LakeWriteMonitor writeMonitor,
       Member self) {
+    this.writeMonitor = writeMonitor;
     this.environment = environment;
     this.transport = transport;
     this.follower = follower;
@@ -220,10 +223,14 @@ public final class Peers {
     return report == null || !isLive(member) ? MergeProgress.NONE : report.merge();
   }
 
-  /** Returns whether {@code member} is live, reaches the lake and is not shutting down. */
+  /**
+   * Returns whether {@code member} is live, reads and writes the lake, and is not shutting down.
+   */
   public boolean canLead(Member member) {
     if (isSelf(member)) {
-      return !stopping && follower.getLogStalenessMillis() < LAKE_TIMEOUT_MILLIS;
+      return !stopping
+          && follower.getLogStalenessMillis() < LAKE_TIMEOUT_MILLIS
+          && writeMonitor.isWritable();
     }
     Report report = reports.findReport(member.incarnation());
     return report != null && report.canLead() && isLive(member);

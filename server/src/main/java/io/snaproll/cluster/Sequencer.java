@@ -49,6 +49,7 @@ final class Sequencer {
   private final CommitLog commitLog;
   private final LogFollower follower;
   private final Peers peers;
+  private final LakeWriteMonitor writeMonitor;
   private final Member self;
   private final LakeConfig config;
   private final PeerClocks peerClocks;
@@ -66,6 +67,7 @@ final class Sequencer {
       CommitLog commitLog,
       LogFollower follower,
       Peers peers,
+      LakeWriteMonitor writeMonitor,
       Member self,
       Lake lake,
       Executor logExecutor) {
@@ -75,6 +77,7 @@ final class Sequencer {
     this.commitLog = commitLog;
     this.follower = follower;
     this.peers = peers;
+    this.writeMonitor = writeMonitor;
     this.self = self;
     config = lake.config();
     this.logExecutor = logExecutor;
@@ -177,13 +180,17 @@ final class Sequencer {
     writing = true;
     writeExecutor.execute(
         () -> {
+          writeMonitor.recordAppendStart();
           try {
             LogEntry entry = completeEntry(state, emptyEntry, proposals);
-            if (commitLog.tryAppend(entry)) {
+            boolean isAppended = commitLog.tryAppend(entry);
+            writeMonitor.recordAppendEnd(false);
+            if (isAppended) {
               logExecutor.execute(() -> onAppended(entry, startMillis));
               return;
             }
           } catch (IOException e) {
+            writeMonitor.recordAppendEnd(true);
             failureLog.report("append a log entry", e);
           }
           // The proposers send again whatever the log turns out not to hold.

@@ -62,6 +62,7 @@ public final class Node {
             cluster.health(),
             serve,
             this::areRolesRestored,
+            cluster.health()::hasLocalWriteFailure,
             Readiness.Scope.NODE);
     requestReadiness =
         new Readiness(
@@ -70,6 +71,7 @@ public final class Node {
             cluster.health(),
             serve,
             this::canAnswerRequests,
+            () -> hasRole(Role.INGEST) && cluster.health().hasLocalWriteFailure(),
             Readiness.Scope.REQUESTS);
     maintenance =
         new Maintenance(

@@ -35,6 +35,7 @@ final class Readiness {
   private final NodeHealth health;
   private final @Nullable ServeService serve;
   private final BooleanSupplier areRolesRestored;
+  private final BooleanSupplier hasWriteFailure;
   private final Scope scope;
   private volatile State state = State.RESTORING;
   private volatile long probationEndMillis = Long.MIN_VALUE;
@@ -46,12 +47,14 @@ final class Readiness {
       NodeHealth health,
       @Nullable ServeService serve,
       BooleanSupplier areRolesRestored,
+      BooleanSupplier hasWriteFailure,
       Scope scope) {
     this.environment = environment;
     this.log = log;
     this.health = health;
     this.serve = serve;
     this.areRolesRestored = areRolesRestored;
+    this.hasWriteFailure = hasWriteFailure;
     this.scope = scope;
   }
 
@@ -80,6 +83,9 @@ final class Readiness {
   }
 
   private State computeNextState() {
+    if (hasWriteFailure.getAsBoolean()) {
+      return state == State.RESTORING ? State.RESTORING : State.LAGGING;
+    }
     return switch (state) {
       case RESTORING ->
           isFresh(MAX_CAUGHT_UP_STALENESS_MILLIS)

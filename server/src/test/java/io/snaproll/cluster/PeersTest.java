@@ -27,7 +27,14 @@ class PeersTest {
     Lake lake = Lake.create(DirectoryStore.create(directory), LakeConfigs.create(1));
     try (SystemEnvironment environment = new SystemEnvironment(Throwable::printStackTrace)) {
       LogFollower follower = new Cluster(environment, network.connect(self), lake, self).log();
-      Peers peers = new Peers(environment, network.connect(self), follower, new RelayLinks(), self);
+      Peers peers =
+          new Peers(
+              environment,
+              network.connect(self),
+              follower,
+              new RelayLinks(),
+              new LakeWriteMonitor(environment, lake.store(), self),
+              self);
       Member peer = createMember(2);
       Member lastSender = createMember(3);
 

@@ -17,6 +17,7 @@ import io.snaproll.merge.index.KeyIndexFactory;
 import io.snaproll.node.Node;
 import io.snaproll.rollup.replica.RollupStorage;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,7 @@ final class Machine {
   private KeyIndexFactory indexFactory;
   private WriteStall writeStall;
   private String refusedKeyPrefix;
+  private String deniedKeyPrefix;
   private int port;
   private long startMicros;
   private long clockErrorMillis;
@@ -217,6 +219,11 @@ final class Machine {
     refusedKeyPrefix = keyPrefix;
   }
 
+  /** Unlike a refused write, a denied one never happens later. Null ends the fault. */
+  void denyWrites(String keyPrefix) {
+    deniedKeyPrefix = keyPrefix;
+  }
+
   /** Applies from the next process on. */
   void setRollupHeapBytes(long rollupHeapBytes) {
     this.rollupHeapBytes = rollupHeapBytes;
@@ -342,6 +349,11 @@ final class Machine {
         && step == SimulatedStore.Step.WRITE
         && key.startsWith(refusedKeyPrefix)) {
       throw new IOException("the store refuses " + key);
+    }
+    if (deniedKeyPrefix != null
+        && step == SimulatedStore.Step.WRITE
+        && key.startsWith(deniedKeyPrefix)) {
+      throw new AccessDeniedException(key);
     }
     simulation.faults.fireStoreTrigger(this, step, key);
     if (scheduler.getNowMicros() < storeOutageEndMicros) {

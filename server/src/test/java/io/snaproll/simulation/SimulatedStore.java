@@ -5,6 +5,7 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -140,7 +141,7 @@ final class SimulatedStore implements ObjectStore {
     try {
       awaitStep(Step.WRITE, key);
     } catch (IOException e) {
-      if (scheduler.drawChance(0.5)) {
+      if (!(e instanceof AccessDeniedException) && scheduler.drawChance(0.5)) {
         scheduler.count(Coverage.LATE_WRITE);
         scheduler.schedule(
             scheduler.drawDuration(MILLISECOND, 15 * SECOND),

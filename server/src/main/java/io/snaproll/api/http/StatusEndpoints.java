@@ -110,7 +110,9 @@ final class StatusEndpoints {
       throw RequestException.unavailable(
           "node "
               + cluster.self().nodeId()
-              + " is catching up, stale, partitioned, drained or shutting down");
+              + (cluster.health().hasLocalWriteFailure()
+                  ? " cannot write to the lake; its log has the error"
+                  : " is catching up, stale, partitioned, drained or shutting down"));
     }
     return ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("status", "ready"));
   }
