@@ -143,6 +143,18 @@ final class HeapReader extends TableReader {
     return undoLog;
   }
 
+  /**
+   * Throws SnapshotUnavailableException if the shard has evicted the table, or released {@code
+   * oldestId}. A long read that went on would hold heap that the account has as free.
+   */
+  void checkNotFreed(long oldestId) {
+    Table current = shard.findTable(layout().view(), layout().totals());
+    if (!shard.canRead(oldestId)
+        || (current != null && !current.listLayers().equals(table.listLayers()))) {
+      throw new SnapshotUnavailableException(shard.shardId(), oldestId, shard.snapshotId());
+    }
+  }
+
   Table table() {
     return table;
   }

@@ -44,7 +44,7 @@ public final class LegacyCheckpoint {
       int end = reader.readUnsignedInt() + reader.position();
       for (TableLayout layout : TableLayout.listLayouts(schema)) {
         if (layout.tableId() == tableId) {
-          ShardEncoder.writeTable(layout, readTable(reader, layout), false, writer);
+          ShardEncoder.writeTable(layout, _ -> readTable(reader, layout), false, writer);
         }
       }
       reader.seek(end);

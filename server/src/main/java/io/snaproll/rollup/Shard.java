@@ -182,6 +182,15 @@ public final class Shard {
    * newest. A snapshot that is not readable stays so.
    */
   public void release(long oldestRetainedSnapshotId, long[] heldSnapshotIds) {
+    release(oldestRetainedSnapshotId, heldSnapshotIds, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #release(long, long[])}, but copies at most about {@code maxCopiedBytes} of a
+   * table. It therefore gives up a held snapshot after which a table has more undo records than
+   * that.
+   */
+  public void release(long oldestRetainedSnapshotId, long[] heldSnapshotIds, long maxCopiedBytes) {
     State current = getState();
     long oldestId =
         Math.clamp(oldestRetainedSnapshotId, current.oldestSnapshotId, current.snapshotId);
@@ -193,6 +202,10 @@ public final class Shard {
             .filter(id -> id <= current.snapshotId)
             .sorted()
             .distinct()
+            .dropWhile(
+                id ->
+                    listTables().stream()
+                        .anyMatch(table -> table.countUndoBytes(id) > maxCopiedBytes))
             .toArray();
     // A table keeps a held snapshot that another has given up, for the sake of its open readers.
     state =
@@ -203,7 +216,7 @@ public final class Shard {
     @Nullable Table[] released = tables.clone();
     for (int i = 0; i < released.length; i++) {
       Table table = released[i];
-      released[i] = table == null ? null : table.release(oldestId, heldIds);
+      released[i] = table == null ? null : table.release(oldestId, heldIds, maxCopiedBytes);
     }
     tables = released;
   }

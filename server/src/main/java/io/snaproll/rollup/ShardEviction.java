@@ -2,13 +2,20 @@ package io.snaproll.rollup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.snaproll.rollup.segment.Scratch;
 import io.snaproll.rollup.segment.Segment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /** Frees the heap that a shard spends on what a chain of segments holds too. Writer only. */
 public final class ShardEviction {
   private record SizedTable(Table table, long sizeBytes) {}
+
+  private record Change(int seriesIndex, long time, long[] addends, boolean excess) {}
 
   private ShardEviction() {}
 
@@ -16,19 +23,21 @@ public final class ShardEviction {
    * Releases the snapshots before {@code snapshotId}, at which {@code segments} end, unless they
    * are held. Then, while the shard is above {@code maxHeapBytes}, its largest table gets {@code
    * segments} as its base and keeps only the later changes, which gives up the held snapshots too.
+   * A table whose later changes exceed {@code maxCopiedBytes} stays, until a later checkpoint.
    */
   public static void evictCells(
       Shard shard,
       long snapshotId,
       List<Segment> segments,
       long[] heldSnapshotIds,
-      long maxHeapBytes) {
+      long maxHeapBytes,
+      long maxCopiedBytes) {
     checkArgument(
         snapshotId >= shard.oldestSnapshotId() && snapshotId <= shard.snapshotId(),
         "shard_id=%s lacks the changes after snapshot=%s",
         shard.shardId(),
         snapshotId);
-    shard.release(snapshotId, heldSnapshotIds);
+    shard.release(snapshotId, heldSnapshotIds, maxCopiedBytes);
     List<SizedTable> tables =
         shard.listTables().stream()
             .map(table -> new SizedTable(table, table.estimateSizeBytes()))
@@ -41,8 +50,10 @@ public final class ShardEviction {
       }
       // The later changes are not counted: they are no reason to evict a smaller table.
       sizeBytes -= largest.sizeBytes;
-      shard.replaceTable(
-          largest.table.layout(), rebaseTable(shard, largest.table, snapshotId, segments));
+      if (largest.table.countUndoBytes(snapshotId) <= maxCopiedBytes) {
+        shard.replaceTable(
+            largest.table.layout(), rebaseTable(shard, largest.table, snapshotId, segments));
+      }
     }
   }
 
@@ -52,27 +63,42 @@ public final class ShardEviction {
     Table rebased =
         Table.createOverlay(layout, baseId, Segment.findTables(segments, layout.tableId()));
     TableWriter writer = new TableWriter(rebased);
-    CellChanges[] cellsAndExcess = {
-      new CellChanges(shard, table, false, baseId, shard.snapshotId()),
-      new CellChanges(shard, table, true, baseId, shard.snapshotId())
-    };
-    int[] positions = new int[cellsAndExcess.length];
-    for (long id = baseId + 1; id <= shard.snapshotId(); id++) {
-      for (int kind = 0; kind < positions.length; kind++) {
-        CellChanges changes = cellsAndExcess[kind];
-        while (positions[kind] < changes.size() && changes.getSnapshotId(positions[kind]) == id) {
-          int index = positions[kind]++;
-          byte[] key = catalog.encodeKey(changes.getSeriesIndex(index), layout.seriesDimensions());
-          writer.addTerm(
-              rebased.dictionary().intern(key),
-              changes.getTime(index),
-              changes.addends(),
-              changes.getOffset(index),
-              kind > 0);
-        }
-      }
-      writer.applyChanges(id);
-    }
+    listChanges(shard.openHeapReader(table, TimeRanges.NONE, shard.snapshotId()), baseId)
+        .forEach(
+            (snapshotId, changes) -> {
+              for (Change change : changes) {
+                byte[] key = catalog.encodeKey(change.seriesIndex, layout.seriesDimensions());
+                writer.addTerm(
+                    rebased.dictionary().intern(key),
+                    change.time,
+                    change.addends,
+                    0,
+                    change.excess);
+              }
+              writer.applyChanges(snapshotId);
+            });
     return rebased;
+  }
+
+  /** Returns the changes after {@code afterId}, by snapshot. */
+  private static SortedMap<Long, List<Change>> listChanges(HeapReader reader, long afterId) {
+    SortedMap<Long, List<Change>> changes = new TreeMap<>();
+    for (boolean excess : new boolean[] {false, true}) {
+      SortedBlocks blocks = SortedBlocks.selectChanged(reader, excess, afterId, new Scratch(null));
+      blocks.sortBlocks(IntUnaryOperator.identity(), IntUnaryOperator.identity());
+      while (blocks.nextBlock()) {
+        blocks.passChanges(
+            (snapshotId, slot, addends) ->
+                changes
+                    .computeIfAbsent(snapshotId, _ -> new ArrayList<>())
+                    .add(
+                        new Change(
+                            blocks.rank(),
+                            reader.layout().computeTime(blocks.startTime(), slot),
+                            addends.clone(),
+                            excess)));
+      }
+    }
+    return changes;
   }
 }

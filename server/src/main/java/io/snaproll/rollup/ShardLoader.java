@@ -2,13 +2,14 @@ package io.snaproll.rollup;
 
 import io.snaproll.rollup.segment.Block;
 import io.snaproll.rollup.segment.MergedSource;
+import io.snaproll.rollup.segment.Scratch;
+import io.snaproll.rollup.segment.Scratch.LongArray;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentTable;
 import io.snaproll.rollup.segment.TableSource;
 import io.snaproll.schema.Schema;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,12 +33,20 @@ public final class ShardLoader {
   private final Block block;
   private final long[] cells;
 
-  // The blocks of one page, which is allocated once its size is known.
-  private final IntArrayList pageSeries = new IntArrayList();
-  private final IntArrayList pageSlotMasks = new IntArrayList();
-  private final LongArrayList pageCells = new LongArrayList();
+  private final Scratch scratch;
 
-  private ShardLoader(TableLayout layout, long snapshotId) {
+  /**
+   * The blocks of one page, which is allocated once its size is known. Each is its series above its
+   * slot mask, and then its cells.
+   */
+  private final LongArray pageBlocks;
+
+  private int blockCount;
+  private int rowCapacity;
+
+  private ShardLoader(TableLayout layout, long snapshotId, Scratch scratch) {
+    this.scratch = scratch;
+    pageBlocks = scratch.createArray(0);
     this.snapshotId = snapshotId;
     table = Table.createEmpty(layout, snapshotId);
     width = layout.accumulatorCount();
@@ -85,7 +94,7 @@ public final class ShardLoader {
       Table copy =
           layers.isEmpty() || !copiedTableIds.get(layout.tableId())
               ? null
-              : new ShardLoader(layout, snapshotId).tryCopyLayers(layers, remainingBytes);
+              : tryCopyTable(layout, snapshotId, layers, remainingBytes);
       remainingBytes -= copy == null ? 0 : copy.estimateSizeBytes();
       tablesById.put(
           layout.tableId(), copy == null ? Table.createOverlay(layout, snapshotId, layers) : copy);
@@ -145,9 +154,20 @@ public final class ShardLoader {
         .toList();
   }
 
+  private static @Nullable Table tryCopyTable(
+      TableLayout layout, long snapshotId, List<SegmentTable> layers, long maxHeapBytes)
+      throws IOException {
+    try (Scratch scratch = layers.getFirst().segment().createScratch()) {
+      return new ShardLoader(layout, snapshotId, scratch).tryCopyLayers(layers, maxHeapBytes);
+    } catch (UncheckedIOException e) {
+      // The disk has no room for the scratch, and a mapped table needs none.
+      return null;
+    }
+  }
+
   /** Returns null as soon as the copy exceeds {@code maxHeapBytes}. */
   private @Nullable Table tryCopyLayers(List<SegmentTable> layers, long maxHeapBytes) {
-    TableSource source = new MergedSource(ShardEncoder.openSources(layers, snapshotId));
+    TableSource source = new MergedSource(ShardEncoder.openSources(layers, snapshotId), scratch);
     for (int i = 0; i < source.seriesCount(); i++) {
       table.dictionary().intern(StoredKeys.toDictionaryKey(table.layout(), source.getKey(i)));
       if (i % MEASURED_SERIES_INTERVAL == 0 && table.estimateSizeBytes() > maxHeapBytes) {
@@ -162,7 +182,7 @@ public final class ShardLoader {
         for (; hasBlock && cursor.startTime() == startTime; hasBlock = cursor.nextBlock()) {
           collectBlock(cursor);
         }
-        if (!pageSeries.isEmpty()) {
+        if (blockCount > 0) {
           Page page = buildPage(startTime, excess);
           (excess ? table.excess() : table.cells()).addPage(page);
           sizeBytes += page.estimateSizeBytes();
@@ -181,33 +201,37 @@ public final class ShardLoader {
     block.checkRowCounts();
     int slotMask = block.packCells(cells);
     if (slotMask != 0) {
-      pageSeries.add(cursor.seriesIndex());
-      pageSlotMasks.add(slotMask);
-      pageCells.addElements(pageCells.size(), cells, 0, Integer.bitCount(slotMask) * width);
+      blockCount++;
+      rowCapacity += Blocks.computeSizeClass(slotMask, false);
+      pageBlocks.add(
+          ((long) cursor.seriesIndex() << Integer.SIZE) | Integer.toUnsignedLong(slotMask));
+      for (int i = 0, length = Integer.bitCount(slotMask) * width; i < length; i++) {
+        pageBlocks.add(cells[i]);
+      }
     }
   }
 
   private Page buildPage(long startTime, boolean excess) {
-    int rowCapacity =
-        pageSlotMasks.intStream().map(mask -> Blocks.computeSizeClass(mask, false)).sum();
     // The spare rows are for a few wide blocks, and spare the page a copy at its first changes.
     int slabLength = Math.multiplyExact(rowCapacity + rowCapacity / 16, width);
     SeriesBounds bounds = new SeriesBounds(width);
-    Page page = new Page(startTime, width, pageSeries.size(), slabLength, bounds);
-    for (int i = 0, offset = 0; i < pageSeries.size(); i++) {
-      int seriesIndex = pageSeries.getInt(i);
-      int length = Integer.bitCount(pageSlotMasks.getInt(i)) * width;
-      pageCells.getElements(offset, cells, 0, length);
-      offset += length;
+    Page page = new Page(startTime, width, blockCount, slabLength, bounds);
+    for (long offset = 0; offset < pageBlocks.length(); ) {
+      int seriesIndex = (int) (pageBlocks.get(offset) >>> Integer.SIZE);
+      int slotMask = (int) pageBlocks.get(offset++);
+      int length = Integer.bitCount(slotMask) * width;
+      for (int i = 0; i < length; i++) {
+        cells[i] = pageBlocks.get(offset++);
+      }
       bounds.recordCells(cells, length);
-      page = page.setBlock(seriesIndex, pageSlotMasks.getInt(i), cells, snapshotId);
+      page = page.setBlock(seriesIndex, slotMask, cells, snapshotId);
       if (!excess && !table.layout().totals()) {
         bounds.raiseBounds(table.dictionary().getPartition(seriesIndex), seriesIndex, page);
       }
     }
-    pageSeries.clear();
-    pageSlotMasks.clear();
-    pageCells.clear();
+    pageBlocks.clear();
+    blockCount = 0;
+    rowCapacity = 0;
     return page;
   }
 }

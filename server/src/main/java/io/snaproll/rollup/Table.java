@@ -47,16 +47,24 @@ record Table(
         0);
   }
 
+  Table release(long oldestSnapshotId, long[] heldSnapshotIds) {
+    return release(oldestSnapshotId, heldSnapshotIds, Long.MAX_VALUE);
+  }
+
   /**
    * Runs {@link UndoLog#release}, and the work that need not be part of an apply. Returns this
    * table, or its compaction once most of its series or blocks have vanished, which costs no more
-   * than the changes that led to it. Writer only.
+   * than the changes that led to it. A table above {@code maxCopiedBytes} is left to an eviction.
+   * Writer only.
    */
-  Table release(long oldestSnapshotId, long[] heldSnapshotIds) {
+  Table release(long oldestSnapshotId, long[] heldSnapshotIds, long maxCopiedBytes) {
     cells.publishUndoLog(cells.undoLog().release(oldestSnapshotId, heldSnapshotIds));
     excess.publishUndoLog(excess.undoLog().release(oldestSnapshotId, heldSnapshotIds));
     long threshold = MIN_COMPACTED_GARBAGE_COUNT + cells.blockCount() + 2 * retainedGarbageCount;
-    Table result = estimateGarbageCount() >= threshold ? compact() : this;
+    Table result =
+        estimateGarbageCount() >= threshold && estimateSizeBytes() <= maxCopiedBytes
+            ? compact()
+            : this;
     result.columnSet.updateColumns(result);
     return result;
   }
@@ -97,6 +105,16 @@ record Table(
         copy.columnSet,
         copy.totalsMapping,
         copy.estimateGarbageCount());
+  }
+
+  Cells getCells(boolean isExcess) {
+    return isExcess ? excess : cells;
+  }
+
+  /** Returns the size of the undo records that a reader of {@code snapshotId} may need. */
+  long countUndoBytes(long snapshotId) {
+    return cells.undoLog().countBytesAfter(snapshotId)
+        + excess.undoLog().countBytesAfter(snapshotId);
   }
 
   List<SegmentTable> listLayers() {

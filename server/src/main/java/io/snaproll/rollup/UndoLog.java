@@ -112,6 +112,20 @@ record UndoLog(
         image.length);
   }
 
+  int getSeriesIndex(int index) {
+    return chunks[index / CHUNK_RECORD_COUNT].seriesIndexes[index % CHUNK_RECORD_COUNT];
+  }
+
+  long getTime(int index) {
+    return chunks[index / CHUNK_RECORD_COUNT].records[getOffset(index) + TIME_OFFSET];
+  }
+
+  /** Returns the size of the records that a reader of {@code snapshotId} may need. */
+  long countBytesAfter(long snapshotId) {
+    return (long) (end - findFirstAfter(snapshotId)) * stride * Long.BYTES
+        + (segments.hasRecordsAfter(snapshotId) ? segments.estimateSizeBytes() : 0);
+  }
+
   /** Loads the objects that {@link #setRecord} needs for the next record. */
   long prefetchEnd() {
     Chunk chunk = end == 0 ? null : chunks[(end - 1) / CHUNK_RECORD_COUNT];
@@ -174,7 +188,7 @@ record UndoLog(
     }
     BitSet series = new BitSet();
     for (int index = first; index < end; index++) {
-      series.set(chunks[index / CHUNK_RECORD_COUNT].seriesIndexes[index % CHUNK_RECORD_COUNT]);
+      series.set(getSeriesIndex(index));
     }
     return series;
   }
@@ -290,7 +304,7 @@ record UndoLog(
     return low;
   }
 
-  long[] copyRecords(int fromIndex, int toIndex) {
+  private long[] copyRecords(int fromIndex, int toIndex) {
     long[] records = new long[Math.multiplyExact(toIndex - fromIndex, stride)];
     for (int index = fromIndex; index < toIndex; index++) {
       long[] source = chunks[index / CHUNK_RECORD_COUNT].records;
@@ -303,7 +317,7 @@ record UndoLog(
     return recordIndex % CHUNK_RECORD_COUNT * stride;
   }
 
-  private long getSnapshotId(int recordIndex) {
+  long getSnapshotId(int recordIndex) {
     long[] records = chunks[recordIndex / CHUNK_RECORD_COUNT].records;
     int lowBits = (int) (records[getOffset(recordIndex)] >>> Integer.SIZE);
     return baseSnapshotId + Integer.toUnsignedLong(lowBits - (int) baseSnapshotId);

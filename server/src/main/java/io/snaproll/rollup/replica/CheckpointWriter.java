@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,9 @@ final class CheckpointWriter {
   /** The checkpoints have the views of this snapshot. */
   private final long targetId;
 
+  /** Ends a write whose shard is no longer in use, so that it frees the shard's heap. */
+  private final BooleanSupplier isCancelled;
+
   /** A conversion has a whole shard on the heap. No permit is held while the store blocks. */
   private final Semaphore conversionPermits;
 
@@ -73,6 +77,7 @@ final class CheckpointWriter {
     this.latestSnapshotId = latestSnapshotId;
     this.nonces = nonces;
     targetId = ChangeFeed.END_OF_LOG;
+    isCancelled = () -> false;
     conversionPermits = new Semaphore(MAX_CONCURRENT_CONVERSION_COUNT);
   }
 
@@ -80,6 +85,12 @@ final class CheckpointWriter {
    * Creates a writer for shards that have the schema of {@code targetId}, and no later snapshot.
    */
   CheckpointWriter(CheckpointWriter other, long targetId) {
+    this(other, targetId, other.isCancelled);
+  }
+
+  /** Its writes throw WriteCancelledException soon after {@code isCancelled} has become true. */
+  CheckpointWriter(CheckpointWriter other, long targetId, BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     lake = other.lake;
     checkpoints = other.checkpoints;
     segments = other.segments;
@@ -418,7 +429,8 @@ final class CheckpointWriter {
         throws IOException {
       SegmentKey key =
           new SegmentKey(shardId, latestSnapshotId.getAsLong(), snapshotId, nonces.getAsLong());
-      SegmentReference reference = segments.createSegment(key, lastSnapshotId, content);
+      SegmentReference reference =
+          segments.createSegment(key, lastSnapshotId, isCancelled, content);
       return reference == null ? List.of() : List.of(reference);
     }
   }

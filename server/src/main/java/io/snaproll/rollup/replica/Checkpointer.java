@@ -9,6 +9,7 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.segment.WriteCancelledException;
 import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.util.BitSet;
@@ -90,28 +91,39 @@ public final class Checkpointer {
       failureLog.report("list the shard checkpoints", e);
       return;
     }
-    ServedShards served = replicator.getServed();
+    long snapshotId = replicator.getServed().snapshotId();
     // The shards may lag the log, whose later rows still need a checkpoint.
-    Snapshot snapshot = cluster.state().findSnapshot(served.snapshotId());
+    Snapshot snapshot = cluster.state().findSnapshot(snapshotId);
     long servedRowCount = snapshot == null ? UNKNOWN_ROW_COUNT : snapshot.totalRowCount();
-    for (Shard shard : served.listShards()) {
-      if (isWriter(shard.shardId()) && !Thread.currentThread().isInterrupted()) {
-        visitShard(shard, served.snapshotId(), servedRowCount);
+    // A round keeps no shard but the current one, because a spill or a restore may replace them
+    // all.
+    for (int shardId : replicator.getServed().shardIds().stream().toArray()) {
+      Shard shard = replicator.getServed().findShard(shardId);
+      if (shard != null
+          && shard.snapshotId() >= snapshotId
+          && isWriter(shardId)
+          && !Thread.currentThread().isInterrupted()) {
+        visitShard(shard, snapshotId, servedRowCount);
       }
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // A restore replaces a shard by an equal one.
   private void visitShard(Shard shard, long snapshotId, long rowCount) {
     int shardId = shard.shardId();
     Retention retention = cluster.state().getRetention();
+    CheckpointWriter writer =
+        replicator
+            .getContext()
+            .createWriter(() -> replicator.getServed().findShard(shardId) != shard);
     try {
       if (needsCheckpoint(shard, snapshotId, rowCount)) {
-        catalog.getWriter().writeChanges(shard, snapshotId, retention);
+        writer.writeChanges(shard, snapshotId, retention);
         checkpointedRowCounts[shardId] = rowCount;
       }
-      catalog.getWriter().coverHolds(shard, retention).forEach(id -> repairSnapshot(shardId, id));
-      catalog.getWriter().separateHolds(shardId, retention);
-    } catch (SnapshotUnavailableException e) {
+      writer.coverHolds(shard, retention).forEach(id -> repairSnapshot(shardId, id));
+      writer.separateHolds(shardId, retention);
+    } catch (SnapshotUnavailableException | WriteCancelledException e) {
       LOG.atDebug().addKeyValue("error", e).log("A snapshot was released during its checkpoint");
     } catch (IOException e) {
       failureLog.report("checkpoint shard " + shardId, e);

@@ -169,7 +169,7 @@ final class RebuildWorker {
     private void writeCheckpoint(Shard shard, Set<Integer> writtenIds) {
       try {
         context
-            .createWriter()
+            .createWriter(() -> false)
             .writeChanges(shard, shard.snapshotId(), cluster.state().getRetention());
         writtenIds.add(shard.shardId());
       } catch (IOException e) {

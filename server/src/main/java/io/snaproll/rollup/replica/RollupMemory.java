@@ -15,6 +15,8 @@ public final class RollupMemory {
   private static final int COMBINED_TOTALS_PERCENT = 10;
   private static final int SNAPSHOT_PERCENT = 35;
   private static final int REBUILD_PERCENT = 10;
+  private static final int COPIED_PERCENT = 3;
+  private static final long MIN_COPIED_BYTES = 1 << 20;
 
   /** A byte of changes adds at most about 50 to the heap, so this allows a tenth of the budget. */
   private static final int CHANGE_BYTES_DIVISOR = 512;
@@ -58,6 +60,18 @@ public final class RollupMemory {
   /** Returns the size down to which a shard is evicted, once {@code addedCount} more exist. */
   long computeShardShareBytes(int addedCount) {
     return maxBytes / 100 * SHARDS_PERCENT / Math.max(1, shardCount.get() + addedCount);
+  }
+
+  /** Returns the part of the budget that no shard occupies. */
+  long computeFreeBytes() {
+    return Math.max(0, maxBytes - account.getReservedBytes(MemoryPool.ROLLUPS));
+  }
+
+  /**
+   * Returns how much of a table a release or an eviction may copy, which takes several times that.
+   */
+  long getCopiedBytes() {
+    return Math.max(MIN_COPIED_BYTES, maxBytes / 100 * COPIED_PERCENT);
   }
 
   ParallelApplier getSpillApplier() {

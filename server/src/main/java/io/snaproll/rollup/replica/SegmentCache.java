@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +58,14 @@ final class SegmentCache {
   }
 
   /** Writes a local segment, or returns null if it would be empty. */
-  @Nullable SegmentReference createSegment(SegmentKey key, long lastSnapshotId, Content content)
+  @Nullable SegmentReference createSegment(
+      SegmentKey key, long lastSnapshotId, BooleanSupplier isCancelled, Content content)
       throws IOException {
     Path path = getPath(key.format());
     SegmentReference reference = null;
     unfinishedFiles.add(path);
-    try (SegmentWriter writer = new SegmentWriter(key.format(), path, lastSnapshotId)) {
+    try (SegmentWriter writer =
+        new SegmentWriter(key.format(), path, lastSnapshotId, isCancelled)) {
       content.writeTables(writer);
       reference = writer.isEmpty() ? null : writer.finishSegment();
       return reference;

@@ -38,6 +38,10 @@ public record ServedShards(
     return Objects.requireNonNull(shardsById[shardId]);
   }
 
+  @Nullable Shard findShard(int shardId) {
+    return shardIds.get(shardId) ? getShard(shardId) : null;
+  }
+
   public Collection<Shard> listShards() {
     return shardIds.stream().mapToObj(this::getShard).toList();
   }

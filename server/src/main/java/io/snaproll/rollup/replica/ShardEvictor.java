@@ -7,6 +7,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.segment.Segment;
+import io.snaproll.rollup.segment.WriteCancelledException;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import java.io.IOException;
@@ -57,12 +58,13 @@ final class ShardEvictor {
   private long nextMeasurementMillis = Long.MIN_VALUE;
   private long nextReleaseTurn = Long.MIN_VALUE;
   private boolean full;
+  private volatile boolean closed;
 
   ShardEvictor(ShardReplay.Context context, List<Shard> shards, Runnable wakeReplay) {
     environment = context.cluster().environment();
     retentions = () -> context.cluster().state().getRetention();
     catalog = context.catalog();
-    writer = context.createWriter();
+    writer = context.createWriter(() -> closed);
     targetId = context.targetId();
     memory = context.memory();
     this.shards = shards;
@@ -71,6 +73,7 @@ final class ShardEvictor {
     sizesBytes = new long[shards.size()];
     evictedIds = new long[shards.size()];
     memory.addShards(shards.size());
+    measureShards(null);
   }
 
   /** Returns whether the replay has to wait for an eviction before it starts another snapshot. */
@@ -114,6 +117,7 @@ final class ShardEvictor {
   }
 
   void close() {
+    closed = true;
     reservation.close();
     memory.addShards(-shards.size());
   }
@@ -131,7 +135,9 @@ final class ShardEvictor {
         Shard shard = shards.get(index);
         long checkpointId = findLastCheckpointId(shard);
         shard.release(
-            Math.min(retention.oldestSnapshotId(), checkpointId), listKeptIds(shard, retention));
+            Math.min(retention.oldestSnapshotId(), checkpointId),
+            listKeptIds(shard, retention),
+            memory.getCopiedBytes());
       } else if (combinedTotals != null) {
         combinedTotals.release(retention.oldestSnapshotId(), listHeldIds(retention, _ -> false));
       }
@@ -201,7 +207,8 @@ final class ShardEvictor {
           prepared.snapshotId,
           prepared.segments,
           listKeptIds(shard, retentions.get()),
-          memory.computeShardShareBytes(0));
+          memory.computeShardShareBytes(0),
+          memory.getCopiedBytes());
     }
   }
 
@@ -218,6 +225,10 @@ final class ShardEvictor {
         segment.loadAll();
       }
       finishPreparation(new Prepared(index, checkpoint.snapshotId(), segments));
+    } catch (WriteCancelledException e) {
+      LOG.atDebug()
+          .addKeyValue("shard_id", shard.shardId())
+          .log("The replay of an eviction has ended");
     } catch (IOException | SnapshotUnavailableException e) {
       LOG.atWarn()
           .addKeyValue("shard_id", shard.shardId())

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,8 +73,8 @@ public final class ShardReplay {
       return cluster.lake().catalog().getVersions().findSchema(targetId);
     }
 
-    CheckpointWriter createWriter() {
-      return new CheckpointWriter(catalog.getWriter(), targetId);
+    CheckpointWriter createWriter(BooleanSupplier isCancelled) {
+      return new CheckpointWriter(catalog.getWriter(), targetId, isCancelled);
     }
   }
 

@@ -58,9 +58,11 @@ final class ShardRestorer {
   /** Hands over the caught-up shards, or none if the restore failed and should be repeated. */
   void restore(BitSet shardIds, Mode mode, Consumer<List<Shard>> callback) {
     long shareBytes =
-        context
-            .memory()
-            .computeShardShareBytes(mode == Mode.FINISH_COPY ? 0 : shardIds.cardinality());
+        Math.min(
+            context
+                .memory()
+                .computeShardShareBytes(mode == Mode.FINISH_COPY ? 0 : shardIds.cardinality()),
+            context.memory().computeFreeBytes() / shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
     catalog.executeIo(
         () -> {

@@ -12,6 +12,7 @@ import io.snaproll.rollup.StagedChanges;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentReference;
+import io.snaproll.rollup.segment.WriteCancelledException;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.Schema;
 import java.io.IOException;
@@ -67,7 +68,7 @@ final class SnapshotSpill {
     this.maxAppliedBytes = maxAppliedBytes;
     catalog = context.catalog();
     schema = context.getSchema();
-    writer = context.createWriter();
+    writer = context.createWriter(() -> cancelled);
     this.shards = shards;
     changesByShardId = new SpilledChanges[context.cluster().lake().config().shardCount()];
     int frameBytes =
@@ -122,7 +123,7 @@ final class SnapshotSpill {
   private void checkNotCancelled() throws IOException {
     Interrupts.checkNotInterrupted();
     if (cancelled) {
-      throw new IOException("the spill of snapshot=" + snapshotId + " was cancelled");
+      throw new WriteCancelledException();
     }
   }
 

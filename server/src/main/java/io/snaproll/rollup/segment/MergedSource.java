@@ -3,46 +3,51 @@ package io.snaproll.rollup.segment;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.snaproll.rollup.segment.Block.CELL_BITS;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.snaproll.rollup.segment.Scratch.LongArray;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sum of some sources, without history. It streams their blocks, and holds 12 bytes for each
- * series. A sum that outgrows a cell carries into the excess.
+ * The sum of some sources, without history. It streams their blocks, and keeps its numbering of the
+ * series in a {@link Scratch}. A sum that outgrows a cell carries into the excess.
  */
 public final class MergedSource implements TableSource {
   /** The terms of this many sources add up within a long. */
   public static final int MAX_SOURCE_COUNT = 63;
 
-  private record Carry(int slot, int accumulatorIndex, long value) {}
+  /** A carry is a start time, a series, a slot, an accumulator index and a value. */
+  private static final int CARRY_LENGTH = 5;
 
   /**
-   * @param mapping by series of the cursor, its index in the merged source
+   * @param mapping by series of the cursor, its index in the merged source; null if they are equal
    */
-  private record Input(Cursor cursor, int[] mapping) {
+  private record Input(Cursor cursor, @Nullable LongArray mapping) {
     int seriesIndex() {
-      return mapping[cursor.seriesIndex()];
+      return mapping == null ? cursor.seriesIndex() : (int) mapping.get(cursor.seriesIndex());
     }
   }
 
   private final List<TableSource> sources;
-  private final int[][] mappings;
+  private final LongArray[] mappings;
 
-  // By merged series, a source that has it and its index there.
-  private final IntArrayList keySources = new IntArrayList();
-  private final IntArrayList keyIndexes = new IntArrayList();
+  /** By merged series, the index of a source that has it, above its index in that source. */
+  private final LongArray keyLocations;
 
-  private final List<Carry> carries = new ArrayList<>();
-  private final UnsortedSource.Terms carryTerms = new UnsortedSource.Terms(this::addCarry);
+  /** In the order of their blocks. */
+  private final LongArray carries;
 
-  public MergedSource(List<TableSource> sources) {
+  public MergedSource(List<TableSource> sources, Scratch scratch) {
     checkArgument(sources.size() <= MAX_SOURCE_COUNT, "source_count=%s", sources.size());
     this.sources = sources;
-    mappings = sources.stream().map(source -> new int[source.seriesCount()]).toArray(int[][]::new);
+    mappings =
+        sources.stream()
+            .map(source -> scratch.createArray(source.seriesCount()))
+            .toArray(LongArray[]::new);
+    keyLocations = scratch.createArray(0);
+    carries = scratch.createArray(0);
     mergeKeys();
   }
 
@@ -53,12 +58,13 @@ public final class MergedSource implements TableSource {
 
   @Override
   public int seriesCount() {
-    return keyIndexes.size();
+    return (int) keyLocations.length();
   }
 
   @Override
   public byte[] getKey(int seriesIndex) {
-    return sources.get(keySources.getInt(seriesIndex)).getKey(keyIndexes.getInt(seriesIndex));
+    long location = keyLocations.get(seriesIndex);
+    return sources.get((int) (location >>> Integer.SIZE)).getKey((int) location);
   }
 
   @Override
@@ -67,9 +73,8 @@ public final class MergedSource implements TableSource {
     for (int i = 0; i < mappings.length; i++) {
       inputs.add(new Input(sources.get(i).openCursor(excess), mappings[i]));
     }
-    if (excess && !carries.isEmpty()) {
-      int[] identity = IntStream.range(0, seriesCount()).toArray();
-      inputs.add(new Input(carryTerms.openCursor(identity), identity));
+    if (excess) {
+      inputs.add(new Input(new CarryCursor(), null));
     }
     inputs.removeIf(input -> !input.cursor.nextBlock());
     return new MergedCursor(inputs);
@@ -93,11 +98,10 @@ public final class MergedSource implements TableSource {
       if (lowest < 0) {
         return;
       }
-      keySources.add(lowest);
-      keyIndexes.add(positions[lowest]);
+      keyLocations.add(((long) lowest << Integer.SIZE) | positions[lowest]);
       for (int i = lowest; i < keys.length; i++) {
         if (Arrays.equals(keys[i], lowestKey)) {
-          mappings[i][positions[i]++] = keyIndexes.size() - 1;
+          mappings[i].set(positions[i]++, keyLocations.length() - 1);
           keys[i] = readNextKey(i, positions);
         }
       }
@@ -115,9 +119,39 @@ public final class MergedSource implements TableSource {
     return null;
   }
 
-  private void addCarry(int position, Block target) {
-    Carry carry = carries.get(position);
-    target.addValue(carry.slot, carry.accumulatorIndex, carry.value);
+  private final class CarryCursor implements Cursor {
+    private final long endOffset = carries.length();
+    private long fromOffset;
+    private long toOffset;
+
+    @Override
+    public boolean nextBlock() {
+      fromOffset = toOffset;
+      while (toOffset < endOffset
+          && carries.get(toOffset) == startTime()
+          && carries.get(toOffset + 1) == seriesIndex()) {
+        toOffset += CARRY_LENGTH;
+      }
+      return fromOffset < toOffset;
+    }
+
+    @Override
+    public long startTime() {
+      return carries.get(fromOffset);
+    }
+
+    @Override
+    public int seriesIndex() {
+      return (int) carries.get(fromOffset + 1);
+    }
+
+    @Override
+    public void addTo(Block target) {
+      for (long offset = fromOffset; offset < toOffset; offset += CARRY_LENGTH) {
+        target.addValue(
+            (int) carries.get(offset + 2), (int) carries.get(offset + 3), carries.get(offset + 4));
+      }
+    }
   }
 
   private final class MergedCursor implements Cursor {
@@ -182,8 +216,7 @@ public final class MergedSource implements TableSource {
           long carry = sum.getValue(slot, i) / (1L << CELL_BITS);
           if (carry != 0) {
             target.addValue(slot, i, -(carry << CELL_BITS));
-            carryTerms.add(startTime, seriesIndex, carries.size());
-            carries.add(new Carry(slot, i, carry));
+            LongStream.of(startTime, seriesIndex, slot, i, carry).forEach(carries::add);
           }
         }
       }

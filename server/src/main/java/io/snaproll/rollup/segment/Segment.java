@@ -93,6 +93,11 @@ public final class Segment {
     return reference;
   }
 
+  /** Returns a scratch on the disk of the local copy. */
+  public Scratch createScratch() {
+    return new Scratch(file.getPath().getParent());
+  }
+
   /** Makes event loops check again what is in the page cache, from which pages may be evicted. */
   public void expireResidency() {
     file.expireResidency();

@@ -61,6 +61,10 @@ final class SegmentFile {
     residentFlags = new boolean[loadedFlags.length()];
   }
 
+  Path getPath() {
+    return path;
+  }
+
   long contentBytes() {
     return memory.byteSize() / STORED_BYTES * CONTENT_BYTES;
   }

@@ -1,17 +1,19 @@
 package io.snaproll.rollup.segment;
 
+import io.snaproll.rollup.segment.Scratch.LongArray;
 import io.snaproll.runtime.Interrupts;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.BooleanSupplier;
 
 /** Writes little-endian values as {@link Lines}. One thread owns it. */
 final class SegmentOutput {
   private static final int BUFFER_LINE_COUNT = 1024;
 
   private final OutputStream stream;
+  private final BooleanSupplier isCancelled;
   private final long keyHash;
   private final ByteBuffer buffer =
       ByteBuffer.allocate(BUFFER_LINE_COUNT * Lines.STORED_BYTES).order(ByteOrder.LITTLE_ENDIAN);
@@ -23,7 +25,8 @@ final class SegmentOutput {
   private long pendingBits;
   private int pendingBitCount;
 
-  SegmentOutput(String key, OutputStream stream) {
+  SegmentOutput(String key, OutputStream stream, BooleanSupplier isCancelled) {
+    this.isCancelled = isCancelled;
     this.stream = stream;
     keyHash = Lines.hashKey(key);
   }
@@ -53,9 +56,9 @@ final class SegmentOutput {
     }
   }
 
-  void writeLongs(LongArrayList values) throws IOException {
-    for (int i = 0; i < values.size(); i++) {
-      writeLong(values.getLong(i));
+  void writeLongs(LongArray values) throws IOException {
+    for (long i = 0; i < values.length(); i++) {
+      writeLong(values.get(i));
     }
   }
 
@@ -91,6 +94,9 @@ final class SegmentOutput {
 
   private void flushBuffer() throws IOException {
     Interrupts.checkNotInterrupted();
+    if (isCancelled.getAsBoolean()) {
+      throw new WriteCancelledException();
+    }
     stream.write(buffer.array(), 0, buffer.position());
     buffer.clear();
   }

@@ -2,32 +2,39 @@ package io.snaproll.rollup.segment;
 
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.snaproll.rollup.segment.Scratch.LongArray;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 
 /** Streams tables to a new local {@link Segment} file. One thread owns it. */
 public final class SegmentWriter implements Closeable {
   private final String key;
+  private final Path directory;
   private final long lastSnapshotId;
   private final OutputStream stream;
   private final SegmentOutput output;
   private final List<SegmentFooter.TableEntry> tables = new ArrayList<>();
   private long historyBytes;
 
-  public SegmentWriter(String key, Path path, long lastSnapshotId) throws IOException {
+  /** Once {@code isCancelled} is true, a write throws {@link WriteCancelledException}. */
+  public SegmentWriter(String key, Path path, long lastSnapshotId, BooleanSupplier isCancelled)
+      throws IOException {
     this.key = key;
     this.lastSnapshotId = lastSnapshotId;
-    Files.createDirectories(path.getParent());
+    directory = Files.createDirectories(path.getParent());
     stream = Files.newOutputStream(path, CREATE_NEW);
-    output = new SegmentOutput(key, stream);
+    output = new SegmentOutput(key, stream, isCancelled);
   }
 
   public long lastSnapshotId() {
@@ -40,10 +47,19 @@ public final class SegmentWriter implements Closeable {
 
   /** Appends a table, unless it has no block. {@link SummaryWriter} explains the unit tags. */
   public void writeTable(
-      int tableId, TableSource source, ToIntFunction<byte[]> unitTagsByKey, boolean hasHistory)
+      int tableId,
+      Function<Scratch, TableSource> sourceFactory,
+      ToIntFunction<byte[]> unitTagsByKey,
+      boolean hasHistory)
       throws IOException {
-    new TableEncoder(source, new SummaryWriter(source, unitTagsByKey), hasHistory)
-        .writeTable(tableId);
+    try (Scratch scratch = new Scratch(directory)) {
+      TableSource source = sourceFactory.apply(scratch);
+      new TableEncoder(
+              source, new SummaryWriter(source, unitTagsByKey, scratch), hasHistory, scratch)
+          .writeTable(tableId);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   public SegmentReference finishSegment() throws IOException {
@@ -73,13 +89,17 @@ public final class SegmentWriter implements Closeable {
     private final Block block;
     private final long[] totals;
     private final BitSet usedSeries = new BitSet();
-    private final LongArrayList directory = new LongArrayList();
-    private final LongArrayList pageEntries = new LongArrayList();
+    private final Scratch scratch;
+    private final LongArray directory;
+    private final LongArray pageEntries;
     private int pageCount;
     private long blockCount;
     private long cellCount;
 
-    TableEncoder(TableSource source, SummaryWriter summaries, boolean hasHistory) {
+    TableEncoder(TableSource source, SummaryWriter summaries, boolean hasHistory, Scratch scratch) {
+      this.scratch = scratch;
+      directory = scratch.createArray(0);
+      pageEntries = scratch.createArray(0);
       this.summaries = summaries;
       this.source = source;
       this.hasHistory = hasHistory;
@@ -136,17 +156,17 @@ public final class SegmentWriter implements Closeable {
         cursor.addTo(block);
         writeBlock(cursor.seriesIndex());
       }
-      if (!directory.isEmpty()) {
+      if (directory.length() > 0) {
         pageCount++;
-        pageEntries.addAll(
-            LongArrayList.of(
+        LongStream.of(
                 startTime,
                 blocksOffset,
                 output.offset(),
                 blockCount - firstBlockCount,
-                cellCount - firstCellCount));
+                cellCount - firstCellCount)
+            .forEach(pageEntries::add);
         output.writeLongs(directory);
-        pageEntries.addElements(pageEntries.size(), summaries.finishPage(output));
+        LongStream.of(summaries.finishPage(output)).forEach(pageEntries::add);
       }
       return hasBlock;
     }
@@ -187,22 +207,24 @@ public final class SegmentWriter implements Closeable {
     /** Writes the keys, their offsets and the buckets, and returns the size of the keys. */
     private long writeKeys() throws IOException {
       long keysOffset = output.offset();
-      LongArrayList keyOffsets = new LongArrayList(source.seriesCount() + 1);
-      int[] bucketSizes = new int[SegmentTable.computeBucketCount(source.seriesCount())];
+      LongArray keyOffsets = scratch.createArray(source.seriesCount() + 1L);
+      int bucketCount = SegmentTable.computeBucketCount(source.seriesCount());
+      LongArray bucketSizes = scratch.createArray(bucketCount);
       for (int i = 0; i < source.seriesCount(); i++) {
         byte[] seriesKey = source.getKey(i);
-        keyOffsets.add(2 * output.offset() + (usedSeries.get(i) ? 0 : 1));
-        bucketSizes[SegmentTable.computeBucket(seriesKey, bucketSizes.length)]++;
+        keyOffsets.set(i, 2 * output.offset() + (usedSeries.get(i) ? 0 : 1));
+        int bucket = SegmentTable.computeBucket(seriesKey, bucketCount);
+        bucketSizes.set(bucket, bucketSizes.get(bucket) + 1);
         output.writeBytes(seriesKey, seriesKey.length);
       }
-      keyOffsets.add(2 * output.offset());
+      keyOffsets.set(source.seriesCount(), 2 * output.offset());
       output.finishWord();
       long keysBytes = output.offset() - keysOffset;
       output.writeLongs(keyOffsets);
       int firstSeries = 0;
-      for (int size : bucketSizes) {
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
         output.writeInt(firstSeries);
-        firstSeries += size;
+        firstSeries += (int) bucketSizes.get(bucket);
       }
       output.writeInt(firstSeries);
       return keysBytes;

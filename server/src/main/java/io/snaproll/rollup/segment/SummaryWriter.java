@@ -3,6 +3,7 @@ package io.snaproll.rollup.segment;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import io.snaproll.rollup.segment.Scratch.LongArray;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,7 @@ final class SummaryWriter {
   /** A page with fewer blocks for each partition has no summaries, which would add over a third. */
   private static final int MIN_BLOCK_COUNT = 128;
 
-  private final char[] unitTags;
+  private final LongArray unitTags;
   private final List<Integer> partitionTags;
 
   /** By partition and accumulator. */
@@ -27,11 +28,11 @@ final class SummaryWriter {
 
   private int blockCount;
 
-  SummaryWriter(TableSource source, ToIntFunction<byte[]> unitTagsByKey) {
-    unitTags = new char[source.seriesCount()];
+  SummaryWriter(TableSource source, ToIntFunction<byte[]> unitTagsByKey, Scratch scratch) {
+    unitTags = scratch.createArray(source.seriesCount());
     Multiset<Integer> tags = HashMultiset.create();
-    for (int i = 0; i < unitTags.length; i++) {
-      unitTags[i] = (char) unitTagsByKey.applyAsInt(source.getKey(i));
+    for (int i = 0; i < unitTags.length(); i++) {
+      unitTags.set(i, (char) unitTagsByKey.applyAsInt(source.getKey(i)));
       tags.add(getUnitTag(i));
     }
     int partitionCount = Math.clamp(tags.elementSet().size(), 1, MAX_PARTITION_COUNT);
@@ -39,7 +40,7 @@ final class SummaryWriter {
         Multisets.copyHighestCountFirst(tags)
             .elementSet()
             .asList()
-            .subList(0, unitTags.length < MIN_BLOCK_COUNT ? 0 : partitionCount - 1);
+            .subList(0, unitTags.length() < MIN_BLOCK_COUNT ? 0 : partitionCount - 1);
     builders = new PageSummary.Builder[partitionTags.size() + 1][source.width()];
     for (PageSummary.Builder[] partition : builders) {
       Arrays.setAll(partition, PageSummary.Builder::new);
@@ -60,7 +61,7 @@ final class SummaryWriter {
   }
 
   int getUnitTag(int seriesIndex) {
-    return unitTags[seriesIndex];
+    return (int) unitTags.get(seriesIndex);
   }
 
   void addBlock(int seriesIndex, Block block) {

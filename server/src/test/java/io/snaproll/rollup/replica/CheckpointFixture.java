@@ -59,7 +59,7 @@ public final class CheckpointFixture {
       Schema schema, Shard shard, long snapshotId, Path directory, long maxHeapBytes)
       throws IOException {
     Path path = directory.resolve(UUID.randomUUID().toString());
-    try (SegmentWriter output = new SegmentWriter("copy", path, snapshotId)) {
+    try (SegmentWriter output = new SegmentWriter("copy", path, snapshotId, () -> false)) {
       ShardEncoder.writeCells(shard, output);
       Segment segment = Segment.open(output.finishSegment(), path, null, Arena.ofAuto());
       return ShardLoader.loadShard(
@@ -113,9 +113,19 @@ public final class CheckpointFixture {
 
   public void evictShards(long checkpointId, long maxHeapBytes, long... heldIds)
       throws IOException {
+    evictShards(checkpointId, maxHeapBytes, heldIds, Long.MAX_VALUE);
+  }
+
+  void evictShards(long checkpointId, long maxHeapBytes, long[] heldIds, long maxCopiedBytes)
+      throws IOException {
     for (Shard shard : rollups.shards) {
       ShardEviction.evictCells(
-          shard, checkpointId, openChain(shard.shardId(), checkpointId), heldIds, maxHeapBytes);
+          shard,
+          checkpointId,
+          openChain(shard.shardId(), checkpointId),
+          heldIds,
+          maxHeapBytes,
+          maxCopiedBytes);
     }
   }
 
