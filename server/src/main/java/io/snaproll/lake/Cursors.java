@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import com.google.common.collect.Maps;
 import io.snaproll.common.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,11 @@ final class Cursors {
 
   @Nullable String findPosition(String name) {
     return positionsByName.get(name);
+  }
+
+  Map<String, String> findPositions(String namePrefix) {
+    return new LinkedHashMap<>(
+        Maps.filterKeys(positionsByName, name -> name.startsWith(namePrefix)));
   }
 
   /** Returns null if every cursor is at its expected position. */

@@ -137,6 +137,10 @@ public final class LakeState {
     return cursors.findPosition(name);
   }
 
+  public synchronized Map<String, String> findCursorPositions(String namePrefix) {
+    return cursors.findPositions(namePrefix);
+  }
+
   /** Returns the refusal that a commit with {@code updates} would get now, or null. */
   public synchronized Outcome.@Nullable Refused findCursorConflict(List<CursorUpdate> updates) {
     return cursors.findConflict(updates);
