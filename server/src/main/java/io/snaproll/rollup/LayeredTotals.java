@@ -103,7 +103,11 @@ final class LayeredTotals {
     long snapshotId = Math.min(reader.overlay().snapshotId(), base.lastSnapshotId());
     SnapshotColumns columns =
         new SnapshotColumns(
-            reader.overlay().table(), snapshotId, accumulatorIndex, baseSeriesCount);
+            reader.overlay().table(),
+            SnapshotColumns.Part.BASE,
+            snapshotId,
+            accumulatorIndex,
+            baseSeriesCount);
     CoarseTotals coarse = new CoarseTotals();
     for (int i = 0; i < slices.size() && slices.size() <= CoarseTotals.MAX_SLICE_COUNT; i++) {
       LayeredSlice slice = slices.get(i);

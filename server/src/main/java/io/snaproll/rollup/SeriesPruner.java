@@ -83,7 +83,11 @@ public final class SeriesPruner {
     SnapshotColumns heldColumns =
         reader.isHeld() && reader.findModifiedSeries(seriesCount / HELD_CHANGE_DIVISOR) == null
             ? new SnapshotColumns(
-                reader.table(), reader.snapshotId(), accumulatorIndex, seriesCount)
+                reader.table(),
+                SnapshotColumns.Part.HEAP,
+                reader.snapshotId(),
+                accumulatorIndex,
+                seriesCount)
             : null;
     coarseTotals.clear();
     for (Slice slice : reader.slices()) {

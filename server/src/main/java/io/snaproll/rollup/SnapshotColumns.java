@@ -37,18 +37,26 @@ final class SnapshotColumns {
     }
   }
 
+  /** The part of a table whose cells the columns have. Each part numbers its own series. */
+  enum Part {
+    BASE,
+    HEAP
+  }
+
   /** {@code owner} stands for a table, without keeping it reachable. */
   private record Key(
-      CoarseColumnSet owner, long snapshotId, int accumulatorIndex, long startTime) {}
+      CoarseColumnSet owner, Part part, long snapshotId, int accumulatorIndex, long startTime) {}
 
   private final Table table;
+  private final Part part;
   private final long snapshotId;
   private final int accumulatorIndex;
   private final int seriesCount;
   private int builtPageCount;
 
-  SnapshotColumns(Table table, long snapshotId, int accumulatorIndex, int seriesCount) {
+  SnapshotColumns(Table table, Part part, long snapshotId, int accumulatorIndex, int seriesCount) {
     this.table = table;
+    this.part = part;
     this.snapshotId = snapshotId;
     this.accumulatorIndex = accumulatorIndex;
     this.seriesCount = seriesCount;
@@ -56,7 +64,7 @@ final class SnapshotColumns {
 
   /** Returns the columns of a page, or null. {@code terms} passes the terms of all its cells. */
   @Nullable CoarseColumns findColumns(long startTime, Consumer<CellVisitor> terms) {
-    Key key = new Key(table.columnSet(), snapshotId, accumulatorIndex, startTime);
+    Key key = new Key(table.columnSet(), part, snapshotId, accumulatorIndex, startTime);
     Entry entry = CACHE.asMap().computeIfAbsent(key, _ -> new Entry(new AtomicInteger(), null));
     if (entry.columns != null
         || seriesCount > MAX_SERIES_COUNT

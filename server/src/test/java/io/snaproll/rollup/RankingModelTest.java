@@ -99,6 +99,31 @@ final class RankingModelTest {
     }
   }
 
+  /** The base and the overlay both get columns for the pin, which is the base's last snapshot. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void rankingsAtThePinOfACheckpointEqualTheModel(int seed, @TempDir Path directory)
+      throws IOException {
+    chooseShape(seed);
+    for (int i = 0; i < 10_000; i++) {
+      addSale(1 + random.nextInt(1_000), 1);
+    }
+    applyRandomChanges(1);
+    CheckpointFixture checkpoints = new CheckpointFixture(fixture, directory);
+    checkpoints.writeCheckpoints(1, 0);
+    checkpoints.evictShards(1, 0);
+    for (long id = 2; id <= 4; id++) {
+      for (int i = 0; i < 1_500; i++) {
+        addSale(1 + random.nextInt(1_000), id);
+      }
+      applyRandomChanges(id);
+      fixture.release(id, 1);
+      for (int i = 0; i < 100; i++) {
+        checkRanking(fixture, i % 4 == 0 ? id : 1);
+      }
+    }
+  }
+
   /** With this many series there are no columns, and with 8 shards the threshold is guessed. */
   @ParameterizedTest
   @CsvSource({"0, 1, 70000", "3, 1, 70000", "6, 8, 6000", "9, 8, 6000"})
