@@ -72,10 +72,6 @@ final class EventCursor {
     MessageType schema = reader.getFileMetaData().getSchema();
     List<Type> fields = columns.stream().map(c -> schema.getType(c.getIndex())).toList();
     reader.setRequestedSchema(new MessageType(schema.getName(), fields));
-    file.downloadChunks(
-        reader.getRowGroups().stream()
-            .flatMap(group -> columns.stream().map(c -> group.getColumns().get(c.getIndex())))
-            .toList());
     return reader;
   }
 

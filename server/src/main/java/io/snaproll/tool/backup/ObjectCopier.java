@@ -1,5 +1,7 @@
 package io.snaproll.tool.backup;
 
+import static io.snaproll.store.StoredChecksums.computeChecksum;
+
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.PackIndex;
@@ -10,7 +12,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class ObjectCopier {
   private final ObjectStore source;
   private final ObjectStore target;
   private final PrintWriter log;
+  private final Set<String> checkedKeys = ConcurrentHashMap.newKeySet();
   private final LongAdder copiedCount = new LongAdder();
   private final LongAdder copiedBytes = new LongAdder();
   private long lastProgressNanos = System.nanoTime();
@@ -41,15 +43,19 @@ final class ObjectCopier {
     this.log = log;
   }
 
-  /** Copies the items that the target lacks, in order, and returns the keys that no store has. */
+  /**
+   * Copies the items that the target lacks or has with other content, in order, and returns the
+   * keys that cannot be copied because the source lacks them.
+   */
   Set<String> copyItems(List<Item> items) throws IOException {
     Set<String> storedKeys = new HashSet<>(LakeObjects.listStoredKeys(target));
+    checkedKeys.retainAll(storedKeys);
     List<Item> pending =
         items.stream()
-            .filter(item -> !storedKeys.contains(item.key) || LakeObjects.isReplaceable(item.key))
+            .filter(item -> !checkedKeys.contains(item.key) || LakeObjects.isReplaceable(item.key))
             .toList();
     Set<String> missingKeys = ConcurrentHashMap.newKeySet();
-    log.printf("copying up to %,d of %,d objects%n", pending.size(), items.size());
+    log.printf("copying or checking %,d of %,d objects%n", pending.size(), items.size());
     try (var requests = new ConcurrentRequests<Boolean>(MAX_RUNNING_COUNT)) {
       for (int index = 0; index < pending.size(); index++) {
         Item item = pending.get(index);
@@ -70,18 +76,21 @@ final class ObjectCopier {
   }
 
   private boolean tryCopy(Item item, boolean isStored) throws IOException {
+    if (isStored && isIntact(item)) {
+      checkedKeys.add(item.key);
+      return true;
+    }
     try {
-      if (item.eventFile == null && item.key.startsWith(DataKeys.PREFIX)) {
-        checkPackIndex(item.key);
+      if (isPackIndex(item)) {
+        checkPackIndex(source, item.key);
       }
       PartReader reader = new PartReader(item);
       if (!reader.isAtLastPart()) {
         target.putParts(item.key, reader);
-      } else if (isStored && Arrays.equals(reader.part, target.get(item.key))) {
-        return true;
       } else {
         target.put(item.key, reader.part);
       }
+      checkedKeys.add(item.key);
       copiedCount.increment();
       copiedBytes.add(reader.offset);
       return true;
@@ -90,11 +99,35 @@ final class ObjectCopier {
     }
   }
 
-  private void checkPackIndex(String key) throws IOException {
-    byte[] object = source.get(key);
-    if (object != null) {
-      var _ = PackIndex.FORMAT.unwrap(source.locate(key), object);
+  /** A derived object has no checksum in the log, so it is compared with the source's. */
+  private boolean isIntact(Item item) throws IOException {
+    if (isPackIndex(item)) {
+      try {
+        checkPackIndex(target, item.key);
+        return true;
+      } catch (CorruptDataException | FileNotFoundException _) {
+        return false;
+      }
     }
+    Integer stored = computeChecksum(target, item.key);
+    if (stored == null) {
+      return false;
+    }
+    return item.eventFile == null
+        ? stored.equals(computeChecksum(source, item.key))
+        : stored == item.eventFile.checksum();
+  }
+
+  private static boolean isPackIndex(Item item) {
+    return item.eventFile == null && item.key.startsWith(DataKeys.PREFIX);
+  }
+
+  private static void checkPackIndex(ObjectStore store, String key) throws IOException {
+    byte[] object = store.get(key);
+    if (object == null) {
+      throw new FileNotFoundException(key);
+    }
+    var _ = PackIndex.FORMAT.unwrap(store.locate(key), object);
   }
 
   /** Reads one part ahead, so that a wrong checksum aborts the write. */

@@ -29,6 +29,7 @@ final class DuckDbViewCommand extends BaseCommand {
               .formatted(tableName, sql.getSchema().tables()));
     }
 
+    sql.checkFiles(table);
     getOut().println(sql.formatCreateView(table));
     return 0;
   }

@@ -3,6 +3,8 @@ package io.snaproll.tool.cli;
 import io.snaproll.lake.UnsupportedFeatureLevelException;
 import io.snaproll.schema.SchemaException;
 import io.snaproll.tool.verify.RecomputeEngine;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -81,7 +83,9 @@ public final class Main {
 
   private static int runProgram(CommandLine commandLine, String[] args) {
     // Paths in generated SQL and values in a report must not depend on the terminal's locale.
-    var out = new PrintWriter(System.out, true, StandardCharsets.UTF_8);
+    // System.out would hide write errors from the writer.
+    var out =
+        new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
     var err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
     return executeCommand(commandLine.setOut(out).setErr(err), args);
   }
@@ -93,8 +97,12 @@ public final class Main {
 
   private static int executeCommand(CommandLine commandLine, String[] args) {
     try {
-      return commandLine.execute(args.length == 0 ? new String[] {"--help"} : args);
-    } catch (Error e) {
+      int exitCode = commandLine.execute(args.length == 0 ? new String[] {"--help"} : args);
+      if (commandLine.getOut().checkError()) {
+        throw new IOException("cannot write to the standard output, which is incomplete");
+      }
+      return exitCode;
+    } catch (IOException | Error e) {
       return reportFailure(e, commandLine.getErr());
     }
   }

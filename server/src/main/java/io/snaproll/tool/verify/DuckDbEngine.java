@@ -27,10 +27,7 @@ public final class DuckDbEngine implements RecomputeEngine {
 
   @Override
   public TableEvents openTable(Table table, List<EventSource> sources) throws IOException {
-    TableSql tableSql =
-        new TableSql(
-            table, sources.stream().map(s -> s.withPath(files.requestFile(s.path()))).toList());
-    files.downloadFiles();
+    TableSql tableSql = new TableSql(table, files.prepareFiles(sources));
     return new TableEvents() {
       private @Nullable Recompute recompute;
 

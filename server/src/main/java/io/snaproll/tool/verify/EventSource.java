@@ -7,11 +7,16 @@ import java.util.List;
  * A small file, or a segment of a packed file, and the range of {@code _commit} that counts. In a
  * packed file that is the snapshot id; small files get consecutive numbers above every snapshot id.
  * The {@code sizeBytes} bytes at {@code offset} are a complete Parquet file.
+ *
+ * @param checksum the CRC-32C of those bytes
+ * @param objectChecksum the CRC-32C of all of {@code path}
  */
 public record EventSource(
     String path,
     long offset,
     long sizeBytes,
+    int checksum,
+    int objectChecksum,
     boolean isPacked,
     long rowCount,
     int columnCount,
@@ -24,6 +29,8 @@ public record EventSource(
         newPath,
         offset,
         sizeBytes,
+        checksum,
+        objectChecksum,
         isPacked,
         rowCount,
         columnCount,

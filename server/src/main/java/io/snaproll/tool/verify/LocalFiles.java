@@ -1,15 +1,20 @@
 package io.snaproll.tool.verify;
 
+import static io.snaproll.store.StoredChecksums.computeChecksum;
+
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.store.ConcurrentRequests;
+import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectStore;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes event files readable for a DuckDB without extensions. A directory's files are read where
@@ -18,10 +23,11 @@ import java.util.Map;
  */
 final class LocalFiles {
   private static final int MAX_CONCURRENT_DOWNLOAD_COUNT = 32;
+  private static final int MAX_CONCURRENT_CHECK_COUNT = 8;
 
   private final ObjectStore store;
   private final Path directory;
-  private final Map<String, Path> pathsByKey = new LinkedHashMap<>();
+  private final Set<String> checkedKeys = new HashSet<>();
   private final List<Path> downloads = new ArrayList<>();
 
   LocalFiles(ObjectStore store, Path directory) {
@@ -29,30 +35,60 @@ final class LocalFiles {
     this.directory = directory;
   }
 
-  /** Returns the path at which the object {@code key} is after {@link #downloadFiles}. */
-  String requestFile(String key) {
-    String location = store.locate(key);
-    return ObjectStores.isS3Uri(location)
-        ? pathsByKey.computeIfAbsent(key, _ -> directory.resolve(key.replace('/', '-'))).toString()
-        : location;
-  }
-
-  /** Downloads the files that were requested since the last call. */
-  void downloadFiles() throws IOException {
+  /** Returns {@code sources} with local paths, once each file has passed its checksum. */
+  List<EventSource> prepareFiles(List<EventSource> sources) throws IOException {
+    if (!ObjectStores.isS3Uri(store.locate(""))) {
+      checkObjects(store, sources.stream().filter(s -> checkedKeys.add(s.path())).toList());
+      return sources.stream().map(s -> s.withPath(store.locate(s.path()))).toList();
+    }
+    ObjectStore copies = DirectoryStore.open(directory);
     try (var requests = new ConcurrentRequests<Boolean>(MAX_CONCURRENT_DOWNLOAD_COUNT)) {
-      for (Map.Entry<String, Path> file : pathsByKey.entrySet()) {
+      for (EventSource source : selectDistinctObjects(sources)) {
+        Path copy = getCopyPath(source);
+        downloads.add(copy);
         requests.submit(
             () -> {
-              if (!store.getFile(file.getKey(), file.getValue())) {
-                throw new IOException(store.locate(file.getKey()) + " does not exist");
-              }
-              return true;
+              Integer checksum =
+                  store.getFile(source.path(), copy)
+                      ? computeChecksum(copies, directory.relativize(copy).toString())
+                      : null;
+              return requireChecksum(store, source, checksum);
             });
       }
       requests.awaitResults();
     }
-    downloads.addAll(pathsByKey.values());
-    pathsByKey.clear();
+    return sources.stream().map(s -> s.withPath(getCopyPath(s).toString())).toList();
+  }
+
+  static void checkObjects(ObjectStore store, List<EventSource> sources) throws IOException {
+    try (var requests = new ConcurrentRequests<Boolean>(MAX_CONCURRENT_CHECK_COUNT)) {
+      for (EventSource source : selectDistinctObjects(sources)) {
+        requests.submit(
+            () -> requireChecksum(store, source, computeChecksum(store, source.path())));
+      }
+      requests.awaitResults();
+    }
+  }
+
+  private static boolean requireChecksum(
+      ObjectStore store, EventSource source, @Nullable Integer checksum) throws IOException {
+    if (checksum == null) {
+      throw new IOException(store.locate(source.path()) + " does not exist");
+    }
+    if (checksum != source.objectChecksum()) {
+      throw new CorruptDataException(
+          store.locate(source.path()) + " failed its checksum; copy it from a backup");
+    }
+    return true;
+  }
+
+  private static List<EventSource> selectDistinctObjects(List<EventSource> sources) {
+    Set<String> keys = new HashSet<>();
+    return sources.stream().filter(source -> keys.add(source.path())).toList();
+  }
+
+  private Path getCopyPath(EventSource source) {
+    return directory.resolve(source.path().replace('/', '-'));
   }
 
   void deleteDownloads() throws IOException {

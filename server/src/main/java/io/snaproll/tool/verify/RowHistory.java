@@ -163,9 +163,7 @@ public final class RowHistory {
   }
 
   private void defineEvents(List<EventSource> batch) throws IOException {
-    List<EventSource> local =
-        batch.stream().map(s -> s.withPath(files.requestFile(s.path()))).toList();
-    files.downloadFiles();
+    List<EventSource> local = files.prepareFiles(batch);
     database.execute(
         "CREATE OR REPLACE VIEW _events AS SELECT %s, _deleted, CAST(_commit AS BIGINT) AS _commit, CAST(_row AS BIGINT) AS _row FROM (%s)"
             .formatted(

@@ -1,5 +1,7 @@
 package io.snaproll.tool.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
@@ -7,6 +9,7 @@ import io.snaproll.lake.Manifest;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.PackIndex.Segment;
+import io.snaproll.lake.Restoration;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.schema.Schema;
@@ -15,7 +18,9 @@ import io.snaproll.schema.View;
 import io.snaproll.store.ConcurrentRequests;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,7 @@ public final class SnapshotSql {
   private final Manifest manifest;
   private final long snapshotId;
   private final List<Segment> segments = new ArrayList<>();
+  private final Map<String, Integer> objectChecksums = new HashMap<>();
 
   private SnapshotSql(Lake lake, Manifest manifest, long snapshotId) throws IOException {
     this.lake = lake;
@@ -35,6 +41,7 @@ public final class SnapshotSql {
     try (var reads = new ConcurrentRequests<PackIndex>(MAX_CONCURRENT_READ_COUNT)) {
       for (Pack pack : PackIndex.listRecursively(lake.store(), manifest.packs(), snapshotId)) {
         if (pack.level() <= Pack.MAX_FILE_LEVEL) {
+          pack.files().forEach(file -> objectChecksums.put(file.key(), file.checksum()));
           reads.submit(() -> PackIndex.read(lake.store(), pack));
         }
       }
@@ -50,6 +57,10 @@ public final class SnapshotSql {
       throw new IllegalArgumentException(
           "snapshot %d does not exist in %s; the newest is %d"
               .formatted(snapshotId, lake.store().locate(""), manifest.snapshotId()));
+    }
+    Restoration loss = lake.config().findLoss(snapshotId);
+    if (loss != null) {
+      throw new IllegalArgumentException(loss.describeLoss(snapshotId));
     }
     return new SnapshotSql(lake, manifest, snapshotId);
   }
@@ -69,6 +80,11 @@ public final class SnapshotSql {
   /** Returns one statement that defines a view with the table's name, columns and live rows. */
   public String formatCreateView(Table table) {
     return selectTable(table, lake.store()::locate).formatCreateView();
+  }
+
+  /** Reads the table's files, and fails unless each passes its checksum. */
+  public void checkFiles(Table table) throws IOException {
+    LocalFiles.checkObjects(lake.store(), listSources(table));
   }
 
   /** Returns the rows of the table's event files, an upper bound of the groups of its views. */
@@ -104,6 +120,8 @@ public final class SnapshotSql {
                   locator.apply(slice.file().key()),
                   slice.offset(),
                   slice.file().sizeBytes(),
+                  slice.file().checksum(),
+                  requireNonNull(objectChecksums.get(slice.file().key())),
                   true,
                   slice.file().rowCount(),
                   slice.file().columnCount(),
@@ -124,6 +142,8 @@ public final class SnapshotSql {
                   locator.apply(file.key()),
                   0,
                   file.sizeBytes(),
+                  file.checksum(),
+                  file.checksum(),
                   false,
                   file.rowCount(),
                   file.columnCount(),

@@ -148,7 +148,7 @@ final class VerifyCommandTest {
   @Test
   void unreadableEventFileIsAnError() throws IOException {
     Files.writeString(lakeDirectory.resolve(builder.lake.store().list("data/").getFirst()), "x");
-    runVerify().requireError("DuckDB");
+    runVerify().requireError("failed its checksum");
   }
 
   @Test

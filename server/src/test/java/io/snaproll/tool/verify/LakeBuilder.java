@@ -96,7 +96,7 @@ public final class LakeBuilder {
   }
 
   /** Packs every unpacked snapshot, deletes the replaced files and returns the new snapshot id. */
-  long commitPack() throws IOException {
+  public long commitPack() throws IOException {
     List<Snapshot> snapshots = state.toManifest().listUnpackedSnapshots();
     PackWriter writer = new PackWriter(lake);
     EventReader reader = new EventReader(lake, () -> state);
