@@ -4,6 +4,7 @@ import io.snaproll.schema.Schema;
 import io.snaproll.store.ObjectCache;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An initialized lake: its store, its settings and its compiled schemas. Snapshot 0 is empty.
@@ -14,6 +15,10 @@ public record Lake(
     ObjectStore store, LakeConfig config, SchemaCatalog catalog, ObjectCache smallFileCache) {
   public static final String CONFIG_KEY = "config";
   private static final String CONFIG_FORMAT = "lake-config";
+  private static final String RESTORED_KEY = "restoration";
+  private static final String RESTORED_FORMAT = "restoration";
+
+  private record RestoredState(LakeConfig config, Manifest manifest) {}
 
   public Lake(ObjectStore store, LakeConfig config, SchemaCatalog catalog) {
     this(store, config, catalog, new ObjectCache(0));
@@ -39,18 +44,48 @@ public record Lake(
   public static Lake create(ObjectStore store, LakeConfig config) throws IOException {
     Lake lake = new Lake(store, config, config.schema().compile());
     checkAbsent(store);
-    if (!store.list(ObjectStore.WRITE_ONCE_PREFIX + "_index/").isEmpty()) {
-      throw new IOException(store.locate("") + " holds the event files of a lake");
-    }
+    Location.checkUnused(store);
     lake.writeConfig();
     return lake;
   }
 
-  /** Completes a restored lake, whose store has the files of {@code state}. */
-  public void publish(Manifest state) throws IOException {
-    checkAbsent(store);
-    new CommitLog(this).startAt(state);
-    writeConfig();
+  /**
+   * Completes a restored lake, whose store has the files of {@code state}, and returns its config.
+   * Of concurrent or interrupted restores, the first that got here decides the config and the
+   * state.
+   */
+  public LakeConfig publish(Manifest state) throws IOException {
+    byte[] proposed = FeatureLevel.encode(RESTORED_FORMAT, new RestoredState(config, state));
+    var _ = store.putIfAbsent(RESTORED_KEY, proposed);
+    LakeConfig published = finishPublication(store);
+    if (published == null) {
+      throw new IOException(store.locate("") + " already holds a lake");
+    }
+    return published;
+  }
+
+  /** Completes a {@link #publish} that has begun and returns its config, or else returns null. */
+  public static @Nullable LakeConfig finishPublication(ObjectStore store) throws IOException {
+    byte[] object = store.get(RESTORED_KEY);
+    if (object == null) {
+      return null;
+    }
+    RestoredState restored =
+        FeatureLevel.decode(RESTORED_FORMAT, RESTORED_KEY, object, RestoredState.class);
+    try {
+      if (exists(store)) {
+        return null;
+      }
+      Lake lake = new Lake(store, restored.config, restored.config.schema().compile());
+      new CommitLog(lake).startAt(restored.manifest);
+      lake.writeConfig();
+      return restored.config;
+    } finally {
+      if (exists(store)) {
+        store.delete(RESTORED_KEY);
+        Location.deleteClaim(store);
+      }
+    }
   }
 
   public static void checkAbsent(ObjectStore store) throws IOException {

@@ -1,7 +1,10 @@
 package io.snaproll.lake;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Strings;
 import io.snaproll.store.ObjectStore;
+import io.snaproll.store.StoreKeys;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -23,8 +26,11 @@ public final class SnapshotKeys {
     return Long.parseLong(key, start, start + DIGIT_COUNT, 10);
   }
 
-  /** Lists the keys below {@code prefix} that {@link #parse} accepts, ignoring stray files. */
+  /** Lists the keys below {@code prefix} that {@link #parse} accepts, ignoring foreign files. */
   public static List<String> list(ObjectStore store, String prefix) throws IOException {
-    return store.list(prefix).stream().filter(KEY.asMatchPredicate()).toList();
+    checkArgument(StoreKeys.isOwnedPrefix(prefix), "StoreKeys lacks prefix=%s", prefix);
+    return store.list(prefix).stream()
+        .filter(KEY.asMatchPredicate().and(StoreKeys::isOwned))
+        .toList();
   }
 }

@@ -253,7 +253,7 @@ public final class BoundStore implements ObjectStore {
     Set<String> oldKeys = keysAtLastCleanup;
     keysAtLastCleanup = Set.copyOf(list(PREFIX));
     for (String key : keysAtLastCleanup) {
-      if (oldKeys.contains(key)) {
+      if (oldKeys.contains(key) && StoreKeys.isOwned(key)) {
         store.delete(key);
       }
     }

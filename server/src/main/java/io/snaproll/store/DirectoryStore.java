@@ -1,8 +1,10 @@
 package io.snaproll.store;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
+import com.google.common.io.MoreFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +141,23 @@ public final class DirectoryStore implements ObjectStore {
     return keys;
   }
 
+  /** Skips a file system's {@code lost+found}, which only the superuser can list. */
+  @Override
+  public @Nullable String findKey(String name, Predicate<String> filter) throws IOException {
+    Path path = root.resolve(name);
+    if (!name.isEmpty() && !Files.isDirectory(path, NOFOLLOW_LINKS)) {
+      return Files.exists(path, NOFOLLOW_LINKS) && filter.test(name) ? name : null;
+    }
+    for (Path child : MoreFiles.listFiles(path)) {
+      String childName = root.relativize(child).toString();
+      String key = childName.equals("lost+found") ? null : findKey(childName, filter);
+      if (key != null) {
+        return key;
+      }
+    }
+    return null;
+  }
+
   @Override
   public void delete(String key) throws IOException {
     Files.deleteIfExists(root.resolve(key));
@@ -151,9 +171,13 @@ public final class DirectoryStore implements ObjectStore {
   @Override
   public void discardStalledPuts(Duration minAge) throws IOException {
     long cutoffMillis = System.currentTimeMillis() - minAge.toMillis();
-    for (String key : list("tmp/")) {
-      if (root.resolve(key).toFile().lastModified() < cutoffMillis) {
-        delete(key);
+    if (Files.isDirectory(temporaryDirectory)) {
+      for (Path file : MoreFiles.listFiles(temporaryDirectory)) {
+        if (StoreKeys.isOwned(root.relativize(file).toString())
+            && Files.isRegularFile(file, NOFOLLOW_LINKS)
+            && file.toFile().lastModified() < cutoffMillis) {
+          Files.deleteIfExists(file);
+        }
       }
     }
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,12 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
   public List<String> list(String prefix) throws IOException {
     interceptor.intercept("list", prefix);
     return delegate.list(prefix);
+  }
+
+  @Override
+  public @Nullable String findKey(String name, Predicate<String> filter) throws IOException {
+    interceptor.intercept("findKey", name);
+    return delegate.findKey(name, filter);
   }
 
   @Override

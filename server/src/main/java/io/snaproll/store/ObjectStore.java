@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,17 @@ public interface ObjectStore {
 
   /** Returns all keys below {@code prefix}, which ends with a slash, in ascending order. */
   List<String> list(String prefix) throws IOException;
+
+  /**
+   * Returns a key that starts with {@code name} as a whole path and passes {@code filter}, or null.
+   * An empty {@code name} is the whole store. A symbolic link counts as a key, and is not followed.
+   */
+  default @Nullable String findKey(String name, Predicate<String> filter) throws IOException {
+    if (!name.isEmpty() && filter.test(name) && get(name) != null) {
+      return name;
+    }
+    return list(name.isEmpty() ? "" : name + "/").stream().filter(filter).findFirst().orElse(null);
+  }
 
   /** Creates a marker: an empty object whose name is 16 digits. The last one is never deleted. */
   default void putMarker(String key) throws IOException {

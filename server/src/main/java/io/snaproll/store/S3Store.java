@@ -185,7 +185,9 @@ final class S3Store implements ObjectStore {
 
   void abortUploadsBefore(Instant cutoff) throws IOException {
     for (S3Bucket.Upload upload : bucket.listUploadsBefore(cutoff)) {
-      bucket.abortUpload(upload);
+      if (StoreKeys.isOwned(upload.key())) {
+        bucket.abortUpload(upload);
+      }
     }
   }
 

@@ -373,6 +373,18 @@ final class FileKeyIndexTest {
   }
 
   @Test
+  void keepsForeignFilesInItsDirectory() throws IOException {
+    createCheckpoints(1);
+    Path bucketDirectory = listLocalFiles().getFirst().getParent();
+    Path file = Files.createDirectory(bucketDirectory.resolve("drafts")).resolve("report.txt");
+    Files.writeString(file, "foreign");
+    assertContent(factory.open(0), 1);
+    factory.destroy(0);
+    assertThat(bucketDirectory.toFile().list()).containsExactly("drafts");
+    assertThat(file).exists();
+  }
+
+  @Test
   void indexThatIsBuiltAfterAnErasureHasAppliedIt() throws IOException {
     LakeState state = new CommitLog(lake).loadLatestState();
     Erasure erasure = new Erasure(0, List.of(), List.of());

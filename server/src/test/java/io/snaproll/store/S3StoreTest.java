@@ -60,11 +60,21 @@ class S3StoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void keepsForeignUploadsBelowItsPrefix() throws IOException {
+    S3Bucket own = new S3Bucket(server.getClient(), location);
+    own.createUpload("videos/launch.mp4");
+    own.createUpload("backup/manifests/0000000000000001");
+    openStore().abortUploadsBefore(Instant.MAX);
+    assertThat(own.listUploadsBefore(Instant.MAX)).hasSize(2);
+  }
+
+  @Test
   void abortsOnlyOldUploadsOfItsOwnPrefix() throws IOException {
     S3Bucket own = new S3Bucket(server.getClient(), location);
     S3Bucket other = new S3Bucket(server.getClient(), MinioServer.allocateLocation());
-    S3Bucket.Upload ownUpload = own.createUpload("data/1");
-    other.createUpload("data/1");
+    String key = "manifests/0000000000000001";
+    S3Bucket.Upload ownUpload = own.createUpload(key);
+    other.createUpload(key);
 
     store.discardIncompleteWrites();
     assertThat(own.listUploadsBefore(Instant.MAX)).hasSize(1);

@@ -25,6 +25,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
@@ -80,7 +81,7 @@ class EraseTest {
         .contains("view seller_daily_revenue reads it");
 
     for (Path store : List.of(cluster.getLakeDirectory(), backup)) {
-      Files.writeString(store.resolve("tmp/interrupted-write"), EMAIL);
+      Files.writeString(store.resolve("tmp/" + UUID.randomUUID() + "-1"), EMAIL);
     }
 
     // Node 1 misses the rewrite of the index, and returns with the value on its disk.

@@ -10,6 +10,7 @@ import io.snaproll.lake.Pack;
 import io.snaproll.runtime.Interrupts;
 import io.snaproll.schema.Table;
 import io.snaproll.store.ObjectStore;
+import io.snaproll.store.StoreKeys;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -81,7 +82,9 @@ final class MetadataWriter {
     store.put(directory + "version-hint.text", Integer.toString(lastVersion).getBytes(UTF_8));
     for (String key : keys) {
       int version = parseVersion(key);
-      if (version > 0 && version <= lastVersion - RETAINED_VERSION_COUNT) {
+      if (StoreKeys.isOwned(key)
+          && version > 0
+          && version <= lastVersion - RETAINED_VERSION_COUNT) {
         store.delete(key);
       }
     }

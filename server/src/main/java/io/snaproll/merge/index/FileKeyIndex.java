@@ -71,15 +71,15 @@ final class FileKeyIndex implements KeyIndex {
     initialErasureCount = lake.catalog().getErasures().countRequired();
   }
 
-  /** Opens the longest chain of runs in the directory, and deletes the other files. */
+  /** Opens the longest chain of runs in the directory, and deletes the other runs. */
   void openRuns() throws IOException {
     List<RunName> names = new ArrayList<>();
     for (Path file : MoreFiles.listFiles(Files.createDirectories(directory))) {
       RunName name = RunName.parse(file.getFileName().toString());
-      if (name == null || !getFile(name).equals(file)) {
-        FileKeyIndexFactory.deleteRecursively(file);
-      } else {
+      if (name != null && getFile(name).equals(file)) {
         names.add(name);
+      } else if (RunName.isOwned(file.getFileName().toString())) {
+        Files.delete(file);
       }
     }
     names.sort(

@@ -1,7 +1,6 @@
 package io.snaproll.merge.index;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
 import io.snaproll.lake.Lake;
 import java.io.IOException;
@@ -78,19 +77,22 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
   @Override
   public void destroy(int bucketId) throws IOException {
     closeIndex(bucketId);
-    deleteRecursively(getDirectory(bucketId));
+    Path directory = getDirectory(bucketId);
+    if (Files.isDirectory(directory)) {
+      for (Path file : MoreFiles.listFiles(directory)) {
+        if (RunName.isOwned(file.getFileName().toString())) {
+          Files.deleteIfExists(file);
+        }
+      }
+      // Fails if the directory has foreign files.
+      var _ = directory.toFile().delete();
+    }
   }
 
   @Override
   public void close() {
     scratchFactories.forEach(KeyIndexFactory::close);
     openIndexes.keySet().forEach(this::closeIndex);
-  }
-
-  static void deleteRecursively(Path path) throws IOException {
-    if (Files.exists(path)) {
-      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
   }
 
   private static long computeSpareMemoryBytes() {

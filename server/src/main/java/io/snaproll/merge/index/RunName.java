@@ -31,6 +31,11 @@ record RunName(Range range, @Nullable String objectKey, int localBlockCount) {
         : ofCompleteRun(range);
   }
 
+  /** Returns whether {@code fileName} is that of a run, or of one that is being written. */
+  static boolean isOwned(String fileName) {
+    return parse(fileName.replaceFirst("\\.tmp$", "")) != null;
+  }
+
   String format() {
     return objectKey == null
         ? range.formatFileName()

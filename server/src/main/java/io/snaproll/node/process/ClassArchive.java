@@ -70,7 +70,7 @@ final class ClassArchive {
 
   private void writeArchive() throws IOException, InterruptedException {
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(archive.resolveSibling(""), "*.jsa")) {
+        Files.newDirectoryStream(archive.resolveSibling(""), "[0-9]*.jsa")) {
       for (Path outdated : files) {
         Files.delete(outdated);
       }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,10 @@ final class SegmentCache {
   }
 
   private static final String SCRATCH_PREFIX = "scratch-";
+
+  /** Any other file in the directory is foreign. */
+  private static final Pattern FILE_NAME =
+      Pattern.compile(SCRATCH_PREFIX + "\\p{XDigit}+|\\d+(-\\p{XDigit}{16})+");
 
   private final Path directory;
   private final ObjectStore store;
@@ -156,7 +161,8 @@ final class SegmentCache {
     try (DirectoryStream<Path> paths =
         Files.newDirectoryStream(Files.createDirectories(directory))) {
       for (Path path : paths) {
-        if (!unfinishedFiles.contains(path)
+        if (FILE_NAME.matcher(path.getFileName().toString()).matches()
+            && !unfinishedFiles.contains(path)
             && idleEndMillis - lastUseMillis.computeIfAbsent(path, _ -> nowMillis) > idleMillis) {
           Files.deleteIfExists(path);
           sharedSegments.remove(path);

@@ -5,6 +5,7 @@ import io.snaproll.lake.Backup;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Location;
 import io.snaproll.lake.Manifest;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.SnapshotKeys;
@@ -44,7 +45,7 @@ public final class BackupWriter {
 
   /** Returns a summary. */
   public String writeBackup() throws IOException {
-    checkTarget();
+    claimTarget();
     Stopwatch stopwatch = Stopwatch.createStarted();
     Set<String> missingKeys = Set.of();
     for (int passCount = 1; passCount <= MAX_PASS_COUNT; passCount++) {
@@ -70,7 +71,7 @@ public final class BackupWriter {
   }
 
   /** A plain copy of a lake has its id, and other events under the same snapshot ids. */
-  private void checkTarget() throws IOException {
+  private void claimTarget() throws IOException {
     if (Lake.exists(target)) {
       throw new IOException(target.locate("") + " holds a lake; --to must be empty or a backup");
     }
@@ -80,6 +81,7 @@ public final class BackupWriter {
           "%s holds a backup of another lake, or of another history of this one; use a new location"
               .formatted(target.locate("")));
     }
+    Location.claimForBackup(target, lake.config().lakeId(), previous != null);
   }
 
   private boolean continuesHistory(Backup previous) throws IOException {

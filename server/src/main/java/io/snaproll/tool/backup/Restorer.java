@@ -4,6 +4,7 @@ import io.snaproll.lake.Backup;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
+import io.snaproll.lake.Location;
 import io.snaproll.lake.Manifest;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Restoration;
@@ -29,7 +30,9 @@ public final class Restorer {
    */
   private static final long SNAPSHOT_IDS_PER_MILLISECOND = 100;
 
-  private static final long MIN_LOST_ID_COUNT = 1L << 40;
+  /** For a source whose ids are ahead of the time, because of a wrong clock or of release 2. */
+  private static final long LOST_ID_COUNT_AHEAD_OF_CLOCK = 1L << 40;
+
   private static final long MAX_PACK_BYTES = 32 << 20;
 
   private final ObjectStore source;
@@ -50,15 +53,29 @@ public final class Restorer {
           source.locate("") + " holds no complete backup; create one with `snaproll backup`");
     }
     Lake.checkAbsent(target);
+    Location.claimForRestore(target, backup);
     target.checkConditionalWrites();
-    copyObjects(backup);
+    LakeConfig config = Lake.finishPublication(target);
+    if (config == null) {
+      copyObjects(backup);
+      config = publishLake(backup);
+    }
+    Restoration restoration = config.restorations().getLast();
+    return "Restored snapshot %d as lake %s with lake_id %s; its snapshot ids continue at %d; %s"
+        .formatted(
+            restoration.backupSnapshotId(),
+            target.locate(""),
+            config.lakeId(),
+            restoration.firstSnapshotId(),
+            copier.describeProgress());
+  }
 
+  private LakeConfig publishLake(Backup backup) throws IOException {
     Manifest manifest = backup.manifest();
-    long firstId =
-        Math.max(
-            manifest.snapshotId() + MIN_LOST_ID_COUNT,
-            System.currentTimeMillis() * SNAPSHOT_IDS_PER_MILLISECOND
-                + MIN_LOST_ID_COUNT * backup.config().restorations().size());
+    long firstId = System.currentTimeMillis() * SNAPSHOT_IDS_PER_MILLISECOND;
+    if (firstId <= manifest.snapshotId()) {
+      firstId = manifest.snapshotId() + LOST_ID_COUNT_AHEAD_OF_CLOCK;
+    }
     LakeConfig config =
         backup
             .config()
@@ -68,31 +85,20 @@ public final class Restorer {
     Lake lake = new Lake(target, config, config.schema().compile());
     // A state publishes its schema changes to the catalog.
     var _ = new LakeState(config, lake.catalog(), manifest);
-    lake.publish(backup.createRestoredState(firstId, packSnapshots(lake, manifest, firstId)));
-    return "Restored snapshot %d as lake %s with lake_id %s; its snapshot ids continue at %d; %s"
-        .formatted(
-            manifest.snapshotId(),
-            target.locate(""),
-            config.lakeId(),
-            firstId,
-            copier.describeProgress());
+    return lake.publish(
+        backup.createRestoredState(firstId, packSnapshots(lake, manifest, firstId)));
   }
 
   private void copyObjects(Backup backup) throws IOException {
-    // An interrupted restore of another backup may have left checkpoints of another history.
     Set<String> derivedKeys = Set.copyOf(backup.derivedKeys());
-    for (String key : LakeObjects.listDerivedKeys(target)) {
-      if (!derivedKeys.contains(key) || LakeObjects.isReplaceable(key)) {
-        target.delete(key);
-      }
-    }
     List<ObjectCopier.Item> items =
         new ArrayList<>(LakeObjects.listPackedFiles(source, backup.manifest()));
     items.addAll(LakeObjects.toItems(backup.derivedKeys()));
     for (String key : copier.copyItems(items)) {
       if (!derivedKeys.contains(key)) {
         throw new IOException(
-            source.locate(key) + " does not exist; if a backup was running, restore again");
+            source.locate(key)
+                + " does not exist; if a backup was running, restore again to an empty location");
       }
     }
   }

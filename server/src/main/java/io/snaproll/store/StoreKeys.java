@@ -1,0 +1,64 @@
+package io.snaproll.store;
+
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The keys that any release writes. Every other object in a store is foreign, and so is every
+ * object of a lake or backup in a subdirectory, because each pattern has a fixed depth. Code that
+ * deletes what it has listed must check {@link #isOwned}.
+ */
+public final class StoreKeys {
+  /** The first segment of every key. */
+  public static final List<String> ROOT_NAMES =
+      List.of(
+          "config",
+          "claim",
+          "restoration",
+          "log",
+          "manifests",
+          "boundary",
+          "backups",
+          "data",
+          "changelog",
+          "index",
+          "checkpoints",
+          "rollups",
+          "iceberg",
+          "processes",
+          "tmp");
+
+  private static final Pattern KEY =
+      Pattern.compile(
+          """
+          config | claim | restoration | boundary/last
+          | (log|manifests|boundary|backups)/%1$s
+          | data/_index/\\d+/%1$s-%2$s
+          | data/%4$s/(small|packed/\\d+)/%1$s-%2$s\\.parquet
+          | (changelog|checkpoints|rollups)/\\d+/%1$s([-.]\\p{XDigit}+)*
+          | index/\\d+/((manifests|uploads)/%1$s | files/%1$s-\\p{XDigit}{8}-%1$s-%1$s\\.run)
+          | iceberg/%4$s/metadata/(version-hint\\.text | v\\d+(\\.metadata\\.json|-[^/]+))
+          | processes/(sentinel-%3$s | challenge-%2$s-%2$s(-missing)?)
+          | tmp/(probe-)?%3$s(-\\d+)?
+          """
+              .formatted(
+                  "\\d{16}",
+                  "\\p{XDigit}{16}",
+                  "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}",
+                  "\\w+"),
+          Pattern.COMMENTS);
+
+  private StoreKeys() {}
+
+  public static boolean isOwned(String key) {
+    return KEY.matcher(key).matches();
+  }
+
+  /** Returns whether an owned key may start with {@code prefix}, which ends with a slash. */
+  @SuppressWarnings("JdkObsolete") // Only hitEnd reports a partial match.
+  public static boolean isOwnedPrefix(String prefix) {
+    Matcher matcher = KEY.matcher(prefix);
+    return !matcher.matches() && matcher.hitEnd();
+  }
+}
