@@ -10,7 +10,7 @@ It also kept a change log segment of another history under the same name, and th
 **Fix.** `verify`, `diff`, `erase` and `duckdb-view` check each object before DuckDB reads it. Spark checks each source as it reads it. `backup` and `restore` check what their target has:
 event files and pack indexes by their checksums, and derived objects against the source's.
 
-**Tests.** `DamagedFilesTest`, `VerifyCommandTest.unreadableEventFileIsAnError`.
+**Tests.** `DamagedFilesTest`, `VerifyCommandTest.unreadableEventFileIsAnError`, and `SparkTest`, which had itself relied on the defect: it flipped a bit in a file to get a difference of one cent.
 
 **Cost.** Not timed. On a directory the tools read each file once more. `duckdb-view` now reads the table's files, where it read only metadata. Spark downloads whole files instead of
 the needed columns, since only a whole file has a checksum. An incremental backup still writes only what is new, but reads all of its target and the lake's derived objects.

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** An HTTP proxy in front of one node that rewrites the CSV export of the revenue view. */
-final class TamperingProxy implements AutoCloseable {
+public final class TamperingProxy implements AutoCloseable {
   private final HttpServer server;
   private final ApiClient upstream;
   private final UnaryOperator<String> csvRewriter;
 
-  TamperingProxy(ApiClient upstream, UnaryOperator<String> csvRewriter) throws IOException {
+  public TamperingProxy(ApiClient upstream, UnaryOperator<String> csvRewriter) throws IOException {
     this.upstream = upstream;
     this.csvRewriter = csvRewriter;
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -26,7 +26,7 @@ final class TamperingProxy implements AutoCloseable {
     server.start();
   }
 
-  String getUrl() {
+  public String getUrl() {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 

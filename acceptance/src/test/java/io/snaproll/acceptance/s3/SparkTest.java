@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Bytes;
 import io.snaproll.acceptance.Fixtures;
+import io.snaproll.acceptance.cli.TamperingProxy;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -135,18 +137,30 @@ class SparkTest {
           Files.list(cluster.getLakeDirectory().resolve("data/orders/small"))) {
         file = files.findFirst().orElseThrow();
       }
+      try (var proxy =
+          new TamperingProxy(client, csv -> csv.replace(",1000000,0,", ",1000001,0,"))) {
+        String lake = cluster.getLakeDirectory().toString();
+        ProcessBuilder tampered = buildSubmit(lake, client);
+        Collections.replaceAll(tampered.command(), client.getUrl(), proxy.getUrl());
+        Result result = Launcher.runToCompletion(tampered);
+        assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
+        JsonNode stored = client.getPath("/v1/status").getField("last_verification");
+        assertThat(stored.path("outcome").asString()).isEqualTo("mismatch");
+        String selector = "--snapshot=" + stored.path("snapshot_id");
+        assertThat(result.standardOutput())
+            .contains("'gross_cents': 1000001", "'gross_cents': 1000000", "MISMATCH")
+            .isEqualTo(
+                Launcher.runCommand("verify", "--lake", lake, "--url", proxy.getUrl(), selector)
+                    .standardOutput());
+      }
+
       byte[] content = Files.readAllBytes(file);
       // 1,000,000 as a zigzag varint, in which one cent is 2.
       content[Bytes.indexOf(content, new byte[] {(byte) 0x80, (byte) 0x89, 0x7A})] = (byte) 0x82;
       Files.write(file, content);
-
       Result result = Launcher.runToCompletion(command);
-      assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
-      JsonNode stored = client.getPath("/v1/status").getField("last_verification");
-      assertThat(stored.path("outcome").asString()).isEqualTo("mismatch");
-      assertThat(result.standardOutput())
-          .contains("'gross_cents': 1000001", "'gross_cents': 1000000", "MISMATCH")
-          .isEqualTo(cluster.runVerify("--snapshot", stored.path("snapshot_id")).standardOutput());
+      assertThat(result.exitCode()).as("%s", result).isEqualTo(2);
+      assertThat(result.standardError()).containsPattern("error: Spark: .*failed its checksum");
 
       Files.delete(file);
       result = Launcher.runToCompletion(command);
