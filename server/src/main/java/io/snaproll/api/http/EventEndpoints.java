@@ -11,6 +11,7 @@ import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
+import io.snaproll.ingest.parse.GzipInput;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.Node;
 import io.snaproll.runtime.Environment;
@@ -26,7 +27,6 @@ import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/tables/TABLE/events}, {@code POST /v1/events} and {@code GET /v1/loads/ID}. */
@@ -36,7 +36,6 @@ final class EventEndpoints {
   private static final long MAX_TINY_BODY_BYTES = 4L << 10;
   private static final long MIN_LARGE_BODY_BYTES = 4L << 20;
   private static final int TYPICAL_GZIP_RATIO = 6;
-  private static final int GZIP_BUFFER_BYTES = 64 * 1024;
   private static final long MAX_QUEUE_MILLIS = 5_000;
   private static final long MIN_LAKE_STALL_MILLIS = 2_000;
   private static final long MAX_LAKE_WAIT_MILLIS = 4_000;
@@ -207,6 +206,6 @@ final class EventEndpoints {
       throw RequestException.invalid(
           "Content-Encoding " + ValueText.quote(encoding) + " is not supported; use gzip");
     }
-    return new GZIPInputStream(request.openBody(limits), GZIP_BUFFER_BYTES);
+    return new GzipInput(request.openBody(limits));
   }
 }

@@ -1,8 +1,7 @@
 package io.snaproll.tool.load;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static io.snaproll.tool.load.Compression.peekText;
 
-import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.io.CountingInputStream;
 import io.snaproll.ingest.parse.Utf8Input;
 import io.snaproll.schema.TableDescription;
@@ -10,7 +9,6 @@ import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a file into chunks, always into the same ones. One thread uses it. */
@@ -26,22 +24,19 @@ interface ChunkReader extends Closeable {
     ColumnMapping mapping = new ColumnMapping(table, options, file.directories());
     CountingInputStream stored = new CountingInputStream(file.openStream());
     try {
-      InputStream content = new BufferedInputStream(stored);
-      String signature = peekText(content, 4);
-      if (signature.startsWith("\u001f\u008b")) {
-        content = new BufferedInputStream(new GZIPInputStream(content, BUFFER_BYTES));
-      } else if (signature.equals("(\u00b5/\u00fd") || signature.endsWith("*M\u0018")) {
-        content = new BufferedInputStream(new ZstdInputStream(content), BUFFER_BYTES);
-      }
+      BufferedInputStream buffered = new BufferedInputStream(stored);
+      Compression compression = Compression.detectCompression(buffered);
+      BufferedInputStream content = compression.openContent(buffered);
       if (peekText(content, 4).equals("PAR1")) {
-        boolean seekable = signature.equals("PAR1") && file.entryName() == null;
+        boolean seekable = compression == Compression.NONE && file.entryName() == null;
         try (InputStream parquet = content) {
           return new MappedChunkReader(
               file, ParquetRows.open(file, seekable ? null : parquet, mapping, options), mapping);
         }
       }
-      InputStream text = new BufferedInputStream(Utf8Input.open(content));
-      String prefix = peekText(text, BUFFER_BYTES);
+      BufferedInputStream utf8 = new BufferedInputStream(Utf8Input.open(content));
+      String prefix = peekText(utf8, BUFFER_BYTES);
+      InputStream text = utf8;
       // After a comment or a Markdown fence, the JSON parser has the clearer error.
       boolean json =
           prefix.matches("(?s)((//|#|```)[^\n,]*\n)?\\s*(\\[\\s*)?\\{.*|\\s*\\[\\s*\\]\\s*");
@@ -64,12 +59,5 @@ interface ChunkReader extends Closeable {
       stored.close();
       throw e;
     }
-  }
-
-  private static String peekText(InputStream input, int byteCount) throws IOException {
-    input.mark(byteCount);
-    byte[] prefix = input.readNBytes(byteCount);
-    input.reset();
-    return new String(prefix, ISO_8859_1);
   }
 }

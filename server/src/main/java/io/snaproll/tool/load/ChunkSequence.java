@@ -41,6 +41,7 @@ final class ChunkSequence implements Closeable {
       Chunk chunk;
       try {
         if (reader == null) {
+          Compression.verifyChecksums(file);
           reader = ChunkReader.open(file, table, options);
         }
         chunk = reader.readChunk();

@@ -66,6 +66,7 @@ public record SourceFile(
       if (archive.getEntry("[Content_Types].xml") != null || archive.getEntry("mimetype") != null) {
         throw new IllegalArgumentException(path + " is a workbook; save it as CSV in UTF-8");
       }
+      ZipArchives.checkComplete(path);
       for (ZipEntry entry :
           archive.stream().sorted(Comparator.comparing(ZipEntry::getName)).toList()) {
         List<String> names = Splitter.on('/').splitToList(entry.getName());
@@ -79,7 +80,7 @@ public record SourceFile(
           files.add(new SourceFile(path, entry.getName(), directories, entry.getSize()));
         }
       }
-    } catch (ZipException e) {
+    } catch (IOException e) {
       throw new IOException(path + " is not a readable zip archive: " + e.getMessage(), e);
     }
   }
