@@ -17,7 +17,7 @@ WHERE proname LIKE '%\_to\_xml%' OR (provolatile = 'v' AND proname NOT IN (
   'pg_relation_size', 'pg_table_size', 'pg_total_relation_size', 'pg_database_size',
   'pg_partition_ancestors'));
 
--- The time zone never changes, so the planner may fold these into constants for the shards.
+-- The time zone never changes, so these may be evaluated ahead, in a condition for the shards.
 UPDATE pg_proc SET provolatile = 'i'
 WHERE provolatile = 's' AND pronargs > 0 AND proname NOT LIKE 'pg\_%'
   AND prorettype IN ('date'::regtype, 'timestamp'::regtype, 'timestamptz'::regtype);
@@ -34,14 +34,23 @@ BEGIN
     ('current_timestamp', 'time', 'timestamptz', 'IMMUTABLE'),
     ('localtimestamp', 'time', 'timestamp', 'IMMUTABLE'),
     ('current_date', 'time', 'date', 'IMMUTABLE'),
+    ('current_time', 'time', 'timetz', 'IMMUTABLE'),
+    ('localtime', 'time', 'time', 'IMMUTABLE'),
+    ('current_role', 'principal', 'name', 'STABLE'),
     ('current_user', 'principal', 'name', 'STABLE'),
     ('session_user', 'principal', 'name', 'STABLE'),
     ('version', 'version', 'text', 'STABLE'),
     ('snapshot_id', 'snapshot_id', 'bigint', 'STABLE')
   LOOP
     UPDATE pg_proc SET pronamespace = 'pg_replaced'::regnamespace WHERE proname = item.column1;
-    EXECUTE format('CREATE FUNCTION pg_catalog.%I() RETURNS %3$s %4$s RETURN current_setting(%2$L)::%3$s',
-      item.column1, 'snaproll.' || item.column2, item.column3, item.column4);
+    EXECUTE format('CREATE FUNCTION pg_catalog.%I() RETURNS %3$s %4$s RETURN current_setting(%2$L)::%5$s::%3$s',
+      item.column1, 'snaproll.' || item.column2, item.column3, item.column4,
+      CASE item.column2 WHEN 'time' THEN 'timestamptz' ELSE 'text' END);
+    -- The function that is named like a type rounds to a precision.
+    IF item.column1 ~ '^(current_|local)time' THEN
+      EXECUTE format('CREATE FUNCTION pg_catalog.%I(int) RETURNS %2$s IMMUTABLE RETURN pg_catalog.%2$I(pg_catalog.%1$I(), least($1, 6))',
+        item.column1, item.column3);
+    END IF;
   END LOOP;
 END $$;
 

@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The views of one schema that a caller sees. Tables cannot be queried. Immutable. */
 final class Catalog {
@@ -39,8 +41,12 @@ final class Catalog {
   }
 
   /** Names match in any case, as they do in the schema. */
+  @Nullable ViewRelation findRelation(String name) {
+    return relationsByName.get(Ascii.toLowerCase(name));
+  }
+
   ViewRelation getRelation(String name) {
-    ViewRelation relation = relationsByName.get(Ascii.toLowerCase(name));
+    ViewRelation relation = findRelation(name);
     if (relation == null) {
       throw SqlState.UNDEFINED_TABLE.createError(
           "view %s does not exist; the views are %s".formatted(ValueText.quote(name), views));
@@ -63,14 +69,18 @@ final class Catalog {
       sql.append(
           """
           CREATE FOREIGN TABLE pg_shards."%1$s" (%2$s) SERVER shards OPTIONS (filename '%3$s');
-          CREATE VIEW public."%1$s" AS TABLE pg_shards."%1$s";
+          CREATE VIEW public."%1$s" (%4$s) AS TABLE pg_shards."%1$s";
           """
               .formatted(
                   view.name(),
-                  relation.columns().stream()
-                      .map(column -> '"' + column.name() + "\" " + column.type())
+                  // Unlike a view, a table has system columns, such as xmin.
+                  IntStream.range(0, relation.columns().size())
+                      .mapToObj(i -> "c" + i + " " + relation.columns().get(i).type())
                       .collect(joining(", ")),
-                  PostgresEngine.formatViewPath(view)));
+                  PostgresEngine.formatViewPath(view),
+                  relation.columns().stream()
+                      .map(column -> '"' + Ascii.toLowerCase(column.name()) + '"')
+                      .collect(joining(", "))));
       for (int i = 0; i < relation.columns().size(); i++) {
         String role =
             i == view.unitDimensionIndex()
@@ -82,7 +92,10 @@ final class Catalog {
             UPDATE pg_attribute SET attnotnull = %4$s WHERE attrelid = 'public."%1$s"'::regclass AND attname = '%2$s';
             """
                 .formatted(
-                    view.name(), relation.columns().get(i).name(), role, !relation.isNullable(i)));
+                    view.name(),
+                    Ascii.toLowerCase(relation.columns().get(i).name()),
+                    role,
+                    !relation.isNullable(i)));
       }
     }
     return sql + "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC";

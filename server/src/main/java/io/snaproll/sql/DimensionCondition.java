@@ -3,13 +3,17 @@ package io.snaproll.sql;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.plan.FilterOperator;
 import io.snaproll.query.plan.QueryBuilder;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
+import io.snaproll.schema.View;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Call;
+import io.snaproll.schema.syntax.Expression.NullLiteral;
 import io.snaproll.schema.syntax.Expression.Slot;
-import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.schema.syntax.Operator;
+import io.snaproll.sql.engine.ColumnCondition;
+import io.snaproll.sql.error.SqlException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -50,13 +54,8 @@ record DimensionCondition(
           Operator.CURRENT_TIMESTAMP,
           Operator.CURRENT_DATE);
 
-  /** Adds {@code condition} to {@code conditions} if the query path can evaluate them together. */
-  static boolean tryAdd(
-      Expression condition,
-      ViewRelation relation,
-      ExpressionCompiler compiler,
-      List<DimensionCondition> conditions) {
-    DimensionCondition added = match(condition, relation, compiler);
+  /** Appends {@code added} to {@code conditions} if the query path can evaluate them together. */
+  static boolean tryAdd(@Nullable DimensionCondition added, List<DimensionCondition> conditions) {
     return added != null
         && !(added.listsValues()
             && conditions.stream()
@@ -65,7 +64,35 @@ record DimensionCondition(
         && conditions.add(added);
   }
 
-  private static @Nullable DimensionCondition match(
+  /** Returns null if the query path cannot evaluate a condition on a column of {@code view}. */
+  static @Nullable DimensionCondition tryConvert(
+      ColumnCondition condition, View view, WorkLimits limits) {
+    int index = condition.columnIndex();
+    if (index >= view.dimensions().size()) {
+      return null;
+    }
+    Column dimension = view.dimensions().get(index);
+    if (condition.typeOid() == 0) {
+      return new DimensionCondition(index, dimension, condition.operator(), List.of());
+    }
+    ParameterType type = ParameterType.ofOid(condition.typeOid());
+    if (!type.type().isComparableWith(SqlType.of(dimension.type()))) {
+      return null;
+    }
+    String text = condition.value();
+    limits.reserve(text == null ? 0 : SqlMemory.estimateDecodedBytes(text.length()));
+    try {
+      Object value = text == null ? null : type.parseValue(text);
+      return new DimensionCondition(
+          index, dimension, condition.operator(), List.of(new Term(type.type(), _ -> value)));
+    } catch (SqlException e) {
+      // Such as infinity, or an array of two dimensions.
+      return null;
+    }
+  }
+
+  /** Returns null if the query path cannot evaluate a condition of a tile. */
+  static @Nullable DimensionCondition match(
       Expression condition, ViewRelation relation, ExpressionCompiler compiler) {
     if (!(condition instanceof Call original)) {
       return null;
@@ -98,9 +125,12 @@ record DimensionCondition(
               ? compiler.compileArray(constant, type)
               : compiler.compile(constant, type));
     }
-    // Beside a wider type in a list, a quoted literal has that type instead of the dimension's.
+    // Beside a wider type in a list, a quoted literal or a parameter has that type instead of the
+    // dimension's.
     boolean isAmbiguous =
-        constants.stream().anyMatch(StringLiteral.class::isInstance)
+        constants.stream()
+                .anyMatch(
+                    constant -> !(constant instanceof NullLiteral) && compiler.isUntyped(constant))
             && terms.stream().anyMatch(term -> term.type().compareTo(type) > 0);
     return isAmbiguous || terms.stream().anyMatch(term -> !term.type().isComparableWith(type))
         ? null

@@ -1,6 +1,5 @@
 package io.snaproll.sql;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
@@ -14,7 +13,9 @@ import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
+import io.snaproll.sql.engine.ColumnCondition;
 import io.snaproll.sql.engine.EncodedValue;
+import io.snaproll.sql.engine.EngineCatalog;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.engine.EnginePool;
 import io.snaproll.sql.engine.PostgresEngine;
@@ -25,16 +26,13 @@ import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Answers one query through the engine, in three steps: an engine plans it, the query path reads
@@ -42,9 +40,6 @@ import tools.jackson.databind.JsonNode;
  * engine is held during the reads. The steps run one after another, on different threads.
  */
 final class EngineExecution {
-  private static final Set<String> VOLATILE_FUNCTIONS =
-      Set.of("random", "gen_random_uuid", "clock_timestamp");
-
   /** The query path, as one caller may use it. */
   interface Reader {
     /** Returns the views that the caller sees now. */
@@ -53,6 +48,9 @@ final class EngineExecution {
     QueryBuilder startQuery(View view);
 
     CompletableFuture<Answer> read(List<Query> queries, ReadOptions options);
+
+    /** Is called on the request's executor, once the first read has chosen the snapshot. */
+    void handleSnapshot(long snapshotId);
   }
 
   private record EnginePlan(EngineConnection.Binding binding, List<ViewScan> scans) {}
@@ -72,28 +70,30 @@ final class EngineExecution {
     statement = (Statement.Read) prepared.statement;
   }
 
-  CompletableFuture<Result> start(
-      EnginePool engines, ReadOptions options, boolean[] isBinary, Executor executor) {
+  CompletableFuture<Result> start(EnginePool engines, SqlRequest request, boolean[] isBinary) {
+    context.setTimeout(0, request.timer()::checkLimit);
     return engines
-        .submit(context, this::createPlan)
+        .submit(context, request.timer(), this::createPlan)
         .thenCompose(
             plan ->
-                readViews(plan.scans(), options, executor)
+                readViews(plan.scans(), request.options(), request.executor())
                     .thenCompose(
                         answer ->
                             engines.submit(
-                                context, engine -> runPlan(engine, plan, answer, isBinary))));
+                                context,
+                                request.timer(),
+                                engine -> runPlan(engine, plan, answer, isBinary))));
   }
 
   private EnginePlan createPlan(PostgresEngine engine) throws IOException {
     Catalog catalog = reader.getCatalog();
     EngineConnection connection = engine.connect(catalog.getEngineSql());
     try (RequestContext planning = context.createChild()) {
+      planning.reserve(SqlMemory.estimateParseBytes(statement.query()));
       EngineStatement parsed =
           EngineStatement.describe(
               connection, statement.query(), catalog, prepared.parameterTypes(), planning);
-      if (!prepared.isCopy()
-          && !listTypeOids(parsed.listColumns()).equals(listTypeOids(prepared.columns()))) {
+      if (!prepared.hasColumns(parsed.columns())) {
         throw SqlState.FEATURE_NOT_SUPPORTED.createError(
             "the statement's view has other columns now; prepare it again");
       }
@@ -104,51 +104,35 @@ final class EngineExecution {
       var binding =
           new EngineConnection.Binding(parsed.sql(), parsed.description().parameterOids(), values);
       assignSession(connection, 0);
-      JsonNode plan = connection.explain(binding, planning);
-      Map<Integer, View> viewsByOid = readViewOids(connection, catalog);
       QueryTree tree = parsed.description().tree();
-      boolean isDeterministic =
-          statement.query().tokens().stream()
-              .noneMatch(token -> VOLATILE_FUNCTIONS.contains(token.text()));
+      EngineCatalog objects =
+          EngineCatalog.read(connection, tree, name -> catalog.getRelation(name).view(), planning);
+      Map<QueryTree, ColumnCondition> conditions =
+          ColumnCondition.evaluateAll(connection, binding, tree, objects, planning);
       List<ViewScan> scans = new ArrayList<>();
-      ViewUsage.analyze(tree, viewsByOid)
-          .forEach(
-              (view, usage) ->
-                  scans.add(
-                      new ViewScan(
-                          catalog.getRelation(view.name()), usage, plan, isDeterministic)));
+      for (ViewUsage usage : ViewUsage.analyze(tree, objects, conditions)) {
+        scans.add(new ViewScan(catalog.getRelation(usage.view().name()), usage, context));
+      }
       // The newest view chooses the snapshot, since it may not exist at one that the others have.
       scans.sort(Comparator.comparingInt(scan -> -scan.view().id()));
       UnitChecker.check(
           tree,
-          viewsByOid,
+          objects,
           scans.stream()
               .filter(scan -> scan.hasSingleUnit(frame))
               .map(ViewScan::view)
               .collect(toSet()),
           planning);
-      return new EnginePlan(binding, scans);
+      return new EnginePlan(
+          prepared.isCopy()
+              ? new EngineConnection.Binding(
+                  "COPY (%s) TO STDOUT %s"
+                      .formatted(parsed.formatWithColumnNames(), statement.copyOptions()),
+                  List.of(),
+                  List.of())
+              : binding,
+          scans);
     }
-  }
-
-  private static List<Integer> listTypeOids(List<ResultColumn> columns) {
-    return columns.stream().map(column -> column.field().typeOid()).toList();
-  }
-
-  private Map<Integer, View> readViewOids(EngineConnection connection, Catalog catalog)
-      throws IOException {
-    String sql =
-        "SELECT oid::int, relname FROM pg_class WHERE relnamespace = 'public'::regnamespace";
-    EncodedRows rows =
-        readRows(
-            connection, new EngineConnection.Binding(sql, List.of(), List.of()), new boolean[0]);
-    Map<Integer, View> viewsByOid = new HashMap<>();
-    for (int row = 0; row < rows.rowCount(); row++) {
-      viewsByOid.put(
-          Integer.valueOf(requireNonNull(rows.getValue(row, 0))),
-          catalog.getRelation(requireNonNull(rows.getValue(row, 1))).view());
-    }
-    return viewsByOid;
   }
 
   /** Returns the first answer, whose snapshot the others have too. */
@@ -161,6 +145,12 @@ final class EngineExecution {
                     scans.isEmpty()
                         ? reader.read(List.of(), options)
                         : readView(scans.getFirst(), options),
+                executor)
+            .thenApplyAsync(
+                first -> {
+                  reader.handleSnapshot(first.snapshotId());
+                  return first;
+                },
                 executor);
     for (ViewScan scan : Iterables.skip(scans, 1)) {
       result =
@@ -202,15 +192,7 @@ final class EngineExecution {
       scan.writeRows(inputs.get(i), engine, context);
     }
     assignSession(connection, answer.snapshotId());
-    EngineConnection.Binding binding = plan.binding();
-    if (prepared.isCopy()) {
-      binding =
-          new EngineConnection.Binding(
-              "COPY (%s) TO STDOUT %s".formatted(binding.sql(), statement.copyOptions()),
-              List.of(),
-              List.of());
-    }
-    return new Result(readRows(connection, binding, isBinary), answer, context);
+    return new Result(readRows(connection, plan.binding(), isBinary), answer, context);
   }
 
   private EncodedRows readRows(

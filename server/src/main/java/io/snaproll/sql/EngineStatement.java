@@ -1,23 +1,17 @@
 package io.snaproll.sql;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.snaproll.runtime.RequestContext;
-import io.snaproll.schema.View;
 import io.snaproll.schema.syntax.Lexer;
-import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.TokenReader;
 import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -25,23 +19,54 @@ import java.util.Set;
  *
  * @param sql the caller's SQL, in which some names are replaced
  */
-record EngineStatement(String sql, EngineConnection.Description description) {
+record EngineStatement(
+    String sql, EngineConnection.Description description, List<ResultColumn> columns) {
   private static final int MAX_COLUMN_COUNT = 256;
 
   /** The engine defines a function of each name, which reports the caller's session. */
   private static final Set<String> SESSION_KEYWORDS =
       TokenReader.splitWords(
-          "current_date current_timestamp localtimestamp current_user session_user");
+          """
+          current_date current_time current_timestamp localtime localtimestamp current_user
+          current_role session_user\
+          """);
 
-  /** A name in another case than the schema's is matched only where PostgreSQL finds none. */
   static EngineStatement describe(
       EngineConnection connection,
-      StatementText query,
+      String query,
       Catalog catalog,
       List<ParameterType> types,
       RequestContext context)
       throws IOException {
-    List<Token> tokens = query.tokens();
+    NameFolding names = new NameFolding(replaceSessionKeywords(query), catalog);
+    while (true) {
+      try {
+        var description =
+            connection.describe(
+                names.getSql(), Lists.transform(types, ParameterType::oid), context);
+        description.tree().checkReadOnly();
+        if (description.fields().isEmpty() || description.fields().size() > MAX_COLUMN_COUNT) {
+          throw SqlState.STATEMENT_TOO_COMPLEX.createError(
+              "a result has 1 to " + MAX_COLUMN_COUNT + " columns");
+        }
+        return new EngineStatement(
+            names.getSql(),
+            description,
+            description.fields().stream()
+                .map(field -> new ResultColumn(field.withName(names.restoreName(field.name()))))
+                .toList());
+      } catch (SqlException e) {
+        if (!names.tryCorrect(e)) {
+          throw e.state() == SqlState.UNDEFINED_TABLE
+              ? e.state().createError(e.detail() + "; the views are " + catalog.views())
+              : e;
+        }
+      }
+    }
+  }
+
+  private static String replaceSessionKeywords(String query) {
+    List<Token> tokens = Lexer.split(query).getFirst().tokens();
     StringBuilder sql = new StringBuilder();
     for (int i = 0; i < tokens.size(); i++) {
       Token token = tokens.get(i);
@@ -51,62 +76,20 @@ record EngineStatement(String sql, EngineConnection.Description description) {
               && SESSION_KEYWORDS.contains(token.text())
               && !previous.is("as")
               && !previous.is(".");
-      sql.append(query.script(), Math.min(previous.end(), token.start()), token.start());
-      sql.append(isKeyword ? "pg_catalog." + token.text() + "()" : query.getSource(token));
+      boolean hasPrecision = i + 1 < tokens.size() && tokens.get(i + 1).is("(");
+      sql.append(query, Math.min(previous.end(), token.start()), token.start());
+      sql.append(isKeyword ? "pg_catalog." : "").append(query, token.start(), token.end());
+      sql.append(isKeyword && !hasPrecision ? "()" : "");
     }
-    while (true) {
-      try {
-        var description =
-            connection.describe(
-                sql.toString(), Lists.transform(types, ParameterType::oid), context);
-        description.tree().checkReadOnly();
-        if (description.fields().isEmpty() || description.fields().size() > MAX_COLUMN_COUNT) {
-          throw SqlState.STATEMENT_TOO_COMPLEX.createError(
-              "a result has 1 to " + MAX_COLUMN_COUNT + " columns");
-        }
-        return new EngineStatement(sql.toString(), description);
-      } catch (SqlException e) {
-        if (!tryCorrectCase(sql, e, catalog)) {
-          throw e.state() == SqlState.UNDEFINED_TABLE
-              ? e.state().createError(e.detail() + "; the views are " + catalog.views())
-              : e;
-        }
-      }
-    }
+    return sql.toString();
   }
 
-  private static boolean tryCorrectCase(StringBuilder sql, SqlException error, Catalog catalog) {
-    boolean isView = error.state() == SqlState.UNDEFINED_TABLE;
-    if (error.position() == 0 || (!isView && error.state() != SqlState.UNDEFINED_COLUMN)) {
-      return false;
-    }
-    List<Token> tokens = Lexer.split(sql.toString()).getFirst().tokens();
-    Set<String> words =
-        tokens.stream().map(token -> Ascii.toLowerCase(token.text())).collect(toSet());
-    Map<String, String> declaredNames = new HashMap<>();
-    for (View view : catalog.views()) {
-      if (words.contains(Ascii.toLowerCase(view.name()))) {
-        List<String> names =
-            isView
-                ? List.of(view.name())
-                : Lists.transform(catalog.getRelation(view.name()).columns(), ResultColumn::name);
-        names.forEach(name -> declaredNames.put(Ascii.toLowerCase(name), name));
-      }
-    }
-    int offset = sql.offsetByCodePoints(0, error.position() - 1);
-    for (int i = Iterables.indexOf(tokens, token -> token.start() == offset); i >= 0; ) {
-      Token token = tokens.get(i);
-      String name = declaredNames.getOrDefault(Ascii.toLowerCase(token.text()), token.text());
-      if (token.isIdentifier() && !name.equals(token.text())) {
-        sql.replace(token.start(), token.end(), '"' + name + '"');
-        return true;
-      }
-      i = i + 2 < tokens.size() && tokens.get(i + 1).is(".") ? i + 2 : -1;
-    }
-    return false;
-  }
-
-  List<ResultColumn> listColumns() {
-    return description.fields().stream().map(ResultColumn::new).toList();
+  /** Returns the SQL with the names of {@link #columns}, for the header that COPY writes. */
+  String formatWithColumnNames() {
+    return Lists.transform(columns, ResultColumn::field).equals(description.fields())
+        ? sql
+        : columns.stream()
+            .map(column -> '"' + column.name().replace("\"", "\"\"") + '"')
+            .collect(joining(", ", "SELECT * FROM (" + sql + ") AS result(", ")"));
   }
 }

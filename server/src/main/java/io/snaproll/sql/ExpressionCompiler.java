@@ -17,7 +17,9 @@ import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionCompiler {
   private final List<SqlType> slotTypes;
   private final List<ParameterType> parameterTypes;
+
+  /** The parameters that the client has not typed. All uses of one must imply the same type. */
+  private final Map<Integer, ParameterType> impliedTypesByIndex = new HashMap<>();
+
+  private boolean hasUntypedTimeOperand;
 
   /** Adds the types that it infers to {@code parameterTypes}. */
   ExpressionCompiler(List<SqlType> slotTypes, List<ParameterType> parameterTypes) {
@@ -122,6 +129,8 @@ final class ExpressionCompiler {
     if (isUntyped(parameter)) {
       SqlType inferred = defaultType.isInteger() ? SqlType.BIGINT : defaultType;
       parameterTypes.set(index, new ParameterType(inferred, isArray));
+      ParameterType implied = new ParameterType(defaultType, isArray);
+      Planner.requireTile(impliedTypesByIndex.computeIfAbsent(index, _ -> implied).equals(implied));
     }
     ParameterType type = parameterTypes.get(index);
     Planner.requireTile(type.type() != SqlType.INTERVAL && type.type() != SqlType.ENCODED);
@@ -132,10 +141,19 @@ final class ExpressionCompiler {
     return new Term(type.type(), frame -> frame.parameters.get(index));
   }
 
-  private boolean isUntyped(Expression expression) {
+  /**
+   * Returns whether arithmetic has combined a time or an interval with a value of no type, to which
+   * PostgreSQL would first try to give the type of the other operand.
+   */
+  boolean hasUntypedTimeOperand() {
+    return hasUntypedTimeOperand;
+  }
+
+  boolean isUntyped(Expression expression) {
     if (expression instanceof Parameter(int index)) {
       declareParameter(index);
-      return parameterTypes.get(index).type() == SqlType.UNKNOWN;
+      return impliedTypesByIndex.containsKey(index)
+          || parameterTypes.get(index).type() == SqlType.UNKNOWN;
     }
     return expression instanceof StringLiteral || expression instanceof NullLiteral;
   }
@@ -222,6 +240,7 @@ final class ExpressionCompiler {
     int firstIndex = isUntyped(call.getOperand(0)) ? 1 : 0;
     Term first = compile(call.getOperand(firstIndex), SqlType.NUMERIC);
     Expression other = call.getOperand(1 - firstIndex);
+    hasUntypedTimeOperand |= !first.type().isNumeric() && isUntyped(other);
     Term second =
         first.type().isNumeric() && isUntyped(other)
             ? compileAs(other, first.type())

@@ -1,6 +1,7 @@
 package io.snaproll.sql;
 
 import io.snaproll.sql.engine.EncodedValue;
+import io.snaproll.sql.error.SqlException;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,19 @@ public record ParameterType(SqlType type, boolean isArray, int oid) {
 
   static ParameterType ofEncoded(int oid) {
     return new ParameterType(SqlType.ENCODED, false, oid);
+  }
+
+  /** Leaves text that a tile cannot read, such as {@code infinity}, for the engine to decode. */
+  public Object parseOrEncode(String text) {
+    try {
+      return parseValue(text);
+    } catch (SqlException e) {
+      return EncodedValue.ofText(text);
+    }
+  }
+
+  Object parseValue(String text) {
+    return isArray ? Values.parseArray(type, text) : Values.parse(type, text);
   }
 
   /** Returns {@code value}, which has this type, as the engine takes it. */

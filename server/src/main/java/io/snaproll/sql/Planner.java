@@ -43,9 +43,11 @@ final class Planner {
         new ExpressionCompiler(Lists.transform(sourceColumns, ResultColumn::type), parameterTypes);
     Planner planner = new Planner(select, compiler);
     requireTile(view != null || (!select.isGrouped() && select.conditions().isEmpty()));
-    Pushdown pushdown = view == null ? null : planner.createPushdown(view);
     Projection projection =
         Projection.compile(Lists.transform(select.outputs(), Planner::removeSums), compiler);
+    // In WHERE, the dimension's type rules out PostgreSQL's reading of such an operand.
+    requireTile(!compiler.hasUntypedTimeOperand());
+    Pushdown pushdown = view == null ? null : planner.createPushdown(view);
     List<ResultColumn> columns = new ArrayList<>();
     for (int i = 0; i < select.outputs().size(); i++) {
       SqlType type = projection.outputs().get(i).type();
@@ -75,7 +77,9 @@ final class Planner {
   private Pushdown createPushdown(ViewRelation view) {
     List<DimensionCondition> conditions = new ArrayList<>();
     for (Expression condition : select.conditions()) {
-      requireTile(DimensionCondition.tryAdd(condition, view, compiler, conditions));
+      requireTile(
+          DimensionCondition.tryAdd(
+              DimensionCondition.match(condition, view, compiler), conditions));
     }
     List<Integer> dimensions = IntStream.range(0, view.view().dimensions().size()).boxed().toList();
     if (select.isGrouped()) {

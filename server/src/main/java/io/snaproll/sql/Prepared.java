@@ -1,5 +1,7 @@
 package io.snaproll.sql;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Streams;
 import io.snaproll.schema.Schema;
 import io.snaproll.sql.error.SqlException;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ public final class Prepared {
 
   private final List<ParameterType> parameterTypes;
   private final List<ResultColumn> columns;
+  private final long sizeBytes;
 
   Prepared(
       Statement statement,
@@ -23,7 +26,11 @@ public final class Prepared {
       @Nullable Plan plan,
       List<ParameterType> types,
       List<ResultColumn> columns) {
-    this.statement = statement;
+    // The syntax tree is many times the size of the text.
+    this.statement =
+        statement instanceof Statement.Read read
+            ? new Statement.Read(read.query(), null, read.copyOptions())
+            : statement;
     this.plan = plan;
     this.columns = columns;
     schema = catalog.schema();
@@ -33,6 +40,11 @@ public final class Prepared {
                 type ->
                     type.type() == SqlType.UNKNOWN ? new ParameterType(SqlType.TEXT, false) : type)
             .toList();
+    // A record's text includes each string that it holds.
+    String text = this.statement.toString();
+    sizeBytes =
+        SqlMemory.estimateDescriptionBytes(text.length(), columns.size(), types.size())
+            + (plan == null ? 0 : SqlMemory.estimatePlanBytes(text));
   }
 
   /** Returns null for a query that the engine must answer or refuse. */
@@ -57,6 +69,16 @@ public final class Prepared {
     return new Prepared(statement, catalog, null, types, columns);
   }
 
+  /** Returns an upper bound of the heap that it takes. */
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the text to prepare when it is this statement's turn, or null if it is prepared. */
+  public @Nullable String findDeferredText() {
+    return statement instanceof Statement.Deferred(String text) ? text : null;
+  }
+
   public List<ParameterType> parameterTypes() {
     return parameterTypes;
   }
@@ -64,6 +86,18 @@ public final class Prepared {
   /** Returns no columns if the statement returns no rows, or copies them. */
   public List<ResultColumn> columns() {
     return isCopy() ? List.of() : columns;
+  }
+
+  /** Returns whether a result with {@code otherColumns} is the one that the client expects. */
+  boolean hasColumns(List<ResultColumn> otherColumns) {
+    return columns.size() == otherColumns.size()
+        && Streams.zip(
+                columns.stream(),
+                otherColumns.stream(),
+                (column, other) ->
+                    column.field().typeOid() == other.field().typeOid()
+                        && Ascii.equalsIgnoreCase(column.name(), other.name()))
+            .allMatch(Boolean::booleanValue);
   }
 
   public int getCopiedColumnCount() {

@@ -53,6 +53,10 @@ public final class Result {
     return requireNonNull(answer);
   }
 
+  Result withAnswer(Answer otherAnswer) {
+    return new Result(rows, otherAnswer, requireNonNull(context));
+  }
+
   public void release() {
     if (context != null) {
       context.close();

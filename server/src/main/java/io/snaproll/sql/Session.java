@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
@@ -13,12 +14,12 @@ import io.snaproll.schema.ValueText;
 import io.snaproll.schema.syntax.Expression.Parameter;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.sql.Statement.Control;
+import io.snaproll.sql.engine.EncodedValue;
+import io.snaproll.sql.engine.StatementTimer;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +73,14 @@ public final class Session {
   private Settings settingsAfterRollback;
   private Status status = Status.IDLE;
   private @Nullable SnapshotPin pin;
-  private @Nullable CompletableFuture<Result> runningSelect;
-  private long selectCount;
+
+  /** Is null between statements. */
+  private @Nullable StatementTimer timer;
+
+  /** The preparation or the SELECT that the session waits for. */
+  private @Nullable CompletableFuture<?> runningStep;
+
+  private long stepCount;
   private long transactionTimeMillis;
   private long requestedMinSnapshotId;
   private long highestSnapshotId;
@@ -115,9 +122,16 @@ public final class Session {
     return status;
   }
 
-  /** Returns the options of the first read of a transaction. */
+  /** Returns the options of the next read, which also choose the schema that it is prepared for. */
   public ReadOptions getReadOptions() {
-    return settings.toReadOptions(getMinSnapshotId());
+    ReadOptions options = settings.toReadOptions(getMinSnapshotId());
+    return pin == null ? options : SqlService.fixSnapshot(options, pin.snapshotId());
+  }
+
+  /** Returns a future that is complete or completes on the executor. */
+  public CompletableFuture<List<Prepared>> prepare(String text, List<ParameterType> types) {
+    SqlRequest request = startStep();
+    return superviseStep(service.prepare(request, text, types), request.timer());
   }
 
   /** Returns the snapshot of the latest SELECT, or -1. */
@@ -137,7 +151,11 @@ public final class Session {
       throw SqlState.IN_FAILED_TRANSACTION.createError(
           "a statement of this transaction has failed; send ROLLBACK");
     }
+    if (!prepared.isSelect()) {
+      timer = null;
+    }
     return switch (statement) {
+      case Statement.Deferred _ -> throw new IllegalArgumentException("statement is not prepared");
       case Statement.Read _ -> select(prepared, parameters, isBinary);
       case Statement.Savepoint savepoint -> complete(applySavepoint(savepoint));
       case Statement.Cleanup cleanup -> complete(cleanup.command());
@@ -158,6 +176,7 @@ public final class Session {
 
   /** Records that the client was sent an error. */
   public void failTransaction() {
+    timer = null;
     if (status == Status.IDLE) {
       endTransaction(settingsAfterRollback);
     } else {
@@ -170,6 +189,7 @@ public final class Session {
   }
 
   public void endImplicitTransaction() {
+    timer = null;
     if (status == Status.IDLE) {
       endTransaction(settingsAfterCommit);
     }
@@ -191,8 +211,8 @@ public final class Session {
 
   /** Makes the running statement, if there is one, fail and stop its work. */
   public void cancelStatement() {
-    if (runningSelect != null) {
-      cancelSelect(runningSelect, "user request");
+    if (runningStep != null) {
+      cancelStep(runningStep, "user request");
     }
   }
 
@@ -207,39 +227,36 @@ public final class Session {
 
   private CompletableFuture<Result> select(
       Prepared prepared, List<@Nullable Object> parameters, boolean[] isBinary) {
-    ReadOptions options;
     if (pin == null) {
       transactionTimeMillis = service.cluster().environment().currentTimeMillis();
-      options = getReadOptions();
-    } else {
-      options =
-          new ReadOptions(
-              0, OptionalLong.of(pin.snapshotId()), Optional.empty(), OptionalLong.empty(), false);
     }
+    SqlRequest request = startStep();
+    timer = null;
+    long stepNumber = stepCount;
     RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
-    CompletableFuture<Result> select =
-        service.select(
-            caller,
-            prepared,
-            parameters,
-            isBinary,
-            options,
-            transactionTimeMillis,
-            executor,
-            context);
-    runningSelect = select;
-    long selectNumber = ++selectCount;
-    long timeoutMillis = settings.statementTimeoutMillis();
-    if (!select.isDone() && timeoutMillis > 0 && timeoutMillis < MAX_EFFECTIVE_TIMEOUT_MILLIS) {
-      service
-          .cluster()
-          .environment()
-          .schedule(timeoutMillis, executor, () -> handleTimeout(selectNumber));
+    CompletableFuture<Result> select;
+    try {
+      select =
+          service.select(
+              request,
+              prepared,
+              parameters,
+              isBinary,
+              transactionTimeMillis,
+              context,
+              snapshotId -> {
+                // A slow first SELECT must not let the transaction's snapshot expire.
+                if (isRunning(stepNumber)) {
+                  holdSnapshot(snapshotId);
+                }
+              });
+    } catch (RuntimeException e) {
+      context.close();
+      throw e;
     }
-    return select
+    return superviseStep(select, request.timer())
         .whenComplete(
             (_, failure) -> {
-              runningSelect = null;
               if (failure != null) {
                 context.close();
               }
@@ -247,25 +264,66 @@ public final class Session {
         .thenApply(this::recordSnapshot);
   }
 
-  private void handleTimeout(long selectNumber) {
-    if (runningSelect != null && selectNumber == selectCount) {
-      cancelSelect(runningSelect, "statement timeout");
+  private SqlRequest startStep() {
+    stepCount++;
+    timer = timer == null ? service.startTimer(caller) : timer;
+    timer.resume();
+    return new SqlRequest(caller, getReadOptions(), executor, timer);
+  }
+
+  /** Lets statement_timeout and a cancel request end {@code step}. */
+  private <T> CompletableFuture<T> superviseStep(
+      CompletableFuture<T> step, StatementTimer stepTimer) {
+    if (step.isDone()) {
+      stepTimer.stop();
+      return step;
+    }
+    runningStep = step;
+    long stepNumber = stepCount;
+    long timeoutMillis = settings.statementTimeoutMillis();
+    if (timeoutMillis > 0 && timeoutMillis < MAX_EFFECTIVE_TIMEOUT_MILLIS) {
+      service
+          .cluster()
+          .environment()
+          .schedule(
+              Math.max(0, timeoutMillis - stepTimer.getElapsedMillis()),
+              executor,
+              () -> handleTimeout(stepNumber));
+    }
+    return step.whenComplete(
+        (_, _) -> {
+          runningStep = null;
+          stepTimer.stop();
+        });
+  }
+
+  private boolean isRunning(long stepNumber) {
+    return runningStep != null && stepNumber == stepCount;
+  }
+
+  private void handleTimeout(long stepNumber) {
+    if (isRunning(stepNumber)) {
+      cancelStep(requireNonNull(runningStep), "statement timeout");
     }
   }
 
   /** Clients recognize PostgreSQL's wording. */
-  private static void cancelSelect(CompletableFuture<Result> select, String cause) {
-    select.completeExceptionally(
+  private static void cancelStep(CompletableFuture<?> step, String cause) {
+    step.completeExceptionally(
         SqlState.QUERY_CANCELED.createError("canceling statement due to " + cause));
   }
 
   private Result recordSnapshot(Result result) {
     lastSnapshotId = result.answer().snapshotId();
-    highestSnapshotId = Math.max(highestSnapshotId, lastSnapshotId);
-    if (pin == null) {
-      pin = new SnapshotPin(service.cluster(), caller, result.answer(), executor);
-    }
+    holdSnapshot(lastSnapshotId);
     return result;
+  }
+
+  private void holdSnapshot(long snapshotId) {
+    highestSnapshotId = Math.max(highestSnapshotId, snapshotId);
+    if (pin == null) {
+      pin = new SnapshotPin(service.cluster(), caller, snapshotId, executor);
+    }
   }
 
   private long getMinSnapshotId() {
@@ -289,26 +347,46 @@ public final class Session {
       value =
           parameter == null
               ? null
-              : Values.format(prepared.parameterTypes().get(index).type(), parameter);
-    }
-    if (name.startsWith("snaproll.")) {
-      prepareSnapshotChange("SET " + name);
+              : formatParameter(prepared.parameterTypes().get(index), parameter);
     }
     if (name.equals(MIN_SNAPSHOT)) {
+      long snapshotId = value == null ? 0 : Settings.parseCount(name, value);
+      if (pin != null && snapshotId > pin.snapshotId()) {
+        prepareSnapshotChange("SET " + name);
+      }
       // A rollback does not take a session token back.
-      requestedMinSnapshotId = value == null ? 0 : Settings.parseCount(name, value);
+      requestedMinSnapshotId = snapshotId;
     } else {
-      settings = settings.assign(name, value);
+      replaceSettings("SET " + name, assignOrReset(settings, name, value));
       settingsAfterCommit =
-          assign.isLocal() ? settingsAfterCommit : settingsAfterCommit.assign(name, value);
+          assign.isLocal() ? settingsAfterCommit : assignOrReset(settingsAfterCommit, name, value);
     }
     return "SET";
   }
 
+  private static String formatParameter(ParameterType type, Object value) {
+    if (value instanceof EncodedValue) {
+      throw SqlState.INVALID_TEXT_REPRESENTATION.createError(
+          "the parameter of SET is not of type " + type.type());
+    }
+    return Values.format(type.type(), value);
+  }
+
+  private Settings assignOrReset(Settings base, String name, @Nullable String value) {
+    return value == null ? base.reset(name, defaults) : base.assign(name, value);
+  }
+
+  private void replaceSettings(String command, Settings replacement) {
+    if (!replacement.selectsSameSnapshot(settings)) {
+      prepareSnapshotChange(command);
+    }
+    settings = replacement;
+  }
+
   private void prepareSnapshotChange(String command) {
-    if (status == Status.OPEN && pin != null) {
+    if (status != Status.IDLE && pin != null) {
       throw SqlState.ACTIVE_TRANSACTION.createError(
-          "%s must precede the first SELECT of a transaction; this one reads snapshot %d"
+          "%s selects another snapshot, so it must precede the first SELECT of a transaction; this one reads snapshot %d"
               .formatted(command, pin.snapshotId()));
     }
     releasePin();
@@ -355,7 +433,7 @@ public final class Session {
     }
     boolean isRollback = statement.command().equals("ROLLBACK");
     if (isRollback) {
-      settings = savepoints.get(index).settings();
+      replaceSettings("ROLLBACK TO " + name, savepoints.get(index).settings());
       settingsAfterCommit = savepoints.get(index).settingsAfterCommit();
       status = Status.OPEN;
     }
@@ -364,8 +442,7 @@ public final class Session {
   }
 
   private void resetSettings(String command) {
-    prepareSnapshotChange(command);
-    settings = defaults;
+    replaceSettings(command, defaults);
     settingsAfterCommit = defaults;
     requestedMinSnapshotId = 0;
   }

@@ -45,12 +45,12 @@ record Settings(
   private static final Map<String, Pattern> CONSTANT_PATTERNS =
       Map.of(
           "client_encoding", Pattern.compile("'?(utf[-_]?8|unicode|sql_ascii)'?"),
-          "datestyle", Pattern.compile("iso(, *(mdy|dmy|ymd))?"),
+          "datestyle", Pattern.compile("iso(, *(mdy|us))?"),
           "timezone", Pattern.compile("(etc/)?(utc|gmt)"),
           "standard_conforming_strings", Pattern.compile("on"),
           "search_path", Pattern.compile("(\"?\\$user\"?, *)?public"),
-          // A floating-point number always has its shortest exact text.
-          "extra_float_digits", Pattern.compile("-?\\d+"));
+          // With any of these, a floating-point number has its shortest exact text.
+          "extra_float_digits", Pattern.compile("[123]"));
 
   private static final int MAX_VALUE_LENGTH = 256;
   private static final Pattern DURATION =
@@ -115,6 +115,20 @@ record Settings(
     };
   }
 
+  /** Returns a setting to its value in {@code defaults}; a snapshot and a tag go together. */
+  Settings reset(String name, Settings defaults) {
+    boolean isSelection = name.equals("snaproll.snapshot") || name.equals("snaproll.tag");
+    String source =
+        !isSelection ? name : defaults.tag.isPresent() ? "snaproll.tag" : "snaproll.snapshot";
+    Settings cleared = assign(source, null);
+    String value = defaults.show(source);
+    return value.isEmpty() ? cleared : cleared.assign(source, value);
+  }
+
+  boolean selectsSameSnapshot(Settings other) {
+    return snapshot.equals(other.snapshot) && tag.equals(other.tag);
+  }
+
   ReadOptions toReadOptions(long minSnapshotId) {
     return new ReadOptions(minSnapshotId, snapshot(), tag(), maxStalenessMillis(), false);
   }
@@ -127,6 +141,7 @@ record Settings(
       case "application_name" -> applicationName;
       case "statement_timeout" -> formatMillis(statementTimeoutMillis);
       case "search_path" -> Catalog.VIEW_SCHEMA;
+      case "extra_float_digits" -> "1";
       case "transaction_isolation" -> "repeatable read";
       case "transaction_read_only" -> "on";
       default ->

@@ -5,7 +5,6 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
-import io.snaproll.query.coordinate.Answer;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -29,15 +28,17 @@ final class SnapshotPin {
   private boolean isProposing;
   private boolean isReleased;
 
-  SnapshotPin(Cluster cluster, Caller caller, Answer answer, Executor executor) {
+  SnapshotPin(Cluster cluster, Caller caller, long snapshotId, Executor executor) {
     this.cluster = cluster;
     this.caller = caller;
     this.executor = executor;
-    snapshotId = answer.snapshotId();
+    this.snapshotId = snapshotId;
     // A tag or another pin holds an old snapshot, which leaves time for a short transaction.
     long retentionMillis = getRetentionMillis();
     long minDelayMillis = Math.min(MIN_DELAY_MILLIS, retentionMillis / 4);
-    postpone(Math.max(minDelayMillis, retentionMillis / 2 - answer.stalenessMillis()));
+    postpone(
+        Math.max(
+            minDelayMillis, retentionMillis / 2 - cluster.log().getStalenessMillis(snapshotId)));
   }
 
   long snapshotId() {

@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.snaproll.access.AccessRole;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
+import io.snaproll.access.RequestOwners;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -25,14 +27,22 @@ import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
-import io.snaproll.schema.syntax.Expression.StringLiteral;
+import io.snaproll.sql.engine.EncodedValue;
+import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.engine.EnginePool;
+import io.snaproll.sql.engine.PostgresEngine;
+import io.snaproll.sql.engine.StatementTimer;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,35 +58,13 @@ public final class SqlService {
   private static final int SELLER_ENGINE_COUNT = 2;
   private static final int MAX_STATEMENT_LENGTH = 64 * 1024;
   private static final int MAX_STATEMENT_COUNT = 256;
-  private static final int MAX_CACHED_CHARACTER_COUNT = 1 << 20;
+  private static final int CACHE_HEAP_DIVISOR = 128;
+  private static final int TAGGED_CACHE_HEAP_DIVISOR = 512;
   private static final long EVALUATION_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_TAGGED_SCHEMA_COUNT = 2;
 
-  /** Parsed statements, of which an engine may still describe some. */
+  /** Parsed statements, of which an engine may still describe one. */
   private record Preparation(CompletableFuture<List<Prepared>> statements) {}
-
-  private record CacheKey(Catalog catalog, String text, List<ParameterType> declaredTypes) {}
-
-  /** The statements that were prepared for one schema, which go when it changes. */
-  private record PlanCache(
-      Catalog catalog, Catalog sellerCatalog, Cache<CacheKey, List<Prepared>> statements) {
-    PlanCache(Schema schema) {
-      this(
-          new Catalog(schema, schema.views()),
-          new Catalog(schema, schema.sellerViews()),
-          Caffeine.newBuilder()
-              .executor(Runnable::run)
-              .maximumWeight(MAX_CACHED_CHARACTER_COUNT)
-              .weigher(
-                  (CacheKey key, List<Prepared> statements) ->
-                      key.text().length() + countEntries(statements))
-              .build());
-    }
-
-    Catalog getCatalog(Caller caller) {
-      return caller.role() == AccessRole.SELLER ? sellerCatalog : catalog;
-    }
-  }
 
   private final Cluster cluster;
   private final Supplier<ServeService> serveSupplier;
@@ -110,14 +98,14 @@ public final class SqlService {
     parseExecutor =
         new FairExecutor(
             environment, environment.createExecutor("sql-parse", threadCount), threadCount);
-    planCache = new PlanCache(cluster.lake().schema());
+    planCache = createPlanCache(cluster.lake().schema(), CACHE_HEAP_DIVISOR);
   }
 
-  /** Counts the columns and parameters, which {@code *} and {@code $999} give in few characters. */
-  public static int countEntries(List<Prepared> statements) {
-    return statements.stream()
-        .mapToInt(prepared -> prepared.columns().size() + prepared.parameterTypes().size())
-        .sum();
+  /** Starts the time limit of a statement of {@code caller}. */
+  public StatementTimer startTimer(Caller caller) {
+    return new StatementTimer(
+        cluster.environment(),
+        caller.role() == AccessRole.SELLER ? EVALUATION_TIMEOUT_MILLIS : ANALYST_TIMEOUT_MILLIS);
   }
 
   /** Returns the context of a new request of {@code owner}, which the caller closes. */
@@ -126,51 +114,48 @@ public final class SqlService {
   }
 
   /**
-   * Prepares each statement of {@code text} for the views that {@code caller} now sees at the
-   * snapshot of {@code options}. A view is unknown only once this node has applied every earlier
-   * commit.
+   * Prepares {@code text} for the views that the caller now sees at the request's snapshot. A view
+   * is unknown only once this node has applied every earlier commit. Completing the result stops
+   * the work.
    */
   public CompletableFuture<List<Prepared>> prepare(
-      Caller caller,
-      String text,
-      List<ParameterType> declaredTypes,
-      ReadOptions options,
-      Executor executor) {
+      SqlRequest request, String text, List<ParameterType> declaredTypes) {
     if (text.length() > MAX_STATEMENT_LENGTH) {
       throw SqlState.STATEMENT_TOO_COMPLEX.createError(
           "the SQL has %d characters; the limit is %d"
               .formatted(text.length(), MAX_STATEMENT_LENGTH));
     }
-    List<Prepared> cached = findCached(caller, text, declaredTypes, options);
+    Caller caller = request.caller();
+    PlanCache cache = getPlanCache(request.options());
+    List<Prepared> cached =
+        cache
+            .statements()
+            .getIfPresent(new PlanCache.Key(cache.getCatalog(caller), text, declaredTypes));
     if (cached != null) {
       return completedFuture(cached);
     }
+    RequestContext context =
+        createContext(RequestOwners.selectQueryPool(caller), caller.getPrincipal().toString());
+    context.setTimeout(0, request.timer()::checkLimit);
     Supplier<CompletableFuture<List<Prepared>>> attempt =
         () ->
             parseExecutor
-                .submit(
-                    createContext(MemoryPool.REQUESTS, caller.getPrincipal().toString()),
-                    () -> parse(caller, text, declaredTypes, options))
+                .submit(context, () -> parse(request, text, declaredTypes, context))
                 .thenCompose(Preparation::statements);
-    return resumeOn(
-        executor,
-        attempt
-            .get()
-            .exceptionallyCompose(
-                failure -> {
-                  SqlException error = SqlException.from(failure);
-                  return error.state() == SqlState.UNDEFINED_TABLE
-                      ? schemaRetry.retryAfterSync(executor, attempt)
-                      : CompletableFuture.failedFuture(error);
-                }));
-  }
-
-  private @Nullable List<Prepared> findCached(
-      Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) {
-    PlanCache cache = getPlanCache(options);
-    return cache
-        .statements()
-        .getIfPresent(new CacheKey(cache.getCatalog(caller), text, declaredTypes));
+    CompletableFuture<List<Prepared>> result =
+        resumeOn(
+            request.executor(),
+            attempt
+                .get()
+                .exceptionallyCompose(
+                    failure -> {
+                      SqlException error = SqlException.from(failure);
+                      return error.state() == SqlState.UNDEFINED_TABLE
+                          ? schemaRetry.retryAfterSync(request.executor(), attempt)
+                          : CompletableFuture.failedFuture(error);
+                    }));
+    var _ = result.whenComplete((_, _) -> context.close());
+    return result;
   }
 
   /** Returns false if the schema has changed, so that the text must be prepared again. */
@@ -185,30 +170,90 @@ public final class SqlService {
    * @param isBinary the format of each column of {@link EncodedRows}; empty for text
    * @param timeMillis the value of {@code now()}
    * @param context is closed by {@link Result#release}
+   * @param snapshotListener may get the snapshot, on the executor, long before the result
    */
   public CompletableFuture<Result> select(
-      Caller caller,
+      SqlRequest request,
       Prepared prepared,
       List<@Nullable Object> parameters,
       boolean[] isBinary,
-      ReadOptions options,
       long timeMillis,
-      Executor executor,
-      RequestContext context) {
-    caller.checkPermission(Permission.QUERY);
-    Frame frame = new Frame(caller, parameters, timeMillis);
-    Plan plan = prepared.plan;
-    if (plan == null || (plan.pushdown() != null && !plan.pushdown().separatesUnits(frame))) {
-      return selectInEngine(prepared, frame, isBinary, options, executor, context);
+      RequestContext context,
+      LongConsumer snapshotListener) {
+    request.caller().checkPermission(Permission.QUERY);
+    Frame frame = new Frame(request.caller(), parameters, timeMillis);
+    CompletableFuture<Result> tile = trySelectTile(request, prepared, frame, context);
+    if (tile != null && tile.state() == Future.State.SUCCESS) {
+      return tile;
     }
-    CompletableFuture<Result> tile = selectTile(plan, frame, options, executor, context);
-    // The engine reads exports, which have no row limit.
-    return tile.exceptionallyCompose(
-        failure ->
-            failure.getCause() instanceof RequestException refusal
-                    && refusal.code() == ErrorCode.UNPROCESSABLE
-                ? selectInEngine(prepared, frame, isBinary, options, executor, context)
-                : tile);
+    Supplier<CompletableFuture<Result>> engine =
+        () ->
+            new EngineExecution(
+                    prepared, frame, createReader(request, context, snapshotListener), context)
+                .start(selectEngines(request.caller()), request, isBinary);
+    CompletableFuture<Result> evaluation =
+        tile == null
+            ? engine.get()
+            : tile.exceptionallyCompose(
+                failure -> exceedsTileLimit(failure.getCause()) ? engine.get() : tile);
+    return resumeOn(
+        request.executor(),
+        evaluation.thenComposeAsync(
+            result -> measureStaleness(request, result, context), request.executor()));
+  }
+
+  /** Returns null if the engine must answer. */
+  private @Nullable CompletableFuture<Result> trySelectTile(
+      SqlRequest request, Prepared prepared, Frame frame, RequestContext context) {
+    Plan plan = prepared.plan;
+    try {
+      return plan == null
+              || Iterables.any(frame.parameters, EncodedValue.class::isInstance)
+              || (plan.pushdown() != null && !plan.pushdown().separatesUnits(frame))
+          ? null
+          : selectTile(plan, frame, request.options(), request.executor(), context);
+    } catch (SqlException e) {
+      if (exceedsTileLimit(e)) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  /** The engine reads exports, which have no row limit, and has wider numbers and dates. */
+  private static boolean exceedsTileLimit(@Nullable Throwable cause) {
+    return (cause instanceof RequestException refusal && refusal.code() == ErrorCode.UNPROCESSABLE)
+        || (cause instanceof SqlException error
+            && (error.state() == SqlState.DATETIME_FIELD_OVERFLOW
+                || error.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE));
+  }
+
+  /** The snapshot has aged during the evaluation. Only a limit that the caller set applies now. */
+  private CompletableFuture<Result> measureStaleness(
+      SqlRequest request, Result result, RequestContext context) {
+    Answer answer = result.answer();
+    long stalenessMillis = cluster.log().getStalenessMillis(answer.snapshotId());
+    if (stalenessMillis <= request.options().maxStalenessMillis().orElse(Long.MAX_VALUE)) {
+      return completedFuture(
+          result.withAnswer(
+              new Answer(
+                  answer.snapshotId(), answer.commitTimeMillis(), stalenessMillis, List.of())));
+    }
+    // The query path refuses, unless the log's end shows that the snapshot is still the newest.
+    return serveSupplier
+        .get()
+        .read(
+            List.of(),
+            fixSnapshot(request.options(), answer.snapshotId()),
+            request.executor(),
+            context)
+        .thenApply(result::withAnswer);
+  }
+
+  /** Returns the options of a read at {@code snapshotId}, with the same limit of staleness. */
+  static ReadOptions fixSnapshot(ReadOptions options, long snapshotId) {
+    return new ReadOptions(
+        0, OptionalLong.of(snapshotId), Optional.empty(), options.maxStalenessMillis(), false);
   }
 
   private CompletableFuture<Result> selectTile(
@@ -254,39 +299,30 @@ public final class SqlService {
             });
   }
 
-  private CompletableFuture<Result> selectInEngine(
-      Prepared prepared,
-      Frame frame,
-      boolean[] isBinary,
-      ReadOptions options,
-      Executor executor,
-      RequestContext context) {
-    Caller caller = frame.caller;
+  private EngineExecution.Reader createReader(
+      SqlRequest request, RequestContext context, LongConsumer snapshotListener) {
     ServeService serve = serveSupplier.get();
-    EngineExecution.Reader reader =
-        new EngineExecution.Reader() {
-          @Override
-          public Catalog getCatalog() {
-            return getPlanCache(options).getCatalog(caller);
-          }
+    return new EngineExecution.Reader() {
+      @Override
+      public Catalog getCatalog() {
+        return getPlanCache(request.options()).getCatalog(request.caller());
+      }
 
-          @Override
-          public QueryBuilder startQuery(View view) {
-            return SqlService.this.startQuery(caller, view, options);
-          }
+      @Override
+      public QueryBuilder startQuery(View view) {
+        return SqlService.this.startQuery(request.caller(), view, request.options());
+      }
 
-          @Override
-          public CompletableFuture<Answer> read(List<Query> queries, ReadOptions readOptions) {
-            return serve.read(queries, readOptions, executor, context);
-          }
-        };
-    limitTime(
-        context,
-        caller.role() == AccessRole.SELLER ? EVALUATION_TIMEOUT_MILLIS : ANALYST_TIMEOUT_MILLIS);
-    return resumeOn(
-        executor,
-        new EngineExecution(prepared, frame, reader, context)
-            .start(selectEngines(caller), options, isBinary, executor));
+      @Override
+      public CompletableFuture<Answer> read(List<Query> queries, ReadOptions options) {
+        return serve.read(queries, options, request.executor(), context);
+      }
+
+      @Override
+      public void handleSnapshot(long snapshotId) {
+        snapshotListener.accept(snapshotId);
+      }
+    };
   }
 
   private QueryBuilder startQuery(Caller caller, View view, ReadOptions options) {
@@ -310,14 +346,18 @@ public final class SqlService {
   private PlanCache getPlanCache(ReadOptions options) {
     Schema schema = findSchema(options);
     if (schema != cluster.lake().schema()) {
-      return taggedPlanCaches.get(schema, PlanCache::new);
+      return taggedPlanCaches.get(schema, _ -> createPlanCache(schema, TAGGED_CACHE_HEAP_DIVISOR));
     }
     PlanCache cache = planCache;
     if (cache.catalog().schema() != schema) {
-      cache = new PlanCache(schema);
+      cache = createPlanCache(schema, CACHE_HEAP_DIVISOR);
       planCache = cache;
     }
     return cache;
+  }
+
+  private PlanCache createPlanCache(Schema schema, int heapDivisor) {
+    return new PlanCache(schema, cluster.environment().heapBytes() / heapDivisor);
   }
 
   private Schema findSchema(ReadOptions options) {
@@ -325,75 +365,68 @@ public final class SqlService {
   }
 
   private Preparation parse(
-      Caller caller, String text, List<ParameterType> declaredTypes, ReadOptions options) {
-    PlanCache cache = getPlanCache(options);
-    CacheKey key = new CacheKey(cache.getCatalog(caller), text, declaredTypes);
-    List<Statement> parsedStatements = StatementParser.parseScript(key.text());
-    if (parsedStatements.size() > MAX_STATEMENT_COUNT) {
-      throw SqlState.STATEMENT_TOO_COMPLEX.createError(
-          "the SQL has %d statements; the limit is %d"
-              .formatted(parsedStatements.size(), MAX_STATEMENT_COUNT));
-    }
-    List<Prepared> statements = new ArrayList<>();
-    Catalog assignedCatalog = null;
-    CompletableFuture<?> preparation = completedFuture(statements);
-    for (int i = 0; i < parsedStatements.size(); i++) {
-      Statement statement = parsedStatements.get(i);
-      Catalog catalog = assignedCatalog == null ? key.catalog() : assignedCatalog;
-      preparation =
-          preparation
-              .thenCompose(_ -> prepareStatement(caller, statement, catalog, declaredTypes))
-              .thenAccept(statements::add);
-      if (i + 1 < parsedStatements.size()
-          && statement instanceof Statement.Assign assign
-          && assign.name().matches("snaproll\\.(tag|snapshot)")) {
-        String value = assign.value() instanceof StringLiteral literal ? literal.text() : null;
-        assignedCatalog =
-            getPlanCache(Settings.DEFAULT.assign(assign.name(), value).toReadOptions(0))
-                .getCatalog(caller);
-      }
-    }
-    boolean isCacheable = assignedCatalog == null;
+      SqlRequest request, String text, List<ParameterType> declaredTypes, RequestContext context) {
+    PlanCache cache = getPlanCache(request.options());
+    PlanCache.Key key = new PlanCache.Key(cache.getCatalog(request.caller()), text, declaredTypes);
+    List<Prepared> statements = tryPrepareWithoutEngine(key, context);
+    CompletableFuture<List<Prepared>> preparation =
+        statements != null
+            ? completedFuture(statements)
+            : selectEngines(request.caller())
+                .submit(
+                    context,
+                    request.timer(),
+                    engine -> List.of(describeInEngine(engine, key, context)));
     return new Preparation(
         preparation.thenApply(
-            _ -> {
-              if (isCacheable) {
-                cache.statements().put(key, statements);
-              }
-              return statements;
+            prepared -> {
+              cache.statements().put(key, prepared);
+              return prepared;
             }));
   }
 
-  private CompletableFuture<Prepared> prepareStatement(
-      Caller caller, Statement statement, Catalog catalog, List<ParameterType> declaredTypes) {
-    Prepared prepared = Prepared.tryCreate(statement, catalog, declaredTypes);
-    if (prepared != null) {
-      return completedFuture(prepared);
+  /** Returns null if the text is one query that an engine must describe. */
+  private static @Nullable List<Prepared> tryPrepareWithoutEngine(
+      PlanCache.Key key, RequestContext context) {
+    try (RequestContext parsing = context.createChild()) {
+      parsing.reserve(SqlMemory.estimateParseBytes(key.text()));
+      List<Statement> statements = StatementParser.parseScript(key.text());
+      if (statements.size() > MAX_STATEMENT_COUNT) {
+        throw SqlState.STATEMENT_TOO_COMPLEX.createError(
+            "the SQL has %d statements; the limit is %d"
+                .formatted(statements.size(), MAX_STATEMENT_COUNT));
+      }
+      List<Prepared> results = new ArrayList<>();
+      for (Statement statement : statements) {
+        Prepared prepared =
+            Prepared.tryCreate(
+                statement,
+                key.catalog(),
+                statement instanceof Statement.Deferred ? List.of() : key.declaredTypes());
+        if (prepared == null) {
+          return null;
+        }
+        results.add(prepared);
+      }
+      return results;
     }
-    RequestContext context =
-        createContext(
-            caller.role() == AccessRole.SELLER ? MemoryPool.SELLER_QUERIES : MemoryPool.QUERIES,
-            caller.getPrincipal().toString());
-    return selectEngines(caller)
-        .submit(
-            context,
-            engine -> {
-              limitTime(context, EVALUATION_TIMEOUT_MILLIS);
-              EngineStatement parsed =
-                  EngineStatement.describe(
-                      engine.connect(catalog.getEngineSql()),
-                      ((Statement.Read) statement).query(),
-                      catalog,
-                      declaredTypes,
-                      context);
-              return new Prepared(
-                  statement,
-                  catalog,
-                  null,
-                  Lists.transform(parsed.description().parameterOids(), ParameterType::ofEncoded),
-                  parsed.listColumns());
-            })
-        .whenComplete((_, _) -> context.close());
+  }
+
+  /** The text is parsed again, so that no syntax tree waits for an engine. */
+  private static Prepared describeInEngine(
+      PostgresEngine engine, PlanCache.Key key, RequestContext context) throws IOException {
+    EngineConnection connection = engine.connect(key.catalog().getEngineSql());
+    context.reserve(SqlMemory.estimateParseBytes(key.text()));
+    Statement.Read read = (Statement.Read) StatementParser.parseScript(key.text()).getFirst();
+    EngineStatement parsed =
+        EngineStatement.describe(
+            connection, read.query(), key.catalog(), key.declaredTypes(), context);
+    return new Prepared(
+        read,
+        key.catalog(),
+        null,
+        Lists.transform(parsed.description().parameterOids(), ParameterType::ofEncoded),
+        parsed.columns());
   }
 
   private EnginePool selectEngines(Caller caller) {

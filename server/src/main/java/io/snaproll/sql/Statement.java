@@ -1,7 +1,6 @@
 package io.snaproll.sql;
 
 import io.snaproll.schema.syntax.Expression;
-import io.snaproll.schema.syntax.StatementText;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +11,11 @@ sealed interface Statement {
    *
    * @param tile null unless the query has the syntax of a tile
    */
-  record Read(StatementText query, @Nullable Select tile, @Nullable String copyOptions)
+  record Read(String query, @Nullable Select tile, @Nullable String copyOptions)
       implements Statement {}
+
+  /** One of several statements, which is prepared when those before it have run. */
+  record Deferred(String text) implements Statement {}
 
   /** {@code command} is SAVEPOINT, RELEASE or ROLLBACK. */
   record Savepoint(String command, String name) implements Statement {}

@@ -1,8 +1,10 @@
 package io.snaproll.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Longs;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Name;
@@ -21,6 +23,7 @@ import io.snaproll.sql.Statement.OrderItem;
 import io.snaproll.sql.Statement.SelectItem;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -36,6 +39,10 @@ final class StatementParser {
           reindex revoke truncate unlisten update vacuum\
           """);
 
+  private static final Set<String> INTERVAL_UNITS =
+      TokenReader.splitWords("year month day hour minute second");
+  private static final int MAX_NAME_BYTES = 63;
+
   static final int MAX_NODE_COUNT = 50_000;
   private static final int MAX_DEPTH = 100;
 
@@ -46,18 +53,23 @@ final class StatementParser {
   private StatementParser(StatementText text) {
     this.text = text;
     tokens = new TokenReader(text);
-    expressions = createExpressionParser(tokens);
+    expressions = new ExpressionParser(tokens, MAX_DEPTH, MAX_NODE_COUNT);
   }
 
-  static ExpressionParser createExpressionParser(TokenReader tokens) {
-    return new ExpressionParser(tokens, MAX_DEPTH, MAX_NODE_COUNT);
+  private static String getSource(StatementText text) {
+    return text.script().substring(text.tokens().getFirst().start(), text.tokens().getLast().end());
   }
 
+  /** Checks the syntax of every statement, and defers them if there are several. */
   static List<Statement> parseScript(String script) {
     try {
-      return Lexer.split(script).stream()
-          .map(text -> new StatementParser(text).parseStatement())
-          .toList();
+      List<StatementText> texts = Lexer.split(script);
+      List<Statement> statements = new ArrayList<>();
+      for (StatementText text : texts) {
+        Statement statement = new StatementParser(text).parseStatement();
+        statements.add(texts.size() == 1 ? statement : new Statement.Deferred(getSource(text)));
+      }
+      return statements;
     } catch (SyntaxException e) {
       throw SqlState.SYNTAX_ERROR.createError(
           "syntax error at %s: %s".formatted(ValueText.quote(e.getRemainingSql()), e.getMessage()));
@@ -66,7 +78,7 @@ final class StatementParser {
 
   private Statement parseStatement() {
     if (Stream.of("select", "with", "values", "table", "(").anyMatch(tokens.peek()::is)) {
-      return new Statement.Read(text, tryParseTile(), null);
+      return new Statement.Read(getSource(text), tryParseTile(), null);
     }
     if (tokens.accept("copy")) {
       return parseCopy();
@@ -80,10 +92,27 @@ final class StatementParser {
     try {
       tokens.expect("select");
       Statement.Select select = parseSelect();
-      return tokens.isAtEnd() ? select : null;
+      return tokens.isAtEnd() && isLexedLikePostgres(text.tokens()) ? select : null;
     } catch (SyntaxException e) {
       return null;
     }
+  }
+
+  /** PostgreSQL shortens a long name, and drops the fields of an interval after its unit. */
+  private static boolean isLexedLikePostgres(List<Token> tokens) {
+    for (int i = 0; i < tokens.size(); i++) {
+      Token token = tokens.get(i);
+      if (token.isIdentifier() && token.text().getBytes(UTF_8).length > MAX_NAME_BYTES) {
+        return false;
+      }
+      if (i >= 2
+          && tokens.get(i - 2).is("interval")
+          && INTERVAL_UNITS.contains(token.text())
+          && Longs.tryParse(tokens.get(i - 1).text()) == null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private Statement parseCopy() {
@@ -112,7 +141,7 @@ final class StatementParser {
     if (!tokens.acceptAll("to", "stdout")) {
       throw SqlException.unsupported("COPY other than TO STDOUT");
     }
-    return new Statement.Read(Lexer.split(query).getFirst(), null, tokens.getRemainingSql());
+    return new Statement.Read(query, null, tokens.getRemainingSql());
   }
 
   private Statement parseSavepoint(String command) {

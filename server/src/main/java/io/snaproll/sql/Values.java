@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ValueText;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** The text, order and conversions of the values that {@link SqlType} describes. Stateless. */
 public final class Values {
   private static final int BYTES_PER_VALUE = 56;
+
+  /** PostgreSQL's white space. Any other, such as U+3000, is part of a value. */
+  private static final CharMatcher SPACE = CharMatcher.anyOf(" \t\n\r\f\u000B");
 
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
   private static final Pattern ARRAY_ELEMENT =
@@ -42,11 +46,11 @@ public final class Values {
     return switch (type) {
       case ENCODED -> EncodedValue.ofText(text);
       case TEXT, UNKNOWN -> ofText(text);
-      case BOOLEAN -> parseBoolean(text.strip());
-      case SMALLINT, INTEGER, BIGINT -> parseInteger(type, text.strip());
-      case NUMERIC -> Numbers.parse(text.strip());
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> Times.parse(type, text.strip());
-      case INTERVAL -> Times.parseInterval(text.strip());
+      case BOOLEAN -> parseBoolean(SPACE.trimFrom(text));
+      case SMALLINT, INTEGER, BIGINT -> parseInteger(type, SPACE.trimFrom(text));
+      case NUMERIC -> Numbers.parse(SPACE.trimFrom(text));
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> Times.parse(type, SPACE.trimFrom(text));
+      case INTERVAL -> Times.parseInterval(SPACE.trimFrom(text));
     };
   }
 
@@ -59,9 +63,10 @@ public final class Values {
     };
   }
 
-  public static List<@Nullable Object> parseArray(SqlType type, String text) {
+  public static List<@Nullable Object> parseArray(SqlType type, String paddedText) {
+    String text = SPACE.trimFrom(paddedText);
     boolean hasBraces = text.startsWith("{") && text.endsWith("}");
-    String body = hasBraces ? text.substring(1, text.length() - 1).strip() : "";
+    String body = hasBraces ? SPACE.trimFrom(text.substring(1, text.length() - 1)) : "";
     List<@Nullable Object> elements = new ArrayList<>();
     Matcher matcher = ARRAY_ELEMENT.matcher(body);
     for (int index = 0; index < body.length() || !hasBraces; index = matcher.end()) {
@@ -71,7 +76,9 @@ public final class Values {
       }
       String quoted = matcher.group(1);
       String element =
-          quoted != null ? ESCAPE.matcher(quoted).replaceAll("$1") : matcher.group(2).strip();
+          quoted != null
+              ? ESCAPE.matcher(quoted).replaceAll("$1")
+              : SPACE.trimFrom(matcher.group(2));
       elements.add(
           quoted == null && Ascii.equalsIgnoreCase(element, "null")
               ? null

@@ -13,26 +13,15 @@ import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.View;
-import io.snaproll.schema.syntax.Expression;
-import io.snaproll.schema.syntax.Expression.Name;
-import io.snaproll.schema.syntax.Expression.Parameter;
-import io.snaproll.schema.syntax.Expression.Slot;
-import io.snaproll.schema.syntax.Lexer;
-import io.snaproll.schema.syntax.StatementText;
-import io.snaproll.schema.syntax.SyntaxException;
-import io.snaproll.schema.syntax.Token;
-import io.snaproll.schema.syntax.TokenReader;
+import io.snaproll.sql.engine.ColumnCondition;
 import io.snaproll.sql.engine.PostgresEngine;
 import io.snaproll.sql.engine.ViewUsage;
-import io.snaproll.sql.error.SqlException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,95 +29,40 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The rows of one view that the engine gets for a statement. The engine evaluates every condition
- * again, so the shards need only return a superset: they get the conditions that its plan puts on
- * all scans of the view, and sum over the dimensions that the statement does not need. One thread
- * at a time uses it.
+ * again, so the shards need only return a superset: they get the conditions that the statement puts
+ * on all references to the view, and sum over the dimensions that it does not need. One thread at a
+ * time uses it.
  */
 final class ViewScan {
   private final ViewRelation relation;
   private final ViewUsage usage;
-  private final boolean acceptsSums;
   private final List<List<DimensionCondition>> conditionsByScan = new ArrayList<>();
-  private final Set<String> namesInOtherConditions = new HashSet<>();
+
+  /** The conditions that the shards evaluate exactly as the engine does. */
+  private final List<ColumnCondition> acceptedConditions = new ArrayList<>();
 
   /** For each summed dimension that WHERE reads, a value that satisfies its conditions. */
   private final Map<Integer, DimensionValue> substitutes = new HashMap<>();
 
-  ViewScan(ViewRelation relation, ViewUsage usage, JsonNode plan, boolean isDeterministic) {
+  ViewScan(ViewRelation relation, ViewUsage usage, WorkLimits limits) {
     this.relation = relation;
     this.usage = usage;
-    acceptsSums = isDeterministic && usage.acceptsSums();
-    addScans(plan);
+    for (List<ColumnCondition> conditions : usage.conditionsByReference()) {
+      conditionsByScan.add(new ArrayList<>());
+      for (ColumnCondition condition : conditions) {
+        if (DimensionCondition.tryAdd(
+            DimensionCondition.tryConvert(condition, view(), limits), conditionsByScan.getLast())) {
+          acceptedConditions.add(condition);
+        }
+      }
+    }
   }
 
   View view() {
     return relation.view();
-  }
-
-  private void addScans(JsonNode plan) {
-    if (plan.path("Schema").asString().equals("pg_shards")
-        && plan.path("Relation Name").asString().equals(view().name())) {
-      conditionsByScan.add(new ArrayList<>());
-      Lexer.split(plan.path("Filter").asString())
-          .forEach(filter -> addFilter(filter, plan.path("Alias").asString()));
-    }
-    plan.path("Plans").forEach(this::addScans);
-  }
-
-  /** PostgreSQL prints each operator in parentheses, so it is the conjunction that has depth 1. */
-  private void addFilter(StatementText filter, String alias) {
-    List<Token> tokens = filter.tokens();
-    int startIndex = 1;
-    for (int i = 1, depth = tokens.getFirst().is("(") ? 1 : 0; depth > 0; i++) {
-      depth += tokens.get(i).is("(") ? 1 : tokens.get(i).is(")") ? -1 : 0;
-      if (depth == 0 && i < tokens.size() - 1) {
-        addCondition(filter, alias);
-        return;
-      }
-    }
-    for (int i = 1, depth = tokens.getFirst().is("(") ? 1 : 0; depth > 0; i++) {
-      depth += tokens.get(i).is("(") ? 1 : tokens.get(i).is(")") ? -1 : 0;
-      if ((depth == 1 && tokens.get(i).is("and")) || (depth == 0 && startIndex > 1)) {
-        addCondition(filter.slice(startIndex, i), alias);
-        startIndex = i + 1;
-      }
-    }
-    if (startIndex == 1) {
-      addCondition(filter, alias);
-    }
-  }
-
-  private void addCondition(StatementText text, String alias) {
-    if (!tryAddCondition(text, alias)) {
-      text.tokens().forEach(token -> namesInOtherConditions.add(token.text()));
-    }
-  }
-
-  private boolean tryAddCondition(StatementText text, String alias) {
-    List<Expression> names =
-        relation.columns().stream()
-            .<Expression>map(column -> new Name(alias, column.name()))
-            .toList();
-    try {
-      TokenReader tokens = new TokenReader(text);
-      Expression condition =
-          StatementParser.createExpressionParser(tokens)
-              .parseExpression()
-              .replace(node -> names.contains(node) ? new Slot(names.indexOf(node)) : null);
-      return tokens.isAtEnd()
-          && !condition.contains(Parameter.class::isInstance)
-          && DimensionCondition.tryAdd(
-              condition,
-              relation,
-              new ExpressionCompiler(List.of(), new ArrayList<>()),
-              conditionsByScan.getLast());
-    } catch (SyntaxException | SqlException e) {
-      return false;
-    }
   }
 
   boolean hasSingleUnit(Frame frame) {
@@ -155,7 +89,7 @@ final class ViewScan {
       if (!filters.isEmpty() && filters.size() == scans.size()) {
         addUnion(builder, dimension, filters);
       }
-      if (acceptsSums
+      if (usage.acceptsSums()
           && dimension != view().unitDimensionIndex()
           && (!usage.readsColumn(dimension)
               || (scans.size() == 1 && trySubstitute(dimension, filters)))) {
@@ -163,7 +97,7 @@ final class ViewScan {
       }
     }
     return builder
-        .build(new ShapeSpec.Columns(dimensions, List.of()), scans.isEmpty() ? 0 : Long.MAX_VALUE)
+        .build(new ShapeSpec.Columns(dimensions, List.of()), Long.MAX_VALUE)
         .toExport(options);
   }
 
@@ -215,9 +149,7 @@ final class ViewScan {
 
   /** With one filter that has a value or a bound, {@link #addUnion} admits no other rows. */
   private boolean trySubstitute(int dimension, List<DimensionFilter> filters) {
-    if (!filters.isEmpty()
-        && !usage.readsColumnOutsideWhere(dimension)
-        && !namesInOtherConditions.contains(view().dimensions().get(dimension).name())) {
+    if (!filters.isEmpty() && usage.isReadOnlyBy(dimension, acceptedConditions)) {
       ColumnType type = view().dimensions().get(dimension).type();
       listValues(filters.getFirst()).stream()
           .flatMap(value -> listNeighbors(value, type))
@@ -241,9 +173,7 @@ final class ViewScan {
   void writeRows(QueryResult result, PostgresEngine engine, WorkLimits limits) throws IOException {
     try (ViewFileWriter writer = new ViewFileWriter(engine, view(), usage, substitutes)) {
       Supplier<@Nullable ResultRows> batches = result.openBatches();
-      for (ResultRows rows = batches.get();
-          rows != null && !conditionsByScan.isEmpty();
-          rows = batches.get()) {
+      for (ResultRows rows = batches.get(); rows != null; rows = batches.get()) {
         writer.writeRows(rows, limits);
       }
     }

@@ -15,6 +15,8 @@ import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.RowSet;
+import io.snaproll.sql.SqlMemory;
+import io.snaproll.sql.SqlRequest;
 import io.snaproll.sql.SqlService;
 import io.snaproll.sql.SqlType;
 import io.snaproll.sql.Values;
@@ -52,13 +54,20 @@ final class SqlEndpoint {
       throw RequestException.invalid("query must be a string of SQL");
     }
     RequestContext context = request.context().get();
+    SqlRequest sqlRequest =
+        new SqlRequest(
+            request.caller(), options, request.eventLoop(), sql.startTimer(request.caller()));
     return completedFuture(body.path("query"))
         .thenCompose(
-            query ->
-                sql.prepare(
-                    request.caller(), readText(query), List.of(), options, request.eventLoop()))
+            query -> {
+              context.reserve(SqlMemory.estimateDescriptionBytes(query.asString().length(), 0, 0));
+              CompletableFuture<List<Prepared>> preparation =
+                  sql.prepare(sqlRequest, readText(query), List.of());
+              context.addCancelListener(preparation::completeExceptionally);
+              return preparation;
+            })
         .thenCompose(
-            statements -> select(request, context, statements, body.path("parameters"), options))
+            statements -> select(request, context, statements, body.path("parameters"), sqlRequest))
         .exceptionally(SqlEndpoint::encodeRefusal);
   }
 
@@ -67,22 +76,22 @@ final class SqlEndpoint {
       RequestContext context,
       List<Prepared> statements,
       JsonNode parameters,
-      ReadOptions options) {
+      SqlRequest sqlRequest) {
     if (statements.size() != 1
         || !statements.getFirst().isSelect()
         || statements.getFirst().isCopy()) {
       throw SqlException.unsupported("a query other than one SELECT");
     }
     Prepared statement = statements.getFirst();
+    context.reserve(statement.getSizeBytes());
     return sql.select(
-            request.caller(),
+            sqlRequest,
             statement,
-            readParameters(parameters, statement.parameterTypes()),
+            readParameters(parameters, statement.parameterTypes(), context),
             new boolean[0],
-            options,
             environment.currentTimeMillis(),
-            request.eventLoop(),
-            context)
+            context,
+            _ -> {})
         .thenApply(result -> encodeResult(request, context, statement.columns(), result));
   }
 
@@ -92,45 +101,37 @@ final class SqlEndpoint {
         .withHeader("Sql-State", error.code());
   }
 
-  private static List<@Nullable Object> readParameters(JsonNode values, List<ParameterType> types) {
+  private static List<@Nullable Object> readParameters(
+      JsonNode values, List<ParameterType> types, RequestContext context) {
     if (!(values.isArray() || values.isMissingNode()) || values.size() != types.size()) {
       throw RequestException.invalid("parameters must be an array of " + types.size() + " values");
     }
     List<@Nullable Object> parameters = new ArrayList<>();
     for (int i = 0; i < types.size(); i++) {
       JsonNode value = values.get(i);
-      SqlType type = types.get(i).type();
-      if (type == SqlType.ENCODED && value.isArray()) {
-        parameters.add(
-            Values.parse(
-                type,
-                Values.formatArray(
-                    SqlType.TEXT,
-                    value
-                        .valueStream()
-                        .map(element -> readScalar(element, SqlType.TEXT))
-                        .toList())));
-        continue;
-      }
-      if (!value.isNull() && value.isArray() != types.get(i).isArray()) {
+      ParameterType type = types.get(i);
+      if (!value.isNull() && value.isArray() != type.isArray() && type.type() != SqlType.ENCODED) {
         throw RequestException.invalid(
             "parameters[%d] must %sbe an array".formatted(i, value.isArray() ? "not " : ""));
       }
-      parameters.add(
+      String text =
           value.isArray()
-              ? value.valueStream().map(element -> readScalar(element, type)).toList()
-              : readScalar(value, type));
+              ? Values.formatArray(
+                  SqlType.TEXT, value.valueStream().map(SqlEndpoint::readScalar).toList())
+              : readScalar(value);
+      context.reserve(text == null ? 0 : SqlMemory.estimateDecodedBytes(text.length()));
+      parameters.add(text == null ? null : type.parseOrEncode(text));
     }
     return parameters;
   }
 
-  private static @Nullable Object readScalar(JsonNode value, SqlType type) {
+  private static @Nullable String readScalar(JsonNode value) {
     if (!value.isValueNode() || value.isFloatingPointNumber()) {
       throw RequestException.invalid(
           "parameter %s is not a string, an integer, a boolean or null; send a fraction as a string"
               .formatted(ValueText.quote(value.toString())));
     }
-    return value.isNull() ? null : Values.parse(type, readText(value));
+    return value.isNull() ? null : readText(value);
   }
 
   private static String readText(JsonNode value) {

@@ -1,16 +1,17 @@
 package io.snaproll.api.postgres;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.buffer.Unpooled;
 import io.snaproll.access.Caller;
+import io.snaproll.access.RequestOwners;
 import io.snaproll.api.postgres.NamedObjects.Statement;
 import io.snaproll.sql.EncodedRows;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.Session;
-import io.snaproll.sql.SqlService;
+import io.snaproll.sql.SqlMemory;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
@@ -29,11 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class CommandProcessor {
   private final PostgresContext settings;
   private final MessageWriter writer = MessageWriter.getForCurrentThread();
-  private final NamedObjects objects = new NamedObjects();
-  private final Caller caller;
+  private final NamedObjects objects;
   private final Session session;
   private @Nullable Runnable continuation;
   private @Nullable CompletableFuture<?> awaited;
+
+  /** The size of what the continuation keeps of its message. */
+  private long messageSizeBytes;
+
   private boolean isSimpleQuery;
   private boolean skipsUntilSync;
   private long reportedSnapshotId = -1;
@@ -41,13 +45,15 @@ final class CommandProcessor {
   CommandProcessor(
       PostgresContext settings, Caller caller, String owner, Map<String, String> options) {
     this.settings = settings;
-    this.caller = caller;
+    objects =
+        new NamedObjects(
+            settings.sql().createContext(RequestOwners.selectQueryPool(caller), owner));
     session = new Session(settings.sql(), caller, owner, options, settings.eventLoop(), objects);
   }
 
-  /** Returns the size of the prepared statements and portals. */
-  int getObjectByteCount() {
-    return objects.getByteCount();
+  /** Returns the size of the prepared statements, and of a message that is being processed. */
+  long getObjectByteCount() {
+    return objects.getStatementSizeBytes() + (isBusy() ? messageSizeBytes : 0);
   }
 
   Session session() {
@@ -84,9 +90,10 @@ final class CommandProcessor {
       return;
     }
     isSimpleQuery = type == 'Q';
+    messageSizeBytes = 0;
     try {
       switch (type) {
-        case 'Q' -> await(prepare(message.readString(), List.of()), this::startSimpleQuery);
+        case 'Q' -> startSimpleQuery(message.readString());
         case 'P' -> parse(message);
         case 'B' -> bind(message);
         case 'D' -> describe(message.readByte(), message.readString());
@@ -125,17 +132,33 @@ final class CommandProcessor {
     }
   }
 
-  private CompletableFuture<List<Prepared>> prepare(String text, List<ParameterType> types) {
-    return settings
-        .sql()
-        .prepare(caller, text, types, session.getReadOptions(), settings.eventLoop());
+  private void startSimpleQuery(String text) {
+    // The statements repeat the text.
+    messageSizeBytes = 2L * Character.BYTES * text.length();
+    await(
+        session.prepare(text, List.of()).thenApply(this::bindIfSingle),
+        statements -> {
+          if (statements.isEmpty()) {
+            writer.begin('I').end();
+          }
+          runSimpleQuery(statements, 0);
+        });
   }
 
-  private void startSimpleQuery(List<Prepared> statements) {
-    if (statements.isEmpty()) {
-      writer.begin('I').end();
+  /** A plan is reserved as soon as it exists, since a slow client can delay the continuation. */
+  private List<Prepared> bindIfSingle(List<Prepared> statements) {
+    if (statements.size() == 1) {
+      Prepared statement = statements.getFirst();
+      if (!statement.parameterTypes().isEmpty()) {
+        throw SqlState.SYNTAX_ERROR.createError("a parameter needs the extended query protocol");
+      }
+      objects.addPortal(
+          "",
+          0,
+          statement.getSizeBytes(),
+          () -> new Portal(statement, List.of(), new boolean[statement.columns().size()]));
     }
-    runSimpleQuery(statements, 0);
+    return statements;
   }
 
   private void runSimpleQuery(List<Prepared> statements, int index) {
@@ -144,24 +167,26 @@ final class CommandProcessor {
       finishCycle();
       return;
     }
-    Prepared statement = statements.get(index);
-    if (!statement.parameterTypes().isEmpty()) {
-      throw SqlState.SYNTAX_ERROR.createError("a parameter needs the extended query protocol");
+    Runnable next = () -> continuation = () -> runSimpleQuery(statements, index + 1);
+    String text = statements.get(index).findDeferredText();
+    if (text == null) {
+      runUnnamedPortal(statements.get(index), next);
+    } else {
+      await(
+          session.prepare(text, List.of()).thenApply(this::bindIfSingle),
+          prepared -> runUnnamedPortal(prepared.getFirst(), next));
     }
-    Portal portal = new Portal(statement, List.of(), new boolean[statement.columns().size()]);
-    objects.addPortal("", portal, 0);
+  }
+
+  private void runUnnamedPortal(Prepared statement, Runnable next) {
+    Portal portal = requireNonNull(objects.getPortal(""));
     run(
         portal,
         result -> {
           if (!statement.columns().isEmpty()) {
             portal.describe(writer);
           }
-          sendRows(
-              portal,
-              result,
-              0,
-              0,
-              () -> continuation = () -> runSimpleQuery(statements, index + 1));
+          sendRows(portal, result, 0, 0, next);
         });
   }
 
@@ -177,64 +202,78 @@ final class CommandProcessor {
     if (name.isEmpty()) {
       objects.closeStatement(name);
     }
+    messageSizeBytes = SqlMemory.estimateDescriptionBytes(byteCount, 0, types.size());
     await(
-        prepare(text, types),
-        statements -> {
-          if (statements.size() > 1) {
-            throw SqlState.SYNTAX_ERROR.createError(
-                "a prepared statement cannot have several commands");
-          }
-          Prepared prepared = statements.isEmpty() ? null : statements.getFirst();
-          objects.addStatement(
-              name,
-              new Statement(
-                  text, types, prepared, byteCount + SqlService.countEntries(statements)));
-          writer.begin('1').end();
-        });
+        session
+            .prepare(text, types)
+            .thenAccept(
+                statements -> {
+                  if (statements.size() > 1) {
+                    throw SqlState.SYNTAX_ERROR.createError(
+                        "a prepared statement cannot have several commands");
+                  }
+                  Prepared prepared = statements.isEmpty() ? null : statements.getFirst();
+                  objects.addStatement(name, Statement.create(text, types, prepared, byteCount));
+                }),
+        _ -> writer.begin('1').end());
   }
 
   private void bind(MessageReader message) {
-    int messageByteCount = message.getRemainingByteCount();
+    int byteCount = message.getRemainingByteCount();
     String portalName = message.readString();
     String statementName = message.readString();
     Statement statement = objects.getStatement(statementName);
-    List<@Nullable Object> parameters = readParameters(message, statement.getParameterTypes());
-    boolean[] isBinary = expandFormats(message.readFormats(), statement.getColumns().size());
-    message.expectEnd();
+    Prepared prepared = statement.prepared() == null ? null : statement.prepared().get();
+    if (statement.prepared() == null
+        || (prepared != null && settings.sql().isCurrent(prepared, session.getReadOptions()))) {
+      addPortal(portalName, statement, prepared, message, byteCount);
+      writer.begin('2').end();
+      return;
+    }
+    messageSizeBytes = 2L * byteCount;
+    MessageReader copy =
+        new MessageReader(
+            Unpooled.wrappedBuffer(message.readBytes(message.getRemainingByteCount())));
     await(
-        refresh(statementName, statement),
-        current -> {
-          Portal portal =
-              current.prepared() == null
-                  ? null
-                  : new Portal(current.prepared(), parameters, isBinary);
-          objects.addPortal(portalName, portal, messageByteCount + current.byteCount());
-          writer.begin('2').end();
+        refresh(statementName, statement)
+            .thenAccept(current -> addPortal(portalName, statement, current, copy, byteCount)),
+        _ -> writer.begin('2').end());
+  }
+
+  /** Reads the rest of a Bind message of {@code byteCount} bytes. */
+  private void addPortal(
+      String name,
+      Statement statement,
+      @Nullable Prepared prepared,
+      MessageReader message,
+      int byteCount) {
+    objects.addPortal(
+        name,
+        byteCount + statement.byteCount(),
+        SqlMemory.estimateDecodedBytes(byteCount)
+            + (prepared == null ? 0 : prepared.getSizeBytes()),
+        () -> {
+          List<@Nullable Object> parameters = readParameters(message, statement.parameterTypes());
+          boolean[] isBinary = expandFormats(message.readFormats(), statement.columns().size());
+          message.expectEnd();
+          return prepared == null ? null : new Portal(prepared, parameters, isBinary);
         });
   }
 
-  /** Plans a statement again after the schema has changed. */
-  private CompletableFuture<Statement> refresh(String name, Statement statement) {
-    if (statement.prepared() == null
-        || settings.sql().isCurrent(statement.prepared(), session.getReadOptions())) {
-      return completedFuture(statement);
-    }
-    return prepare(statement.text(), statement.declaredTypes())
+  /** Plans a statement again after the schema has changed, or the cache has dropped its plan. */
+  private CompletableFuture<Prepared> refresh(String name, Statement statement) {
+    return session
+        .prepare(statement.text(), statement.declaredTypes())
         .thenApply(
             statements -> {
-              Statement current =
-                  new Statement(
-                      statement.text(),
-                      statement.declaredTypes(),
-                      statements.getFirst(),
-                      statement.byteCount());
-              if (!current.getColumns().equals(statement.getColumns())
-                  || !current.getParameterTypes().equals(statement.getParameterTypes())) {
+              Prepared current = statements.getFirst();
+              if (!current.columns().equals(statement.columns())
+                  || !current.parameterTypes().equals(statement.parameterTypes())) {
                 throw SqlState.FEATURE_NOT_SUPPORTED.createError(
                     "the statement's view has other columns now; prepare it again");
               }
               objects.closeStatement(name);
-              objects.addStatement(name, current);
+              objects.addStatement(name, statement.withPlan(current));
               return current;
             });
   }
@@ -279,11 +318,11 @@ final class CommandProcessor {
       return;
     }
     Statement statement = objects.getStatement(name);
-    List<ParameterType> types = statement.getParameterTypes();
+    List<ParameterType> types = statement.parameterTypes();
     writer.begin('t').writeShort(types.size());
     types.forEach(type -> writer.writeInt(type.oid()));
     writer.end();
-    Portal.describe(statement.getColumns(), new boolean[statement.getColumns().size()], writer);
+    Portal.describe(statement.columns(), new boolean[statement.columns().size()], writer);
   }
 
   private void close(int kind, String name) {

@@ -33,6 +33,10 @@ record MessageReader(ByteBuf bytes) {
     return ByteBufUtil.getBytes(require(byteCount).readSlice(byteCount));
   }
 
+  MessageReader readSlice(int byteCount) {
+    return new MessageReader(require(byteCount).readSlice(byteCount));
+  }
+
   /** Reads a zero-terminated string. */
   String readString() {
     String text = readText(bytes.bytesBefore((byte) 0));

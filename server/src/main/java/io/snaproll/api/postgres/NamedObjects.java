@@ -1,14 +1,18 @@
 package io.snaproll.api.postgres;
 
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.Session;
+import io.snaproll.sql.SqlMemory;
 import io.snaproll.sql.error.SqlState;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,33 +26,64 @@ final class NamedObjects implements Session.Listener {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
   /**
-   * The content of a Parse message, and its plan.
+   * The content of a Parse message, and its description. The node's cache owns the plan, which can
+   * be a hundred times as large as the text, so it may have to be made again.
    *
    * @param prepared null if the text has no statement
    * @param byteCount its share of the limit
    */
   record Statement(
-      String text, List<ParameterType> declaredTypes, @Nullable Prepared prepared, int byteCount) {
+      String text,
+      List<ParameterType> declaredTypes,
+      @Nullable WeakReference<Prepared> prepared,
+      List<ParameterType> parameterTypes,
+      List<ResultColumn> columns,
+      int byteCount) {
 
-    List<ParameterType> getParameterTypes() {
-      return prepared == null ? declaredTypes : prepared.parameterTypes();
+    static Statement create(
+        String text, List<ParameterType> types, @Nullable Prepared prepared, int messageByteCount) {
+      if (prepared == null) {
+        return new Statement(text, types, null, types, List.of(), messageByteCount);
+      }
+      return new Statement(
+          text,
+          types,
+          new WeakReference<>(prepared),
+          prepared.parameterTypes(),
+          prepared.columns(),
+          messageByteCount + prepared.columns().size() + prepared.parameterTypes().size());
     }
 
-    List<ResultColumn> getColumns() {
-      return prepared == null ? List.of() : prepared.columns();
+    Statement withPlan(Prepared current) {
+      return new Statement(
+          text, declaredTypes, new WeakReference<>(current), parameterTypes, columns, byteCount);
+    }
+
+    /** The message has the name and the text. */
+    long estimateSizeBytes() {
+      return SqlMemory.estimateDescriptionBytes(
+          byteCount, columns.size(), declaredTypes.size() + parameterTypes.size());
     }
   }
 
   /** {@code portal} is null if the text has no statement. */
-  private record PortalEntry(@Nullable Portal portal, int byteCount) {}
+  private record PortalEntry(@Nullable Portal portal, int byteCount, long sizeBytes) {}
 
   private final Map<String, Statement> statementsByName = new HashMap<>();
   private final Map<String, PortalEntry> portalsByName = new HashMap<>(2);
+  private final WorkLimits portalMemory;
   private int statementByteCount;
+  private long statementSizeBytes;
   private int portalByteCount;
 
-  int getByteCount() {
-    return statementByteCount + portalByteCount;
+  /** Each portal reserves its plan and its parameters from {@code portalMemory}. */
+  NamedObjects(WorkLimits portalMemory) {
+    this.portalMemory = portalMemory;
+  }
+
+  /** Returns an upper bound of the heap that the prepared statements take. */
+  long getStatementSizeBytes() {
+    return statementSizeBytes;
   }
 
   /** The unnamed statement is replaced. */
@@ -66,6 +101,7 @@ final class NamedObjects implements Session.Listener {
         statementByteCount + statement.byteCount());
     statementsByName.put(name, statement);
     statementByteCount += statement.byteCount();
+    statementSizeBytes += statement.estimateSizeBytes();
   }
 
   Statement getStatement(String name) {
@@ -79,18 +115,27 @@ final class NamedObjects implements Session.Listener {
 
   void closeStatement(String name) {
     Statement statement = statementsByName.remove(name);
-    statementByteCount -= statement == null ? 0 : statement.byteCount();
+    if (statement != null) {
+      statementByteCount -= statement.byteCount();
+      statementSizeBytes -= statement.estimateSizeBytes();
+    }
   }
 
-  /** The unnamed portal is replaced. */
-  void addPortal(String name, @Nullable Portal portal, int byteCount) {
+  /** The unnamed portal is replaced. {@code factory} runs once {@code sizeBytes} are reserved. */
+  void addPortal(String name, int byteCount, long sizeBytes, Supplier<@Nullable Portal> factory) {
     if (name.isEmpty()) {
       closePortal(name);
     } else if (portalsByName.containsKey(name)) {
       throw SqlState.DUPLICATE_CURSOR.createError("portal " + ValueText.quote(name) + " exists");
     }
     checkLimits("portals", portalsByName.size(), MAX_PORTAL_COUNT, portalByteCount + byteCount);
-    portalsByName.put(name, new PortalEntry(portal, byteCount));
+    portalMemory.reserve(sizeBytes);
+    try {
+      portalsByName.put(name, new PortalEntry(factory.get(), byteCount, sizeBytes));
+    } catch (RuntimeException e) {
+      portalMemory.release(sizeBytes);
+      throw e;
+    }
     portalByteCount += byteCount;
   }
 
@@ -116,9 +161,10 @@ final class NamedObjects implements Session.Listener {
     if (name == null) {
       statementsByName.clear();
       statementByteCount = 0;
+      statementSizeBytes = 0;
     } else {
-      statementByteCount -= getStatement(name).byteCount();
-      statementsByName.remove(name);
+      var _ = getStatement(name);
+      closeStatement(name);
     }
   }
 
@@ -130,6 +176,7 @@ final class NamedObjects implements Session.Listener {
 
   private void release(PortalEntry entry) {
     portalByteCount -= entry.byteCount();
+    portalMemory.release(entry.sizeBytes());
     if (entry.portal() != null) {
       entry.portal().close();
     }

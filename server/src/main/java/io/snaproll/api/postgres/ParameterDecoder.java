@@ -1,10 +1,12 @@
 package io.snaproll.api.postgres;
 
+import io.netty.buffer.ByteBufUtil;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.SqlType;
 import io.snaproll.sql.Times;
 import io.snaproll.sql.Values;
 import io.snaproll.sql.engine.EncodedValue;
+import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
@@ -30,16 +32,26 @@ final class ParameterDecoder {
     if (type.type() == SqlType.ENCODED) {
       return new EncodedValue(ByteBuffer.wrap(reader.readBytes(byteCount)), isBinary);
     }
-    if (!isBinary || (type.type() == SqlType.TEXT && !type.isArray())) {
-      String text = reader.readText(byteCount);
-      return type.isArray()
-          ? Values.parseArray(type.type(), text.strip())
-          : Values.parse(type.type(), text);
+    if (!isBinary) {
+      return type.parseOrEncode(reader.readText(byteCount));
     }
-    int expectedRemainder = reader.getRemainingByteCount() - byteCount;
-    Object value =
-        type.isArray() ? readArray(type.type(), reader) : readBinary(type.type(), reader);
-    if (reader.getRemainingByteCount() != expectedRemainder) {
+    MessageReader field = reader.readSlice(byteCount);
+    try {
+      return decodeBinary(type, field);
+    } catch (SqlException e) {
+      // Such as infinity, which a tile cannot read.
+      if (!e.isDataException() && e.state() != SqlState.DATATYPE_MISMATCH) {
+        throw e;
+      }
+      return new EncodedValue(
+          ByteBuffer.wrap(ByteBufUtil.getBytes(field.bytes(), 0, byteCount)), true);
+    }
+  }
+
+  private static Object decodeBinary(ParameterType type, MessageReader field) {
+    int byteCount = field.getRemainingByteCount();
+    Object value = type.isArray() ? readArray(type.type(), field) : readBinary(type.type(), field);
+    if (field.getRemainingByteCount() != 0) {
       throw MessageReader.createError(
           "a binary parameter of type %s has %d bytes".formatted(type.type(), byteCount));
     }
@@ -55,7 +67,8 @@ final class ParameterDecoder {
       case NUMERIC -> BinaryNumeric.read(reader);
       case DATE -> Times.add(type, EPOCH_DAY, reader.readInt());
       case TIMESTAMP, TIMESTAMPTZ -> Times.add(type, EPOCH_MICROS, reader.readLong());
-      case TEXT, INTERVAL, UNKNOWN, ENCODED ->
+      case TEXT -> Values.ofText(reader.readText(reader.getRemainingByteCount()));
+      case INTERVAL, UNKNOWN, ENCODED ->
           throw new IllegalStateException("no binary form of type=" + type);
     };
   }
@@ -76,7 +89,8 @@ final class ParameterDecoder {
     int elementCount = reader.readInt();
     reader.readInt(); // The lower bound.
     while (elements.size() < elementCount) {
-      elements.add(readField(elementType, true, reader));
+      int byteCount = reader.readInt();
+      elements.add(byteCount == -1 ? null : decodeBinary(elementType, reader.readSlice(byteCount)));
     }
     return elements;
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.snaproll.common.Json;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
@@ -24,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The client side of the PostgreSQL protocol, on an engine's Unix socket. Unlike a JDBC driver it
@@ -38,10 +36,15 @@ public final class EngineConnection implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
   private static final long POLL_INTERVAL_MILLIS = 10;
   private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMinutes(5).toNanos();
+  private static final long COMMAND_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
   private static final long TERMINATION_TIMEOUT_SECONDS = 2;
 
   /** A field of RowDescription. */
-  public record Field(String name, int typeOid, int typeLength, int typeModifier) {}
+  public record Field(String name, int typeOid, int typeLength, int typeModifier) {
+    public Field withName(String otherName) {
+      return new Field(otherName, typeOid, typeLength, typeModifier);
+    }
+  }
 
   /** What PostgreSQL's parser makes of a statement. */
   public record Description(List<Integer> parameterOids, List<Field> fields, QueryTree tree) {}
@@ -132,20 +135,25 @@ public final class EngineConnection implements AutoCloseable {
     exchange(limits, listener);
   }
 
-  /** Returns the plan of a statement, in which parameters have become constants. */
-  public JsonNode explain(Binding binding, WorkLimits limits) throws IOException {
-    StringBuilder plan = new StringBuilder();
+  /** Runs a query of the node's own, and returns the text of its values. */
+  List<List<@Nullable String>> queryText(Binding binding, WorkLimits limits) throws IOException {
+    List<List<@Nullable String>> rows = new ArrayList<>();
     execute(
-        new Binding(
-            "EXPLAIN (VERBOSE, COSTS OFF, FORMAT JSON) " + binding.sql(),
-            binding.oids(),
-            binding.values()),
+        binding,
         new boolean[0],
         limits,
-        (type, body) ->
-            plan.append(
-                type == 'D' ? body.skipBytes(Short.BYTES + Integer.BYTES).toString(UTF_8) : ""));
-    return Json.MAPPER.readTree(plan.toString()).path(0).path("Plan");
+        (type, body) -> {
+          if (type == 'D') {
+            limits.reserve(2L * body.readableBytes());
+            List<@Nullable String> row = new ArrayList<>();
+            for (int count = body.readUnsignedShort(); count > 0; count--) {
+              int length = body.readInt();
+              row.add(length < 0 ? null : body.readString(length, UTF_8));
+            }
+            rows.add(row);
+          }
+        });
+    return rows;
   }
 
   /** Returns false if an exchange was abandoned, and the backend may still work on it. */
@@ -272,10 +280,12 @@ public final class EngineConnection implements AutoCloseable {
   private void waitUntilReady(int operation, WorkLimits limits) throws IOException {
     key.interestOps(operation);
     long startNanos = System.nanoTime();
+    // The node's own commands are not abandoned halfway, since they change the engine's catalog.
+    long timeoutNanos =
+        limits.equals(WorkLimits.NONE) ? COMMAND_TIMEOUT_NANOS : SILENCE_TIMEOUT_NANOS;
     do {
       limits.checkActive();
-      if (Thread.currentThread().isInterrupted()
-          || System.nanoTime() - startNanos > SILENCE_TIMEOUT_NANOS) {
+      if (Thread.currentThread().isInterrupted() || System.nanoTime() - startNanos > timeoutNanos) {
         throw new IOException("the wait for the engine was interrupted or has timed out");
       }
     } while (selector.select(_ -> {}, POLL_INTERVAL_MILLIS) == 0);

@@ -4,13 +4,17 @@ import com.google.common.base.Suppliers;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FairExecutor;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class EnginePool {
   private static final Logger LOG = LoggerFactory.getLogger(EnginePool.class);
   private static final long IDLE_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
+  private static final long TIMER_CHECK_INTERVAL_MILLIS = 100;
 
   /** Work that has an engine to itself. */
   public interface Task<T> {
@@ -34,6 +39,7 @@ public final class EnginePool {
   private final Environment environment;
   private final Supplier<FairExecutor> executor;
   private final Deque<IdleEngine> idleEngines = new ConcurrentLinkedDeque<>();
+  private final Map<RequestContext, StatementTimer> timersByWait = new ConcurrentHashMap<>();
   private final long memoryBytes;
 
   public EnginePool(Environment environment, String name, int engineCount) {
@@ -42,28 +48,56 @@ public final class EnginePool {
     executor =
         Suppliers.memoize(
             () -> {
-              environment.repeat(
-                  IDLE_TIMEOUT_MILLIS / 4,
-                  environment.createBackgroundExecutor(name + "-expiry", 1),
-                  this::stopIdleEngines);
+              Executor expiry = environment.createExecutor(name + "-expiry", 1);
+              environment.repeat(IDLE_TIMEOUT_MILLIS / 4, expiry, this::stopIdleEngines);
+              environment.repeat(TIMER_CHECK_INTERVAL_MILLIS, expiry, this::endOverdueWaits);
               return FairExecutor.createInBackground(environment, name, engineCount);
             });
   }
 
-  /** The result fails as soon as {@code context} ends. */
-  public <T> CompletableFuture<T> submit(RequestContext context, Task<T> task) {
-    return executor.get().submit(context, () -> runTask(task));
+  /** The result fails as soon as {@code context} ends, or {@code timer} passes its limit. */
+  public <T> CompletableFuture<T> submit(
+      RequestContext context, StatementTimer timer, Task<T> task) {
+    RequestContext wait = context.createChild();
+    timersByWait.put(wait, timer);
+    return executor
+        .get()
+        .submit(wait, () -> runTask(timer, task))
+        .whenComplete(
+            (_, _) -> {
+              timersByWait.remove(wait);
+              wait.close();
+            });
   }
 
-  private <T> T runTask(Task<T> task) {
+  /** A task that is queued, or blocked by its engine, cannot check its own time. */
+  private void endOverdueWaits() {
+    timersByWait.forEach(
+        (wait, timer) -> {
+          try {
+            timer.checkLimit();
+          } catch (SqlException e) {
+            wait.cancel(e);
+          }
+        });
+  }
+
+  private PostgresEngine startEngine(StatementTimer timer)
+      throws IOException, InterruptedException {
+    timer.setStartingEngine(true);
+    try {
+      return PostgresEngine.start(PostgresBinaries.findDirectory(), memoryBytes);
+    } finally {
+      timer.setStartingEngine(false);
+    }
+  }
+
+  private <T> T runTask(StatementTimer timer, Task<T> task) {
     PostgresEngine engine = null;
     boolean hasFailed = false;
     try {
       IdleEngine idle = idleEngines.pollFirst();
-      engine =
-          idle != null
-              ? idle.engine()
-              : PostgresEngine.start(PostgresBinaries.findDirectory(), memoryBytes);
+      engine = idle != null ? idle.engine() : startEngine(timer);
       return task.run(engine);
     } catch (IOException e) {
       hasFailed = true;

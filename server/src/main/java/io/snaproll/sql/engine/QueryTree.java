@@ -1,7 +1,8 @@
 package io.snaproll.sql.engine;
 
+import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
 import io.snaproll.runtime.WorkLimits;
-import io.snaproll.schema.View;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * A node of the tree that PostgreSQL prints for a statement whose names and types it has resolved:
@@ -20,7 +21,31 @@ public final class QueryTree {
   private static final int MAX_DEPTH = 400;
   private static final int BYTES_PER_CHARACTER = 16;
   private static final Pattern TOKEN =
-      Pattern.compile("[(){}]|(?:[^\\s(){}\\\\]++|\\\\.)++", Pattern.DOTALL);
+      Pattern.compile("[(){}]|(?:[^ \n(){}\\\\]++|\\\\.)++", Pattern.DOTALL);
+
+  /**
+   * PostgreSQL wraps the text at 78 bytes. It replaces a space by a line feed, also in a name, but
+   * splits a word that fills a line, and then the text has several readings.
+   */
+  private static final int MAX_WORD_BYTES = 73;
+
+  private static final List<String> TYPE_FIELDS =
+      List.of(
+          "consttype",
+          "paramtype",
+          "funcresulttype",
+          "opresulttype",
+          "resulttype",
+          "array_typeid",
+          "coalescetype",
+          "casetype",
+          "minmaxtype",
+          "aggtype",
+          "wintype",
+          "vartype");
+  private static final int LEFT_JOIN = 1;
+  private static final int FULL_JOIN = 2;
+  private static final int RIGHT_JOIN = 3;
   private static final QueryTree ABSENT = new QueryTree("<>", Map.of(), List.of());
 
   private final String tag;
@@ -36,8 +61,19 @@ public final class QueryTree {
   static QueryTree parse(String text, WorkLimits limits) {
     limits.reserve((long) text.length() * BYTES_PER_CHARACTER);
     Iterator<String> tokens =
-        TOKEN.matcher(text).results().map(match -> match.group().intern()).iterator();
+        TOKEN.matcher(text).results().map(match -> unwrapToken(match.group())).iterator();
     return readNode(tokens.next(), tokens, 0);
+  }
+
+  private static String unwrapToken(String token) {
+    if (token.indexOf('\\') >= 0
+        && Splitter.on(' ')
+            .splitToStream(token)
+            .anyMatch(word -> Utf8.encodedLength(word) > MAX_WORD_BYTES)) {
+      throw SqlState.STATEMENT_TOO_COMPLEX.createError(
+          "a long name has too many brackets, backslashes or line feeds; shorten it");
+    }
+    return token.replace('\n', ' ').intern();
   }
 
   private static QueryTree readNode(String first, Iterator<String> tokens, int depth) {
@@ -102,9 +138,49 @@ public final class QueryTree {
     return children;
   }
 
-  /** Returns the view that this range table entry reads, or null. */
-  @Nullable View findView(Map<Integer, View> viewsByOid) {
-    return viewsByOid.get(getInt("relid"));
+  /** Returns the type of an expression, or -1 if its node does not state one. */
+  int getTypeOid() {
+    return TYPE_FIELDS.stream().filter(this::has).mapToInt(this::getInt).findFirst().orElse(-1);
+  }
+
+  /** Returns the operands of the outermost ANDs of a condition, which may be absent. */
+  List<QueryTree> listConjuncts() {
+    return is("BOOLEXPR") && get("boolop").is("and")
+        ? getList("args").stream().flatMap(operand -> operand.listConjuncts().stream()).toList()
+        : fields.isEmpty() ? List.of() : List.of(this);
+  }
+
+  /** Returns whether an outer join or a grouping set can replace the value of this VAR by NULL. */
+  boolean isNulledByQuery() {
+    // The first element names the kind of the list.
+    return getList("varnullingrels").size() > 1;
+  }
+
+  /** Returns the joins of this FROM clause or join, each after those among its inputs. */
+  List<QueryTree> listJoins() {
+    return is("JOINEXPR")
+        ? Stream.of(get("larg").listJoins(), get("rarg").listJoins(), List.of(this))
+            .flatMap(List::stream)
+            .toList()
+        : getList("fromlist").stream().flatMap(input -> input.listJoins().stream()).toList();
+  }
+
+  /** Returns whether this join drops the rows of a relation that fail its condition. */
+  boolean filtersInput(int relationNumber) {
+    return switch (getInt("jointype")) {
+      case LEFT_JOIN -> get("rarg").containsRelation(relationNumber);
+      case RIGHT_JOIN -> get("larg").containsRelation(relationNumber);
+      case FULL_JOIN -> false;
+      default -> true;
+    };
+  }
+
+  /** Returns whether this input of a join is the relation, or joins it. */
+  boolean containsRelation(int relationNumber) {
+    return getInt("rtindex") == relationNumber
+        || (is("JOINEXPR")
+            && (get("larg").containsRelation(relationNumber)
+                || get("rarg").containsRelation(relationNumber)));
   }
 
   /** Returns this node and those below it that have {@code expectedTag}. */

@@ -39,17 +39,14 @@ public final class UnitChecker {
   private static final Map<Integer, String> NULLABLE_SIDES_BY_JOIN_TYPE =
       Map.of(1, "rarg", 3, "larg");
 
-  private final Map<Integer, View> viewsByOid;
+  private final EngineCatalog catalog;
   private final Set<View> singleUnitViews;
   private final WorkLimits limits;
   private final boolean namesFloatType;
 
   private UnitChecker(
-      QueryTree statement,
-      Map<Integer, View> viewsByOid,
-      Set<View> singleUnitViews,
-      WorkLimits limits) {
-    this.viewsByOid = viewsByOid;
+      QueryTree statement, EngineCatalog catalog, Set<View> singleUnitViews, WorkLimits limits) {
+    this.catalog = catalog;
     this.singleUnitViews = singleUnitViews;
     this.limits = limits;
     namesFloatType =
@@ -64,11 +61,8 @@ public final class UnitChecker {
 
   /** The rows that are read of each of {@code singleUnitViews} have at most one unit. */
   public static void check(
-      QueryTree statement,
-      Map<Integer, View> viewsByOid,
-      Set<View> singleUnitViews,
-      WorkLimits limits) {
-    new UnitChecker(statement, viewsByOid, singleUnitViews, limits).checkQuery(statement, null);
+      QueryTree statement, EngineCatalog catalog, Set<View> singleUnitViews, WorkLimits limits) {
+    new UnitChecker(statement, catalog, singleUnitViews, limits).checkQuery(statement, null);
   }
 
   /** Returns the query's columns. */
@@ -90,14 +84,16 @@ public final class UnitChecker {
     List<Quantity> columns =
         new ArrayList<>(
             Collections.nCopies(relation.get("eref").getList("colnames").size(), Quantity.NONE));
-    View view = relation.findView(viewsByOid);
+    View view = catalog.findView(relation);
     if (relation.has("subquery")) {
       return checkQuery(relation.get("subquery"), scope).subList(0, columns.size());
     } else if (relation.has("ctename")) {
-      return scope
-          .getAncestor(relation.getInt("ctelevelsup"))
-          .commonTables
-          .getOrDefault(relation.get("ctename").tag(), columns);
+      List<Quantity> known =
+          scope
+              .getAncestor(relation.getInt("ctelevelsup"))
+              .commonTables
+              .getOrDefault(relation.get("ctename").tag(), columns);
+      Collections.copy(columns, known);
     } else if (view != null && view.unitDimensionIndex() >= 0) {
       Unit unit =
           singleUnitViews.contains(view)

@@ -1,11 +1,14 @@
 package io.snaproll.sql.engine;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.snaproll.schema.View;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * What one statement reads of a view, over all its references to it. Columns are numbered through
@@ -20,34 +23,57 @@ public final class ViewUsage {
   static final Set<Integer> NUMERIC_ADDITION_OIDS = Set.of(1_724, 1_725);
 
   private final View view;
-  private final BitSet filteredColumns = new BitSet();
-  private final BitSet outputColumns = new BitSet();
-  private boolean acceptsSums = true;
+  private final List<List<ColumnCondition>> conditionsByReference = new ArrayList<>();
 
-  private ViewUsage(View view) {
+  /** The VARs that read each column. */
+  private final SetMultimap<Integer, QueryTree> readsByColumn = HashMultimap.create();
+
+  private boolean acceptsSums;
+
+  private ViewUsage(View view, boolean isDeterministic) {
     this.view = view;
+    acceptsSums = isDeterministic;
   }
 
-  public static Map<View, ViewUsage> analyze(QueryTree statement, Map<Integer, View> viewsByOid) {
+  public static List<ViewUsage> analyze(
+      QueryTree statement, EngineCatalog catalog, Map<QueryTree, ColumnCondition> conditions) {
+    ScanConditions scanConditions = new ScanConditions(statement, conditions);
+    boolean isDeterministic = !catalog.isVolatile(statement);
     Map<View, ViewUsage> usages = new HashMap<>();
     for (QueryTree query : statement.findAll("QUERY")) {
       List<QueryTree> relations = query.getList("rtable");
       for (int i = 0; i < relations.size(); i++) {
-        View view = relations.get(i).findView(viewsByOid);
+        View view = catalog.findView(relations.get(i));
         if (view != null) {
-          usages.computeIfAbsent(view, ViewUsage::new).addReference(query, i + 1);
+          ViewUsage usage = usages.computeIfAbsent(view, _ -> new ViewUsage(view, isDeterministic));
+          usage.conditionsByReference.add(scanConditions.getConditions(relations.get(i)));
+          usage.addReference(query, i + 1);
         }
       }
     }
-    return usages;
+    return List.copyOf(usages.values());
+  }
+
+  public View view() {
+    return view;
+  }
+
+  /** Returns, for each reference, conditions that all rows satisfy on which the result depends. */
+  public List<List<ColumnCondition>> conditionsByReference() {
+    return conditionsByReference;
   }
 
   public boolean readsColumn(int column) {
-    return filteredColumns.get(column) || outputColumns.get(column);
+    return readsByColumn.containsKey(column);
   }
 
-  public boolean readsColumnOutsideWhere(int column) {
-    return outputColumns.get(column);
+  /** Returns whether nothing but {@code conditions}, in the view's own WHERE, reads a column. */
+  public boolean isReadOnlyBy(int column, List<ColumnCondition> conditions) {
+    return conditions.stream()
+        .filter(ColumnCondition::isWritten)
+        .map(ColumnCondition::column)
+        .toList()
+        .containsAll(readsByColumn.get(column));
   }
 
   /** Returns whether the result is the same after the shards have summed over unread dimensions. */
@@ -65,22 +91,19 @@ public final class ViewUsage {
             && (query.get("hasAggs").is("true")
                 || query.has("groupClause")
                 || (query.has("distinctClause") && !query.get("hasWindowFuncs").is("true")));
-    for (QueryTree clause : query.children()) {
-      addColumns(
-          clause, relationNumber, 0, clause.equals(from) ? filteredColumns : outputColumns, false);
-    }
+    query.children().forEach(clause -> addColumns(clause, relationNumber, 0, false));
   }
 
-  private void addColumns(
-      QueryTree node, int relationNumber, int level, BitSet columns, boolean isSummed) {
+  private void addColumns(QueryTree node, int relationNumber, int level, boolean isSummed) {
     if (node.is("VAR")
         && node.getInt("varno") == relationNumber
         && node.getInt("varlevelsup") == level) {
       int column = node.getInt("varattno") - 1;
       if (column < 0) {
-        columns.set(0, view.dimensions().size() + view.measures().size());
+        IntStream.range(0, view.dimensions().size() + view.measures().size())
+            .forEach(index -> readsByColumn.put(index, node));
       } else {
-        columns.set(column);
+        readsByColumn.put(column, node);
       }
       acceptsSums &= column >= 0 && (isSummed || column < view.dimensions().size());
     }
@@ -97,7 +120,6 @@ public final class ViewUsage {
             part,
             relationNumber,
             node.is("QUERY") ? level + 1 : level,
-            columns,
             isSummed || (isSum && child.equals(node.get("args"))));
       }
     }

@@ -1,5 +1,6 @@
 package io.snaproll.sql.error;
 
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -37,6 +38,11 @@ public final class SqlException extends RuntimeException {
     return code;
   }
 
+  /** Returns whether a value is invalid or out of range. */
+  public boolean isDataException() {
+    return code.startsWith("22");
+  }
+
   public int position() {
     return position;
   }
@@ -52,6 +58,9 @@ public final class SqlException extends RuntimeException {
       return refusal;
     }
     RequestException refusal = RequestException.from(failure);
+    if (refusal.code() == ErrorCode.NOT_FOUND && refusal.detail().startsWith("view=")) {
+      return SqlState.UNDEFINED_TABLE.createError(refusal.detail());
+    }
     return SqlState.of(refusal.code()).createError(refusal.detail());
   }
 

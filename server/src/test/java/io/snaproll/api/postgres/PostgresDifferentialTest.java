@@ -1,10 +1,8 @@
 package io.snaproll.api.postgres;
 
-import static io.snaproll.api.postgres.SqlNode.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.snaproll.common.Json;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -58,20 +56,7 @@ class PostgresDifferentialTest {
     connection = SqlNode.connect(node.port, TEXT_FORMAT);
     postgres = new ReferencePostgres(postgresDirectory);
     reference = postgres.connect(TEXT_FORMAT);
-    query(
-        reference,
-        "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS.replace("VARCHAR", "TEXT")));
-    query(
-        reference,
-        "INSERT INTO sales SELECT * FROM json_populate_recordset(NULL::sales, ?::json)",
-        Json.MAPPER.writeValueAsString(node.getSales()));
-    for (var view : SqlNode.SELECTS_BY_VIEW.entrySet()) {
-      // The catalog declares every measure as numeric.
-      query(
-          reference,
-          "CREATE TABLE %s AS %s"
-              .formatted(view.getKey(), view.getValue().replace("COUNT(*)", "COUNT(*)::numeric")));
-    }
+    ReferencePostgres.copyViews(node, reference);
   }
 
   @AfterAll

@@ -4,6 +4,9 @@ import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.snaproll.sql.engine.EngineConnection;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -14,10 +17,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
 
 /** One connection with a small receive buffer, which reads only when it is told to. */
 final class RawPostgresClient implements AutoCloseable {
+  static final String ERROR_PREFIX = "ERROR ";
+
   private final Socket socket = new Socket();
   private final DataInputStream input;
 
@@ -57,7 +64,7 @@ final class RawPostgresClient implements AutoCloseable {
   }
 
   void sendStartup(int version) throws IOException {
-    byte[] content = encode(version, "user", "u", "");
+    byte[] content = encode(version, "user", "postgres", "");
     sendBytes(Integer.BYTES + content.length, content);
   }
 
@@ -77,6 +84,56 @@ final class RawPostgresClient implements AutoCloseable {
   String sync() throws IOException {
     send('S');
     return readUntilReady();
+  }
+
+  List<String> queryText(String sql) throws IOException {
+    send('Q', sql);
+    return readText();
+  }
+
+  List<String> queryText(String sql, List<Integer> oids, List<String> parameters)
+      throws IOException {
+    send('P', "", sql, (short) oids.size(), encode(oids.toArray()));
+    ByteArrayOutputStream values = new ByteArrayOutputStream();
+    for (String parameter : parameters) {
+      values.write(encode(parameter.getBytes(UTF_8).length, parameter.getBytes(UTF_8)));
+    }
+    send('B', "", "", (short) 0, (short) parameters.size(), values.toByteArray(), (short) 0);
+    send('D', 'P', "");
+    send('E', "", 0);
+    send('S');
+    return readText();
+  }
+
+  /** Returns a line of names and type OIDs and a line for each row, or else only the error. */
+  List<String> readText() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (char type = ' '; type != 'Z'; ) {
+      type = (char) input.readByte();
+      ByteBuf body = Unpooled.wrappedBuffer(input.readNBytes(input.readInt() - Integer.BYTES));
+      if (type == 'E') {
+        String content = body.toString(UTF_8);
+        lines.clear();
+        lines.add(ERROR_PREFIX + content.substring(content.indexOf("\0C") + 2).replace('\0', ' '));
+      } else if (type == 'T' || type == 'D') {
+        StringJoiner line = new StringJoiner("|");
+        for (int count = body.readShort(); count > 0; count--) {
+          line.add(type == 'T' ? readField(body) : readValue(body));
+        }
+        lines.add(line.toString());
+      }
+    }
+    return lines;
+  }
+
+  private static String readField(ByteBuf body) {
+    String name = EngineConnection.readString(body);
+    return name + ":" + body.readSlice(18).getInt(Integer.BYTES + Short.BYTES);
+  }
+
+  private static String readValue(ByteBuf body) {
+    int length = body.readInt();
+    return length < 0 ? "NULL" : body.readString(length, UTF_8);
   }
 
   /** Returns the type of each message but ParameterStatus, and the SQLSTATE of an error. */

@@ -1,8 +1,10 @@
 package io.snaproll.api.postgres;
 
+import static io.snaproll.api.postgres.SqlNode.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.common.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,7 +20,7 @@ import java.util.List;
 /** A PostgreSQL server from the PATH on a loopback port, which orders text by its UTF-8 bytes. */
 final class ReferencePostgres {
   private final Path directory;
-  private final int port;
+  final int port;
 
   ReferencePostgres(Path directory) throws IOException, InterruptedException {
     this.directory = directory;
@@ -59,8 +61,26 @@ final class ReferencePostgres {
     Connection connection =
         DriverManager.getConnection(
             "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres&%s".formatted(port, parameters));
-    SqlNode.query(connection, "SET TimeZone = 'UTC'");
+    query(connection, "SET TimeZone = 'UTC'");
     return connection;
+  }
+
+  /** Creates a table for each view of {@code node}, from its sales. */
+  static void copyViews(SqlNode node, Connection reference) throws SQLException {
+    query(
+        reference,
+        "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS.replace("VARCHAR", "TEXT")));
+    query(
+        reference,
+        "INSERT INTO sales SELECT * FROM json_populate_recordset(NULL::sales, ?::json)",
+        Json.MAPPER.writeValueAsString(node.getSales()));
+    for (var view : SqlNode.SELECTS_BY_VIEW.entrySet()) {
+      // The catalog declares every measure as numeric.
+      query(
+          reference,
+          "CREATE TABLE %s AS %s"
+              .formatted(view.getKey(), view.getValue().replace("COUNT(*)", "COUNT(*)::numeric")));
+    }
   }
 
   void stopServer() throws IOException, InterruptedException {

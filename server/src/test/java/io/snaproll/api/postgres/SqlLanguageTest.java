@@ -64,6 +64,12 @@ class SqlLanguageTest {
           E'it\\'s' => it's
           'a_c' LIKE 'a\\_%' AND 'abc' NOT LIKE 'a\\_%' => true
           2 = ANY(ARRAY[1, 2]) AND NULLIF(1, 1) IS NULL => true
+          DATE '9999-12-31' + 1 - DATE '2027-01-01' => 2912078
+          1e99 * 1e99 / 1e197 = 10 => true
+          DATE '2027-01-01' + INTERVAL '5 days 1' YEAR => 2028-01-01 00:00:00
+          DATE '0027-01-03' - '00270101' => 2
+          CURRENT_TIMESTAMP(0) = now()::timestamptz(0) AND LOCALTIMESTAMP(3) = now() => true
+          LOCALTIME = now()::time AND CURRENT_TIME(2) = now()::timetz(2) => true
           AVG(3) => 3.0000000000000000
           """)
   void evaluatesExactlyInTextAndBinary(String expression, String expected) throws SQLException {
@@ -128,9 +134,11 @@ class SqlLanguageTest {
           SELECT * FROM revenue WHERE day = '2027-02-30' => 22008 => out of range
           SELECT * FROM revenue LIMIT -1 => 22023 => negative
           SELECT gross_cents / 0 FROM revenue => 22012 => zero
-          SELECT 9223372036854775807 + 1 => 22003 => 9223372036854775808
-          SELECT 1e99 * 1e99 => 22003 => 100 digits
-          SELECT DATE '9999-12-31' + 1 => 22008 => 9999
+          SELECT 9223372036854775807 + 1 => 22003 => bigint out of range
+          SELECT 1e99999 * 1e99999 => 22003 => overflows
+          SELECT DATE '9999-12-31' + 2147483647 => 22008 => out of range
+          SET DateStyle = 'ISO, DMY' => 22023 => always ISO, MDY
+          SET extra_float_digits = 0 => 22023 => always 1
           SELECT '1.0'::int => 22P02 => 1.0
           SELECT 1 1 => 42601 => syntax error
           """)

@@ -1,6 +1,7 @@
 package io.snaproll.api.postgres;
 
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
+import static io.snaproll.cluster.LocalCluster.commit;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,9 +15,12 @@ import io.snaproll.api.http.HttpServer;
 import io.snaproll.api.http.NodeMetrics;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.Json;
+import io.snaproll.lake.Command;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.node.TestNode;
 import io.snaproll.node.process.PostgresListener;
 import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.sql.SqlService;
 import java.io.IOException;
@@ -182,14 +186,26 @@ final class SqlNode implements AutoCloseable {
 
   /** Commits random sales, and returns their snapshot once it is visible. */
   long addSales(int count) throws Exception {
+    return addSales(count, NOTES);
+  }
+
+  long addSales(int count, List<String> notes) throws Exception {
     StringBuilder lines = new StringBuilder();
     for (int i = 0; i < count; i++) {
-      sales.add(generateSale());
+      sales.add(generateSale(notes));
       lines.append(Json.MAPPER.writeValueAsString(sales.getLast())).append('\n');
     }
     long snapshotId = node.commitLines(lines.toString());
     node.waitUntilVisible(snapshotId);
     return snapshotId;
+  }
+
+  /** Applies {@code ddl}, and waits for its backfills. */
+  void changeSchema(String ddl) throws Exception {
+    Schema base = getCluster().lake().schema();
+    commit(getCluster(), Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 3));
+    SchemaCatalog catalog = getCluster().lake().catalog();
+    waitUntil(() -> catalog.getVersions().listActiveBackfills().isEmpty(), TIMEOUT);
   }
 
   @Override
@@ -198,7 +214,7 @@ final class SqlNode implements AutoCloseable {
     node.close();
   }
 
-  private Map<String, Object> generateSale() {
+  private Map<String, Object> generateSale(List<String> notes) {
     Map<String, Object> sale = new LinkedHashMap<>();
     sale.put("id", sales.size());
     sale.put("version", 1);
@@ -208,7 +224,7 @@ final class SqlNode implements AutoCloseable {
         "ship_time",
         nullify(FIRST_DAY.plusDays(random.nextInt(3)) + "T0" + 6 * random.nextInt(2) + ":00:00Z"));
     sale.put("currency", List.of("EUR", "JPY", "USD").get(random.nextInt(3)));
-    sale.put("note", nullify(NOTES.get(random.nextInt(NOTES.size()))));
+    sale.put("note", nullify(notes.get(random.nextInt(notes.size()))));
     sale.put("tier", nullify(BigDecimal.valueOf(5L * random.nextInt(-1, 4), 1).toString()));
     sale.put("gift", nullify(random.nextBoolean()));
     sale.put("size", random.nextInt(-1, 2));

@@ -1,7 +1,6 @@
 package io.snaproll.api.postgres;
 
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
-import static io.snaproll.cluster.LocalCluster.commit;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,13 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.access.Caller;
 import io.snaproll.access.TestCredentials;
-import io.snaproll.lake.Command;
-import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.plan.Query;
-import io.snaproll.schema.Schema;
-import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.sql.Prepared;
+import io.snaproll.sql.SqlRequest;
 import io.snaproll.sql.SqlService;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -36,15 +32,12 @@ class SqlSchemaChangeTest {
             connection.prepareStatement("SELECT SUM(sale_count) FROM revenue GROUP BY currency")) {
       assertThat(sumRows(statement)).isEqualTo(100);
 
-      changeSchema(node, "DROP MATERIALIZED VIEW revenue");
+      node.changeSchema("DROP MATERIALIZED VIEW revenue");
       assertThatThrownBy(statement::executeQuery).hasMessageContaining("revenue");
 
-      changeSchema(
-          node,
+      node.changeSchema(
           "CREATE MATERIALIZED VIEW revenue AS SELECT currency, SUM(version * 2) AS sale_count FROM"
               + " sales GROUP BY 1");
-      SchemaCatalog catalog = node.getCluster().lake().catalog();
-      waitUntil(() -> catalog.getVersions().listActiveBackfills().isEmpty(), TIMEOUT);
       assertThat(sumRows(statement)).isEqualTo(200);
     }
   }
@@ -60,13 +53,10 @@ class SqlSchemaChangeTest {
       ServeService serve = node.node.getNode().getServe();
       SqlService sql = new SqlService(node.getCluster(), () -> serve);
       Query query = serve.parse(seller, "revenue");
+      SqlRequest request =
+          new SqlRequest(seller, query.options(), executor, sql.startTimer(seller));
       Prepared listing =
-          sql.prepare(
-                  seller,
-                  "SELECT table_name FROM information_schema.tables",
-                  List.of(),
-                  query.options(),
-                  executor)
+          sql.prepare(request, "SELECT table_name FROM information_schema.tables", List.of())
               .join()
               .getFirst();
       Supplier<Integer> rowCounter =
@@ -87,14 +77,14 @@ class SqlSchemaChangeTest {
                   .thenComposeAsync(
                       _ ->
                           sql.select(
-                              seller,
+                              new SqlRequest(
+                                  seller, query.options(), executor, sql.startTimer(seller)),
                               listing,
                               List.of(),
                               new boolean[0],
-                              query.options(),
                               0,
-                              executor,
-                              node.node.createContext()),
+                              node.node.createContext(),
+                              _ -> {}),
                       executor)
                   .join()
                   .rows()
@@ -102,7 +92,7 @@ class SqlSchemaChangeTest {
       waitUntil(() -> rowCounter.get() > 0, TIMEOUT);
       assertThat(viewCounter.get()).isEqualTo(2);
 
-      changeSchema(node, "REVOKE SELECT ON revenue FROM seller");
+      node.changeSchema("REVOKE SELECT ON revenue FROM seller");
       assertThatThrownBy(rowCounter::get).hasMessageContaining("the granted views are [shipments]");
       assertThat(viewCounter.get()).isEqualTo(1);
     }
@@ -110,12 +100,5 @@ class SqlSchemaChangeTest {
 
   private static int sumRows(PreparedStatement statement) throws SQLException {
     return SqlNode.readRows(statement.executeQuery()).stream().mapToInt(Integer::parseInt).sum();
-  }
-
-  private static void changeSchema(SqlNode node, String ddl) throws Exception {
-    Schema base = node.getCluster().lake().schema();
-    commit(
-        node.getCluster(),
-        Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 3));
   }
 }

@@ -1,0 +1,15 @@
+package io.snaproll.sql;
+
+import io.snaproll.access.Caller;
+import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.sql.engine.StatementTimer;
+import java.util.concurrent.Executor;
+
+/**
+ * Who sends a statement, and for which snapshot.
+ *
+ * @param options choose the schema too
+ * @param executor single-threaded; the statement's futures complete on it
+ */
+public record SqlRequest(
+    Caller caller, ReadOptions options, Executor executor, StatementTimer timer) {}

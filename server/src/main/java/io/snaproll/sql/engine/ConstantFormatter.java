@@ -1,0 +1,159 @@
+package io.snaproll.sql.engine;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Utf8;
+import io.snaproll.schema.syntax.Lexer;
+import io.snaproll.schema.syntax.Token;
+import io.snaproll.schema.syntax.Token.Kind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes an expression of a {@link QueryTree} as SQL, if every execution of the statement gives it
+ * the same value: it consists of literals, parameters, casts and immutable functions. Immutable.
+ */
+final class ConstantFormatter {
+  private static final int INTERVAL_OID = 1_186;
+  private static final Map<Integer, String> TYPE_NAMES_BY_OID = new HashMap<>();
+
+  /** The input of a date or a timestamp replaces these words by the engine's clock. */
+  private static final Pattern CLOCK_WORD =
+      Pattern.compile("now|today|tomorrow|yesterday|\\\\", Pattern.CASE_INSENSITIVE);
+
+  static {
+    addType("bool", 16, 1_000);
+    addType("int2", 21, 1_005);
+    addType("int4", 23, 1_007);
+    addType("int8", 20, 1_016);
+    addType("float8", 701, 1_022);
+    addType("numeric", 1_700, 1_231);
+    addType("text", 25, 1_009);
+    addType("varchar", 1_043, 1_015);
+    addType("date", 1_082, 1_182);
+    addType("timestamp", 1_114, 1_115);
+    addType("timestamptz", 1_184, 1_185);
+    addType("interval", INTERVAL_OID, 1_187);
+  }
+
+  private final EngineCatalog catalog;
+  private final EngineConnection.Binding binding;
+  private final List<Token> tokens;
+
+  /** The location of a node counts UTF-8 bytes. */
+  private final Map<Integer, Integer> tokenIndexesByLocation = new HashMap<>();
+
+  ConstantFormatter(EngineCatalog catalog, EngineConnection.Binding binding) {
+    this.catalog = catalog;
+    this.binding = binding;
+    tokens = Lexer.split(binding.sql()).getFirst().tokens();
+    int location = 0;
+    for (int i = 0; i < tokens.size(); i++) {
+      int start = i == 0 ? 0 : tokens.get(i - 1).start();
+      location += Utf8.encodedLength(binding.sql().substring(start, tokens.get(i).start()));
+      tokenIndexesByLocation.put(location, i);
+    }
+  }
+
+  private static void addType(String name, int oid, int arrayOid) {
+    TYPE_NAMES_BY_OID.put(oid, name);
+    TYPE_NAMES_BY_OID.put(arrayOid, name + "[]");
+  }
+
+  /** Returns null if {@code node} is not known to be constant. */
+  @Nullable String tryFormat(QueryTree node) {
+    return tryFormat(node, false);
+  }
+
+  /** If {@code isTimeInput}, a cast parses the value of {@code node} as a date or a timestamp. */
+  private @Nullable String tryFormat(QueryTree node, boolean isTimeInput) {
+    String type = TYPE_NAMES_BY_OID.get(node.getTypeOid());
+    if (type == null) {
+      return null;
+    }
+    boolean isTime = isTimeInput || type.startsWith("date") || type.startsWith("timestamp");
+    String sql =
+        switch (node.tag()) {
+          case "CONST" -> tryFormatLiteral(node, isTime);
+          case "PARAM" -> tryFormatParameter(node, isTime);
+          case "RELABELTYPE" -> tryFormat(node.get("arg"), isTimeInput);
+          case "COERCEVIAIO", "ARRAYCOERCEEXPR" ->
+              node.getInt("resulttypmod") < 0 ? tryFormat(node.get("arg"), isTime) : null;
+          case "ARRAYEXPR" -> tryFormatList("ARRAY[", node.getList("elements"), "]", isTimeInput);
+          case "COALESCEEXPR" -> tryFormatList("COALESCE(", node.getList("args"), ")", isTimeInput);
+          case "FUNCEXPR", "OPEXPR" -> {
+            String name = catalog.findImmutableFunctionName(node);
+            yield name == null || isTimeInput || node.get("funcvariadic").is("true")
+                ? null
+                : tryFormatList("pg_catalog.\"" + name + "\"(", node.getList("args"), ")", false);
+          }
+          default -> null;
+        };
+    return sql == null ? null : sql + "::" + type;
+  }
+
+  private @Nullable String tryFormatList(
+      String prefix, List<QueryTree> nodes, String suffix, boolean isTimeInput) {
+    StringJoiner list = new StringJoiner(",", prefix, suffix);
+    for (QueryTree node : nodes) {
+      boolean isNamed = node.is("NAMEDARGEXPR");
+      String sql = tryFormat(isNamed ? node.get("arg") : node, isTimeInput);
+      if (sql == null) {
+        return null;
+      }
+      list.add(isNamed ? '"' + node.get("name").tag() + "\" => " + sql : sql);
+    }
+    return list.toString();
+  }
+
+  private @Nullable String tryFormatParameter(QueryTree parameter, boolean isTime) {
+    // The other kinds stand for the columns of a subquery.
+    if (parameter.getInt("paramkind") != 0) {
+      return null;
+    }
+    EncodedValue value = binding.values().get(parameter.getInt("paramid") - 1);
+    return isTime
+            && value != null
+            && CLOCK_WORD.matcher(ISO_8859_1.decode(value.bytes().duplicate())).find()
+        ? null
+        : "$" + parameter.getInt("paramid");
+  }
+
+  private @Nullable String tryFormatLiteral(QueryTree literal, boolean isTime) {
+    if (literal.get("constisnull").is("true")) {
+      return "NULL";
+    }
+    Integer index = tokenIndexesByLocation.get(literal.getInt("location"));
+    String text = index == null ? null : findLiteralText(index);
+    if (text == null || (isTime && CLOCK_WORD.matcher(text).find())) {
+      return null;
+    }
+    String sql = "'" + text.replace("'", "''") + "'";
+    int modifier = literal.getInt("consttypmod");
+    if (modifier < 0) {
+      return sql;
+    }
+    return literal.getTypeOid() == INTERVAL_OID
+        ? "interval_in(%s, 0, %d)".formatted(sql, modifier)
+        : null;
+  }
+
+  /** A sign is part of a number, and a string may go on in the next line. */
+  private @Nullable String findLiteralText(int index) {
+    Token token = tokens.get(index);
+    Token next = index + 1 < tokens.size() ? tokens.get(index + 1) : null;
+    if (next != null && token.is("-") && next.kind() == Kind.NUMBER) {
+      return "-" + next.text();
+    }
+    boolean isComplete =
+        token.kind() == Kind.NUMBER
+            || token.is("true")
+            || token.is("false")
+            || (token.kind() == Kind.STRING && (next == null || next.kind() != Kind.STRING));
+    return isComplete ? token.text() : null;
+  }
+}
