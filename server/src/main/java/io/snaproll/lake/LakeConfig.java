@@ -78,6 +78,18 @@ public record LakeConfig(
     return restorations.isEmpty() ? lakeId : restorations.getFirst().sourceLakeId();
   }
 
+  /**
+   * Returns the id of the lake that wrote {@code snapshotId}: this one, or a source of its
+   * restores.
+   */
+  public String findWriterId(long snapshotId) {
+    return restorations.stream()
+        .filter(restoration -> snapshotId <= restoration.backupSnapshotId())
+        .map(Restoration::sourceLakeId)
+        .findFirst()
+        .orElse(lakeId);
+  }
+
   /** Returns the restoration that lost {@code snapshotId}, if any. */
   public @Nullable Restoration findLoss(long snapshotId) {
     for (int i = 0; i < restorations.size(); i++) {

@@ -81,6 +81,17 @@ public final class ShardEncoder {
     }
   }
 
+  /**
+   * Returns whether two lists of segments add up to the same cells in the views of {@code schema}.
+   */
+  public static boolean haveEqualSums(
+      Schema schema, List<SegmentReference> left, List<SegmentReference> right) {
+    return TableLayout.listLayouts(schema).stream()
+        .map(TableLayout::tableId)
+        .allMatch(
+            id -> SegmentReference.sumDigests(left, id) == SegmentReference.sumDigests(right, id));
+  }
+
   public static boolean hasDroppedView(Schema schema, SegmentReference segment) {
     return !TableLayout.listLayouts(schema).stream()
         .map(TableLayout::tableId)

@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  * missing, so a defect here would show in no answer, only in the time of a recovery.
  */
 final class DerivedDataCheck implements Storage.Listener {
-  private static final StoredFormat CHECKPOINT_FORMAT = new StoredFormat("shard-checkpoint", 3);
+  private static final StoredFormat CHECKPOINT_FORMAT = new StoredFormat("shard-checkpoint", 4);
 
   private record Position(int bucketId, long snapshotId) {
     static Position parse(String key) {

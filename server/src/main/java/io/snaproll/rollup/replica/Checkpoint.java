@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.lake.LakeConfig;
 import io.snaproll.rollup.segment.SegmentReference;
 import java.util.List;
 
@@ -7,19 +8,21 @@ import java.util.List;
  * The manifest of a shard at a range of snapshots: the chain of segments whose sum it is. Chains
  * share their older segments, so a checkpoint costs what changed since the one before.
  *
+ * @param lakeId the lake that wrote {@code snapshotId}; another may have other events at that id
  * @param firstSnapshotId the history in the last segment serves the snapshots from this one on
  * @param schemaVersion the segments lack the views that were dropped by this version
  * @param segments oldest first
  */
 record Checkpoint(
+    String lakeId,
     int shardId,
     long firstSnapshotId,
     long snapshotId,
     int schemaVersion,
     List<SegmentReference> segments) {
   /** Every shard has an implicit, empty checkpoint at snapshot 0. */
-  static Checkpoint createInitial(int shardId) {
-    return new Checkpoint(shardId, 0, 0, 0, List.of());
+  static Checkpoint createInitial(LakeConfig config, int shardId) {
+    return new Checkpoint(config.findWriterId(0), shardId, 0, 0, 0, List.of());
   }
 
   /** Returns whether each segment ends after its predecessor, and none after the snapshot. */

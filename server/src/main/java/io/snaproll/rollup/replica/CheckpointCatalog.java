@@ -135,8 +135,13 @@ public final class CheckpointCatalog {
   private @Nullable Shard tryLoad(int shardId, long targetId, ShardFactory factory) {
     long snapshotId = chooseRestorePoint(shardId, targetId);
     try {
-      Checkpoint checkpoint =
-          new CheckpointWriter(writer, targetId).readWithViews(shardId, snapshotId);
+      CheckpointWriter reader = new CheckpointWriter(writer, targetId);
+      Checkpoint checkpoint = reader.readWithViews(shardId, snapshotId);
+      // The shards of one restore then share one replay, however many checkpoints each has lost.
+      while (checkpoint == null && chooseRestorePoint(shardId, targetId) < snapshotId) {
+        snapshotId = chooseRestorePoint(shardId, targetId);
+        checkpoint = reader.readWithViews(shardId, snapshotId);
+      }
       return checkpoint == null
           ? null
           : factory.createShard(checkpoint, segments.openShared(checkpoint));

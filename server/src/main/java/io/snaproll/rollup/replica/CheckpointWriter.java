@@ -28,8 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes checkpoints: the segments first, and then the manifest. Any node may write any checkpoint
- * at any time, because all chains that end at one snapshot have the same sum. Thread-safe; the
- * methods block on the store, and those that read a shard may throw SnapshotUnavailableException.
+ * at any time, because all chains that end at one snapshot have the same sum, which their digests
+ * check. Thread-safe; the methods block on the store, and those that read a shard may throw
+ * SnapshotUnavailableException.
  */
 final class CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
@@ -381,11 +382,16 @@ final class CheckpointWriter {
           inputs.add(segments.openSegment(shardId, reference, arena));
           inputs.getLast().loadAll();
         }
-        chain.subList(from, to).clear();
-        chain.addAll(
-            from,
+        List<SegmentReference> merged =
             createSegment(
-                lastSnapshotId, writer -> ShardEncoder.mergeSegments(getSchema(), inputs, writer)));
+                lastSnapshotId, writer -> ShardEncoder.mergeSegments(getSchema(), inputs, writer));
+        if (chain.get(to - 1).lastSnapshotId() <= lastSnapshotId
+            && !ShardEncoder.haveEqualSums(getSchema(), chain.subList(from, to), merged)) {
+          throw new CorruptDataException(
+              "a merge of segments of shard_id=%d changed their digest".formatted(shardId));
+        }
+        chain.subList(from, to).clear();
+        chain.addAll(from, merged);
       }
     }
 
@@ -411,7 +417,12 @@ final class CheckpointWriter {
     Checkpoint toCheckpoint(long firstSnapshotId) {
       Schema schema = legacySchema == null ? getSchema() : legacySchema;
       return new Checkpoint(
-          shardId, firstSnapshotId, snapshotId, schema.version(), List.copyOf(chain));
+          lake.config().findWriterId(snapshotId),
+          shardId,
+          firstSnapshotId,
+          snapshotId,
+          schema.version(),
+          List.copyOf(chain));
     }
 
     Checkpoint publish(long firstSnapshotId) throws IOException {

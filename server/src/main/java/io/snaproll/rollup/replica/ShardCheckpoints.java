@@ -8,6 +8,8 @@ import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.rollup.LegacyCheckpoint;
+import io.snaproll.rollup.ShardEncoder;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,13 +28,17 @@ import org.slf4j.LoggerFactory;
 /**
  * The {@link Checkpoint}s in the lake, and what this instance has seen of them. A snapshot is
  * <em>covered</em> if the first checkpoint at or after it can be read at it, and has all its views
- * if it is tagged. A checkpoint that is corrupt or has lost a segment is deleted. Thread-safe;
- * methods that throw IOException block.
+ * if it is tagged. A checkpoint that is corrupt, of another lake or of release 2, or has lost a
+ * segment, is deleted. Thread-safe; methods that throw IOException block.
  */
 final class ShardCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCheckpoints.class);
   private static final String PREFIX = "checkpoints/";
-  private static final StoredFormat FORMAT = new StoredFormat("shard-checkpoint", 3);
+  private static final StoredFormat FORMAT = new StoredFormat("shard-checkpoint", 4);
+
+  /** Its writer could count a snapshot twice, and the chains that extend such a one look intact. */
+  private static final StoredFormat UNTRUSTED_FORMAT = new StoredFormat("shard-checkpoint", 3);
+
   private static final StoredFormat LEGACY_FORMAT = new StoredFormat("shard-checkpoint", 2);
 
   /**
@@ -52,7 +58,8 @@ final class ShardCheckpoints {
     this.lake = lake;
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       known.add(
-          new ConcurrentSkipListMap<>(Map.of(0L, Optional.of(Checkpoint.createInitial(shardId)))));
+          new ConcurrentSkipListMap<>(
+              Map.of(0L, Optional.of(Checkpoint.createInitial(lake.config(), shardId)))));
     }
   }
 
@@ -156,7 +163,7 @@ final class ShardCheckpoints {
    */
   @Nullable Stored read(int shardId, long snapshotId) throws IOException {
     if (snapshotId == 0) {
-      return new Stored(Checkpoint.createInitial(shardId), null);
+      return new Stored(Checkpoint.createInitial(lake.config(), shardId), null);
     }
     byte[] object = lake.store().getDurable(getKey(shardId, snapshotId));
     if (object == null) {
@@ -176,6 +183,8 @@ final class ShardCheckpoints {
   /**
    * Leaves an intact checkpoint of the same snapshot in place unless it lacks a view of {@code
    * targetId}, because the segments of a writer that was paused may have been deleted as garbage.
+   *
+   * @throws IllegalStateException if that one has other cells, in which case it is deleted
    */
   void write(Checkpoint checkpoint, long targetId) throws IOException {
     checkArgument(checkpoint.hasOrderedSegments(), "the segments of %s overlap", checkpoint);
@@ -183,14 +192,28 @@ final class ShardCheckpoints {
     byte[] content = Json.encode(FORMAT, checkpoint);
     if (!lake.store().putIfAbsent(key, content)) {
       Stored existing = read(checkpoint.shardId(), checkpoint.snapshotId());
-      if (existing != null
-          && existing.legacyContent == null
-          && keepsViewsOf(existing.checkpoint, targetId)) {
-        return;
+      if (existing != null && existing.legacyContent == null) {
+        checkEqualSums(existing.checkpoint, checkpoint);
+        if (keepsViewsOf(existing.checkpoint, targetId)) {
+          return;
+        }
       }
       lake.store().put(key, content);
     }
     known.get(checkpoint.shardId()).put(checkpoint.snapshotId(), Optional.of(checkpoint));
+  }
+
+  /** Neither is known to be right, so the lake keeps neither, and this node must not serve on. */
+  private void checkEqualSums(Checkpoint existing, Checkpoint written) throws IOException {
+    Schema schema = lake.schema();
+    if (existing.schemaVersion() <= schema.version()
+        && !ShardEncoder.haveEqualSums(schema, existing.segments(), written.segments())) {
+      String message =
+          "two writers disagree on the cells of shard_id=%d at snapshot=%d; run verify"
+              .formatted(written.shardId(), written.snapshotId());
+      deleteCorrupt(written.shardId(), written.snapshotId(), new CorruptDataException(message));
+      throw new IllegalStateException(message);
+    }
   }
 
   /** Deletes the checkpoints that have been read and still have a lost segment. */
@@ -220,19 +243,26 @@ final class ShardCheckpoints {
     return getPrefix(shardId) + SnapshotKeys.format(snapshotId);
   }
 
-  private static Stored decode(int shardId, long snapshotId, byte[] object)
-      throws CorruptDataException {
+  private Stored decode(int shardId, long snapshotId, byte[] object) throws CorruptDataException {
     String key = getKey(shardId, snapshotId);
-    if (StoredFormat.detect(FORMAT.name(), key, object).equals(LEGACY_FORMAT)) {
+    String lakeId = lake.config().findWriterId(snapshotId);
+    StoredFormat format = StoredFormat.detect(FORMAT.name(), key, object);
+    if (format.equals(UNTRUSTED_FORMAT)) {
+      throw new CorruptDataException(
+          key + " is of release 2, which could count a snapshot twice; the events replace it");
+    }
+    if (format.equals(LEGACY_FORMAT)) {
       return new Stored(
-          new Checkpoint(shardId, snapshotId, snapshotId, 0, List.of()),
+          new Checkpoint(lakeId, shardId, snapshotId, snapshotId, 0, List.of()),
           LEGACY_FORMAT.unwrap(key, object));
     }
     Checkpoint checkpoint = Json.decode(FORMAT, key, object, Checkpoint.class);
-    if (checkpoint.shardId() != shardId || checkpoint.snapshotId() != snapshotId) {
+    if (!lakeId.equals(checkpoint.lakeId())
+        || checkpoint.shardId() != shardId
+        || checkpoint.snapshotId() != snapshotId) {
       throw new CorruptDataException(
-          "%s is of shard_id=%d at snapshot=%d"
-              .formatted(key, checkpoint.shardId(), checkpoint.snapshotId()));
+          "%s is of lake_id=%s, shard_id=%d at snapshot=%d"
+              .formatted(key, checkpoint.lakeId(), checkpoint.shardId(), checkpoint.snapshotId()));
     }
     return new Stored(checkpoint, null);
   }

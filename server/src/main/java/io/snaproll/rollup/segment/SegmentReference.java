@@ -8,6 +8,8 @@ import java.util.List;
  * @param key the object's key in the lake, which is never used for other content
  * @param footerBytes the size of the footer, with which the file ends
  * @param historyBytes the part of {@code sizeBytes} that a merge drops
+ * @param tableDigests for each of {@code tableIds}, a weighted sum of its cells modulo 2^64. The
+ *     digest of a sum of segments is the sum of their digests.
  */
 public record SegmentReference(
     String key,
@@ -15,4 +17,15 @@ public record SegmentReference(
     long sizeBytes,
     int footerBytes,
     long historyBytes,
-    List<Integer> tableIds) {}
+    List<Integer> tableIds,
+    List<Long> tableDigests) {
+  /** Returns the digest of a table in the sum of {@code segments}; 0 if they lack it. */
+  public static long sumDigests(List<SegmentReference> segments, int tableId) {
+    long digest = 0;
+    for (SegmentReference segment : segments) {
+      int index = segment.tableIds.indexOf(tableId);
+      digest += index < 0 ? 0 : segment.tableDigests.get(index);
+    }
+    return digest;
+  }
+}

@@ -25,6 +25,7 @@ public final class SegmentWriter implements Closeable {
   private final OutputStream stream;
   private final SegmentOutput output;
   private final List<SegmentFooter.TableEntry> tables = new ArrayList<>();
+  private final List<Long> tableDigests = new ArrayList<>();
   private long historyBytes;
 
   /** Once {@code isCancelled} is true, a write throws {@link WriteCancelledException}. */
@@ -73,7 +74,8 @@ public final class SegmentWriter implements Closeable {
         bodyBytes + footer.length,
         footer.length,
         historyBytes / Lines.CONTENT_BYTES * Lines.STORED_BYTES,
-        tables.stream().map(SegmentFooter.TableEntry::tableId).toList());
+        tables.stream().map(SegmentFooter.TableEntry::tableId).toList(),
+        List.copyOf(tableDigests));
   }
 
   @Override
@@ -90,6 +92,7 @@ public final class SegmentWriter implements Closeable {
     private final long[] totals;
     private final BitSet usedSeries = new BitSet();
     private final Scratch scratch;
+    private final TableDigest digest;
     private final LongArray directory;
     private final LongArray pageEntries;
     private int pageCount;
@@ -98,6 +101,7 @@ public final class SegmentWriter implements Closeable {
 
     TableEncoder(TableSource source, SummaryWriter summaries, boolean hasHistory, Scratch scratch) {
       this.scratch = scratch;
+      digest = new TableDigest(source, scratch);
       directory = scratch.createArray(0);
       pageEntries = scratch.createArray(0);
       this.summaries = summaries;
@@ -110,13 +114,14 @@ public final class SegmentWriter implements Closeable {
 
     void writeTable(int tableId) throws IOException {
       long pagesOffset = output.offset();
-      int cellPageCount = writePages(source.openCursor(false));
+      int cellPageCount = writePages(false);
       long groupCount = cellCount;
-      int excessPageCount = writePages(source.openCursor(true));
+      int excessPageCount = writePages(true);
       if (blockCount > 0) {
         long keysOffset = output.offset();
         long keysBytes = writeKeys();
         output.writeLongs(pageEntries);
+        tableDigests.add(digest.getDigest());
         tables.add(
             new SegmentFooter.TableEntry(
                 tableId,
@@ -135,16 +140,17 @@ public final class SegmentWriter implements Closeable {
     }
 
     /** Returns the number of pages written. */
-    private int writePages(TableSource.Cursor cursor) throws IOException {
+    private int writePages(boolean excess) throws IOException {
+      TableSource.Cursor cursor = source.openCursor(excess);
       int firstPageCount = pageCount;
       for (boolean hasBlock = cursor.nextBlock(); hasBlock; ) {
-        hasBlock = writePage(cursor);
+        hasBlock = writePage(cursor, excess);
       }
       return pageCount - firstPageCount;
     }
 
     /** Writes the page of the cursor's block, and returns whether another page follows. */
-    private boolean writePage(TableSource.Cursor cursor) throws IOException {
+    private boolean writePage(TableSource.Cursor cursor, boolean excess) throws IOException {
       long startTime = cursor.startTime();
       long blocksOffset = output.offset();
       long firstBlockCount = blockCount;
@@ -154,6 +160,7 @@ public final class SegmentWriter implements Closeable {
       for (; hasBlock && cursor.startTime() == startTime; hasBlock = cursor.nextBlock()) {
         block.clear();
         cursor.addTo(block);
+        digest.addBlock(startTime, cursor.seriesIndex(), block, excess);
         writeBlock(cursor.seriesIndex());
       }
       if (directory.length() > 0) {

@@ -11,6 +11,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.LakeConfig;
+import io.snaproll.lake.Restoration;
 import io.snaproll.lake.Retention;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.RollupFixture;
@@ -99,11 +101,59 @@ class ShardCheckpointsTest {
   void publishesNoChainThatHasALaterSnapshot() throws IOException {
     writeEveryTenthCheckpoint(10);
     Checkpoint later = fixture.checkpoints.findKnown(0, 10);
-    Checkpoint invalid = new Checkpoint(0, 9, 9, later.schemaVersion(), later.segments());
+    Checkpoint invalid =
+        new Checkpoint(later.lakeId(), 0, 9, 9, later.schemaVersion(), later.segments());
 
     assertThatThrownBy(() -> fixture.checkpoints.write(invalid, ChangeFeed.END_OF_LOG))
         .hasMessageContaining("overlap");
     assertThat(listIds()).containsExactly(0L, 10L);
+  }
+
+  @Test
+  void secondWriterWithOtherCellsFailsAndLeavesNoCheckpoint() throws IOException {
+    CheckpointWriter firstWriter = fixture.writer;
+    fixture.replaceDisk();
+    RollupFixture diverged = new RollupFixture(rollups.schema, 1);
+    diverged.addRow(2, 0, "USD", 999);
+    diverged.commitSnapshot();
+    rollups.addRow(1, 0, "USD", 999);
+    firstWriter.writeChanges(diverged.shards[0], commitSnapshot(), createRetention(0));
+
+    assertThatThrownBy(() -> fixture.writeCheckpoints(1, 0))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("disagree on the cells of shard_id=0 at snapshot=1");
+    assertThat(listIds()).containsExactly(0L);
+  }
+
+  @Test
+  void secondWriterWithAnotherChainOfTheSameCellsSucceeds() throws IOException {
+    CheckpointWriter secondWriter = fixture.writer;
+    fixture.replaceDisk();
+    for (int i = 0; i < 5; i++) {
+      rollups.addRow(1, 0, "USD", Long.MAX_VALUE / 100);
+      fixture.writeCheckpoints(commitAmendments(4), 0);
+    }
+
+    secondWriter.writeChanges(rollups.shards[0], 20, createRetention(0));
+
+    assertArchivedTotal(20);
+  }
+
+  @Test
+  void deletesACheckpointOfAnotherHistory() throws IOException {
+    writeEveryTenthCheckpoint(20);
+    LakeConfig config = fixture.lake.config();
+
+    ShardCheckpoints restored =
+        openCheckpoints(
+            config.addRestoration("restored", new Restoration(config.lakeId(), 15, 1_000)));
+    assertThat(restored.read(0, 20)).isNull();
+    assertThat(restored.read(0, 10)).isNotNull();
+    assertThat(
+            openCheckpoints(config.addRestoration("other", new Restoration("source", 15, 1_000)))
+                .read(0, 10))
+        .isNull();
+    assertThat(listIds()).containsExactly(0L);
   }
 
   @Test
@@ -471,6 +521,10 @@ CREATE MATERIALIZED VIEW counts AS SELECT id, COUNT(*) AS n FROM t GROUP BY 1;
     assertThatThrownBy(() -> reader.readAndMigrate(0, 1)).isInstanceOf(IOException.class);
     new CommitLog(lagging).loadLatestState();
     assertThat(reader.readAndMigrate(0, 1).snapshotId()).isEqualTo(1);
+  }
+
+  private ShardCheckpoints openCheckpoints(LakeConfig config) {
+    return new ShardCheckpoints(new Lake(fixture.lake.store(), config, rollups.schema), _ -> false);
   }
 
   private long commitHistory() {
