@@ -10,4 +10,4 @@ member's node id. Leadership and commits still use the log's members.
 On a full tmpfs this served reads after one node of three restarted, and after all did. On a read-only mount it did not: peers admit each other
 by writing an empty object. The first attempt was to serve the older snapshot that the lake's change log reaches. It failed, because a node
 cannot bound the staleness of a snapshot that was superseded before it started, and refuses it. Such a node now merges the missing buckets itself.
-It does so only if that at most doubles its key index, so with more merge nodes it waits for the lake.
+[restart-on-read-only-lake.md](restart-on-read-only-lake.md) continues this.

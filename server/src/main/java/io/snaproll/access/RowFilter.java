@@ -1,5 +1,7 @@
 package io.snaproll.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.snaproll.schema.ValueText;
 
 /**
@@ -17,6 +19,10 @@ public record RowFilter(String column, String valueText) {
       throw new IllegalArgumentException(
           "filter %s must be COLUMN=VALUE, such as seller_id=42, in at most %d characters"
               .formatted(ValueText.quote(text), MAX_TEXT_LENGTH));
+    }
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException(
+          "filter " + ValueText.quote(text) + " has an unpaired surrogate");
     }
     return new RowFilter(text.substring(0, index), text.substring(index + 1));
   }

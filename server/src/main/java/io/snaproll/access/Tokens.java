@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public final class Tokens {
   private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
   private static final String ROLE_CLAIM = "role";
   private static final String FILTER_CLAIM = "filter";
+  private static final double MAX_TIME_SECONDS = 9e15;
 
   /**
    * The content of a token whose signature is valid.
@@ -65,7 +67,9 @@ public final class Tokens {
       checkArgument(
           header.getAlgorithm().equals(HEADER.getAlgorithm()) && header.getCriticalParams() == null,
           "its header must have alg=HS256 and no crit");
-      return readClaims(token.getJWTClaimsSet());
+      JWTClaimsSet claims = token.getJWTClaimsSet();
+      checkTimeRanges(token.getPayload().toJSONObject());
+      return readClaims(claims);
     } catch (ParseException | IllegalArgumentException e) {
       throw RequestException.unauthenticated("the token is an invalid JWT: " + e.getMessage());
     }
@@ -87,6 +91,18 @@ public final class Tokens {
       return new MACSigner(key).sign(HEADER, content).toString();
     } catch (JOSEException e) {
       throw new IllegalStateException("the JDK lacks HMAC-SHA256", e);
+    }
+  }
+
+  /** The JWT library converts seconds to milliseconds without a check for overflow. */
+  private static void checkTimeRanges(Map<String, Object> claims) {
+    for (String name : List.of("exp", "nbf")) {
+      checkArgument(
+          !(claims.get(name) instanceof Number seconds)
+              || Math.abs(seconds.doubleValue()) < MAX_TIME_SECONDS,
+          "%s=%s is out of range; expected seconds since 1970",
+          name,
+          claims.get(name));
     }
   }
 

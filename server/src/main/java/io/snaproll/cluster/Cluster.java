@@ -7,6 +7,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** One node's view of the cluster: everything that the roles need to reach the log and peers. */
@@ -146,6 +147,21 @@ public final class Cluster {
   /** Returns the current state. A reload replaces the object, so callers do not keep it. */
   public LakeState state() {
     return follower.getState();
+  }
+
+  /**
+   * Completes once {@link #state} includes every entry that was committed before this call, for a
+   * read that no snapshot id describes. If this node has contact with a majority of the core and
+   * none reaches the lake, nothing is committed, so reads continue. Its callbacks must not block.
+   */
+  public CompletableFuture<Void> confirmState() {
+    return follower
+        .syncOrFail()
+        .exceptionallyCompose(
+            failure ->
+                health.isLakeDown() && !health.isPartitioned()
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns how far this node's wall clock is ahead of the time that a commit would get. */

@@ -1,6 +1,7 @@
 package io.snaproll.cluster;
 
 import io.snaproll.lake.Command;
+import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.runtime.Environment;
@@ -119,6 +120,14 @@ final class FailoverMonitor {
       lead(membership);
     } else if (peers.canLead(self) && shouldClaimLeadership(leader)) {
       sequencer.claimLeadership();
+    } else if (peers.canLead(self) && hasLeaderOfEarlierRelease()) {
+      // That leader keeps appending, so a claim succeeds only directly after a read of the log.
+      follower.sync(
+          succeeded -> {
+            if (succeeded && hasLeaderOfEarlierRelease()) {
+              sequencer.claimLeadership();
+            }
+          });
     }
     if (peers.canLead(self) && leader != null && mayJoin(leader)) {
       joinIfAbsent(membership);
@@ -140,6 +149,11 @@ final class FailoverMonitor {
 
   private boolean isReachable(Member member) {
     return peers.isLive(member) || reachability.isBridged(member);
+  }
+
+  /** Such a leader can never be reached, and stops at the first entry of this release. */
+  private boolean hasLeaderOfEarlierRelease() {
+    return follower.getState().getRules().featureLevel() < FeatureLevel.CURRENT;
   }
 
   private boolean shouldClaimLeadership(@Nullable Member leader) {

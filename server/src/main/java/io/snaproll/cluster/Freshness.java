@@ -15,7 +15,7 @@ final class Freshness {
   /** The spacing grows with the age, so a few hundred observations cover the life of a process. */
   private static final long AGE_TO_SPACING_RATIO = 8;
 
-  private record Observation(long snapshotId, long monotonicMillis, long firstObservedMillis) {}
+  private record Observation(long snapshotId, long monotonicMillis) {}
 
   private volatile Observation[] newestFirst = {};
 
@@ -25,9 +25,7 @@ final class Freshness {
       return;
     }
     Observation[] updated = new Observation[current.length + 1];
-    boolean isRepeated = current.length > 0 && current[0].snapshotId() == snapshotId;
-    long firstObservedMillis = isRepeated ? current[0].firstObservedMillis() : monotonicMillis;
-    updated[0] = new Observation(snapshotId, monotonicMillis, firstObservedMillis);
+    updated[0] = new Observation(snapshotId, monotonicMillis);
     int count = 1;
     for (int i = 0; i < current.length; i++) {
       Observation newer = updated[count - 1];
@@ -41,18 +39,6 @@ final class Freshness {
       }
     }
     newestFirst = Arrays.copyOf(updated, count);
-  }
-
-  /**
-   * Returns whether a snapshot after {@code snapshotId} was observed by {@code monotonicMillis}.
-   */
-  boolean wasSupersededBy(long snapshotId, long monotonicMillis) {
-    for (Observation observation : newestFirst) {
-      if (observation.firstObservedMillis() <= monotonicMillis) {
-        return observation.snapshotId() > snapshotId;
-      }
-    }
-    return false;
   }
 
   /** Returns the latest time at which no snapshot after {@code snapshotId} existed, or NEVER. */

@@ -1,6 +1,7 @@
 package io.snaproll.cluster;
 
 import com.google.common.collect.EvictingQueue;
+import io.snaproll.common.RequestException;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -85,10 +87,10 @@ public final class LogFollower {
   private Member lastPusher;
   private volatile long logClockOffsetMillis;
   private long lastEntryMillis;
-  private long pollStartMillis;
-  private boolean polling;
+  private volatile long pollStartMillis;
+  private volatile boolean polling;
   private boolean pollRequested;
-  private boolean lastPollFailed;
+  private volatile boolean lastPollFailed;
 
   LogFollower(
       Environment environment,
@@ -149,11 +151,6 @@ public final class LogFollower {
     return environment.monotonicMillis() - freshness.getLastTimeAsNewest(snapshotId) <= millis;
   }
 
-  /** Returns whether a snapshot after {@code snapshotId} is known to be {@code millis} old. */
-  public boolean isSupersededFor(long snapshotId, long millis) {
-    return freshness.wasSupersededBy(snapshotId, environment.monotonicMillis() - millis);
-  }
-
   /**
    * Returns the time since this node saw the log's end in the store; huge if it never did. A reader
    * whose last poll succeeded counts its upstream's observations too.
@@ -172,6 +169,28 @@ public final class LogFollower {
           syncCallbacks.add(callback);
           poll();
         });
+  }
+
+  /** Like {@link #sync}, but the result fails with UNAVAILABLE. Its callbacks must not block. */
+  public CompletableFuture<Void> syncOrFail() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    sync(
+        succeeded -> {
+          if (succeeded) {
+            result.complete(null);
+          } else {
+            result.completeExceptionally(
+                RequestException.unavailable(
+                    "the lake is unreachable, so this node's state may be outdated; retry"));
+          }
+        });
+    return result;
+  }
+
+  /** Returns whether the last poll failed, or the running one has taken {@code timeoutMillis}. */
+  boolean isPollFailing(long timeoutMillis) {
+    return lastPollFailed
+        || (polling && environment.monotonicMillis() - pollStartMillis >= timeoutMillis);
   }
 
   void addOutcomeListener(OutcomeListener listener) {

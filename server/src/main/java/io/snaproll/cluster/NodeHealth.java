@@ -17,6 +17,11 @@ public final class NodeHealth {
   /** A leader that crashes can leave this many entries that it appended and did not push. */
   private static final int MAX_UNPUSHED_ENTRY_COUNT = 2;
 
+  private static final long POLL_TIMEOUT_MILLIS = 1_000;
+
+  /** Longer than a process needs after a pause to hear from its peers and the store. */
+  private static final int OUTAGE_TICKS = 20;
+
   private final Member self;
   private final LogFollower follower;
   private final Peers peers;
@@ -24,6 +29,8 @@ public final class NodeHealth {
   private final LongSupplier receiveIdleMillis;
   private final LakeWriteMonitor writeMonitor;
   private volatile long lastWritableSnapshotId;
+  private volatile boolean hasFeedOutage;
+  private int outageTickCount;
   private int bridgeTickCount;
 
   NodeHealth(
@@ -120,6 +127,22 @@ public final class NodeHealth {
     return peers.listCoreMembers().stream().noneMatch(peers::canLead);
   }
 
+  /**
+   * Returns whether this node has seen the lake or a merge node unreachable for a while. That is
+   * counted in ticks, because after its own pause everything looks unreachable for a moment.
+   */
+  public boolean hasFeedOutage() {
+    return hasFeedOutage && isFeedUnreachable();
+  }
+
+  private boolean isFeedUnreachable() {
+    List<Member> mergeMembers = follower.getState().getMembership().listMembers(Member.Role.MERGE);
+    return follower.isPollFailing(POLL_TIMEOUT_MILLIS)
+        || mergeMembers.isEmpty()
+        || !mergeMembers.stream().allMatch(peers::isLive)
+        || isPartitioned();
+  }
+
   /** Overload also makes a node stale and its heartbeats late, but it still receives the log. */
   private boolean hasLostContact() {
     List<Member> members = peers.listCoreMembers();
@@ -131,6 +154,8 @@ public final class NodeHealth {
 
   /** Returns what this node offers to readers. The heartbeat executor calls it once in a tick. */
   FeedState assessFeedState() {
+    outageTickCount = isFeedUnreachable() ? Math.min(outageTickCount + 1, OUTAGE_TICKS) : 0;
+    hasFeedOutage = outageTickCount == OUTAGE_TICKS;
     if (writeMonitor.isWritable()) {
       lastWritableSnapshotId = follower.getState().getLatest().id();
     }

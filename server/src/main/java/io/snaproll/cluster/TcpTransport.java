@@ -33,6 +33,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /**
  * Length-prefixed messages over one-way TCP connections that open on demand. A connection starts
@@ -42,7 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TcpTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final long SIGNATURE = Longs.fromByteArray("\0snaprol".getBytes(US_ASCII));
   private static final int MAX_FRAME_BYTES = 1 << 30;
   private static final WriteBufferWaterMark SEND_BUFFER_LIMITS =
@@ -149,13 +150,25 @@ public final class TcpTransport implements Transport, AutoCloseable {
 
   private static void write(Channel channel, Message message) {
     if (channel.isActive() && channel.isWritable()) {
-      var _ = channel.writeAndFlush(encode(message));
+      try {
+        var _ = channel.writeAndFlush(encode(message));
+      } catch (JacksonException e) {
+        // Every protocol recovers from a lost message, whereas an exception would stop the node.
+        if (WARNING_LIMITER.tryAcquire()) {
+          LOG.error("Dropping a {} that cannot be encoded", message.getClass().getSimpleName(), e);
+        }
+      }
     }
   }
 
   private static ByteBuf encode(Message message) {
     ByteBuf frame = ByteBufAllocator.DEFAULT.ioBuffer().writeInt(0);
-    MessageDispatcher.encode(message, new ByteBufOutputStream(frame));
+    try {
+      MessageDispatcher.encode(message, new ByteBufOutputStream(frame));
+    } catch (JacksonException e) {
+      frame.release();
+      throw e;
+    }
     return frame.setInt(0, frame.readableBytes() - Integer.BYTES);
   }
 

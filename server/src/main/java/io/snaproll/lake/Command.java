@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = Command.CommitEvents.class, name = "commit_events"),
   @JsonSubTypes.Type(value = Command.SetRules.class, name = "set_rules"),
+  @JsonSubTypes.Type(value = Command.Barrier.class, name = "barrier"),
   @JsonSubTypes.Type(value = Command.ClaimLeadership.class, name = "claim_leadership"),
   @JsonSubTypes.Type(value = Command.AddMember.class, name = "add_member"),
   @JsonSubTypes.Type(value = Command.RemoveMember.class, name = "remove_member"),
@@ -67,6 +68,9 @@ public sealed interface Command {
 
   /** Replaces the rules for the commands that follow, in this entry too. */
   record SetRules(LogRules rules) implements Command {}
+
+  /** Changes nothing. Its entry shows that no entry with an earlier commit time is in flight. */
+  record Barrier() implements Command {}
 
   record ClaimLeadership(Member member) implements Command {}
 

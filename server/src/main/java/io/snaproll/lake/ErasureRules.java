@@ -2,6 +2,8 @@ package io.snaproll.lake;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Erasures.Phase;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of a {@link LakeState} for its {@link Erasures}. The state's lock guards it. */
@@ -37,6 +39,32 @@ final class ErasureRules {
           default -> false;
         };
     return conflicts ? createConflict() : null;
+  }
+
+  /**
+   * A proposer checks that no held snapshot has a view of an erased column, which needs compiled
+   * schemas. Returns a refusal if an entry after the proposal's base has outdated that check.
+   */
+  Outcome.@Nullable Refused findOutdatedCheck(Proposal proposal, Supplier<Retention> retention) {
+    long baseId = proposal.baseSnapshotId();
+    boolean isOutdated =
+        switch (proposal.command()) {
+          case Command.StartErasure _ -> holdsExpiredSnapshotSince(retention.get(), baseId);
+          case Command.CreatePastTag _ -> erasures.cutoffSnapshotId() > baseId;
+          default -> false;
+        };
+    return isOutdated
+        ? new Outcome.Refused(
+            ErrorCode.UNAVAILABLE, "a past tag and an erasure were requested concurrently; retry")
+        : null;
+  }
+
+  private static boolean holdsExpiredSnapshotSince(Retention retention, long baseId) {
+    return Stream.concat(retention.pins().stream(), retention.tags().stream())
+        .anyMatch(
+            hold ->
+                hold.createSnapshotId() > baseId
+                    && hold.snapshotId() < retention.oldestSnapshotId());
   }
 
   Outcome.Refused createConflict() {

@@ -256,7 +256,12 @@ public final class LakeState {
             proposal.id(),
             new Outcome.Refused(ErrorCode.UNAVAILABLE, "the request was too slow to commit"));
       } else if (appliedProposals.putIfAbsent(proposal.id(), proposal.baseSnapshotId()) == null) {
-        outcomes.put(proposal.id(), execute(proposal.command(), entry, files));
+        Outcome refusal =
+            rules.featureLevel() < 3
+                ? null
+                : erasureRules.findOutdatedCheck(proposal, this::getRetention);
+        outcomes.put(
+            proposal.id(), refusal != null ? refusal : execute(proposal.command(), entry, files));
       }
     }
     schemaChanges.publish();
@@ -329,6 +334,7 @@ public final class LakeState {
         rules = newRules;
         yield new Outcome.Applied();
       }
+      case Command.Barrier _ -> new Outcome.Applied();
       case Command.ClaimLeadership(Member member) -> {
         leader = member;
         yield new Outcome.Applied();

@@ -6,7 +6,6 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.LakeState;
-import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.IndexCheckpoints;
@@ -100,15 +99,12 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
 
   /**
    * A process that started on a lake without room even for an empty object reaches no peer, and the
-   * placement cannot change. It then merges the other buckets too, if that at most doubles its
-   * share.
+   * placement cannot change. It then merges the other buckets too.
    */
   private boolean mustReplaceOwners() {
     return !cluster.isMember()
         && cluster.isActingMember()
         && context.getNowMillis() > discoveryEndMillis
-        && cluster.state().getMembership().listMembers(Member.Role.MERGE).size()
-            <= 2 * getOwnerIds().size()
         && MergeContext.listLiveOwners(cluster, bucketId).isEmpty();
   }
 

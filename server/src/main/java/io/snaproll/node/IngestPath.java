@@ -2,8 +2,11 @@ package io.snaproll.node;
 
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.Outcome;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.ValueText;
 import java.util.List;
@@ -55,7 +58,33 @@ public final class IngestPath {
                 ? null
                 : checkLoadValue("Load-Previous-Position", previousPosition),
             checkLoadValue("Load-Position", position));
-    return node.getIngest().submit(batches, List.of(update));
+    List<CursorUpdate> updates = List.of(update);
+    return node.getIngest()
+        .submit(batches, updates)
+        .exceptionallyCompose(
+            failure -> {
+              RequestException refusal = RequestException.from(failure);
+              if (refusal.code() != ErrorCode.CONFLICT) {
+                throw refusal;
+              }
+              return confirmConflict(node.getCluster(), updates);
+            });
+  }
+
+  /** The ingest role finds a conflict in this node's state, which may be outdated. */
+  private static CompletableFuture<Long> confirmConflict(
+      Cluster cluster, List<CursorUpdate> updates) {
+    return cluster
+        .log()
+        .syncOrFail()
+        .thenApply(
+            _ -> {
+              Outcome.Refused conflict = cluster.state().findCursorConflict(updates);
+              throw conflict == null
+                  ? RequestException.unavailable(
+                      "the load reached Load-Previous-Position too late; retry")
+                  : new RequestException(conflict.code(), conflict.detail());
+            });
   }
 
   /** Commits with the authority of the operator who configured the topics. */

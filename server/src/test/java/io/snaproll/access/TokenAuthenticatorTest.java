@@ -83,6 +83,10 @@ final class TokenAuthenticatorTest {
           {'role':'analyst','filter':'seller_id=42','exp':2000} | needs role seller
           {'role':'writer','sub':'a/b','exp':2000} | subject 'a/b'
           {'role':'admin','nbf':1500,'exp':2000} | not valid before
+          {'role':'admin','nbf':1799439197000000000,'exp':2000} | nbf=1799439197000000000 is out of range
+          {'role':'admin','nbf':1e30,'exp':2000} | out of range
+          {'role':'admin','exp':-9223372037854775} | out of range
+          {'role':'seller','filter':'city=\\ud83d','exp':2000} | unpaired surrogate
           {'role':'admin','exp':'never'} | JWT
           {'role':'admin','aud':[1],'exp':2000} | JWT
           null | JWT

@@ -37,6 +37,8 @@ class TcpTransportTest {
 
   record Payload(int index, byte[] content) implements Message {}
 
+  record Text(String value) implements Message {}
+
   private final List<TcpTransport> transports = new ArrayList<>();
 
   @AfterEach
@@ -69,6 +71,23 @@ class TcpTransportTest {
         TIMEOUT);
 
     assertThat(senderIds).containsExactly("peer");
+  }
+
+  @Test
+  void dropsAMessageThatCannotBeEncoded() throws Exception {
+    Member recipient = createMember("recipient");
+    List<String> texts = new CopyOnWriteArrayList<>();
+    startTransport("lake", recipient)
+        .register(Text.class, Runnable::run, (_, message) -> texts.add(message.value()));
+    TcpTransport sender = startTransport("lake", createMember("sender"));
+    waitUntil(
+        () -> sendAndTest(sender, recipient, new Text("first"), () -> !texts.isEmpty()), TIMEOUT);
+
+    sender.send(recipient, new Text("\ud83d"));
+    sender.send(recipient, new Text("last"));
+
+    waitUntil(() -> texts.contains("last"), TIMEOUT);
+    assertThat(texts).containsOnly("first", "last");
   }
 
   /** Both a browser's HTTP and its TLS would otherwise begin a frame. */

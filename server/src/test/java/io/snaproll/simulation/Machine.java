@@ -80,6 +80,10 @@ final class Machine {
     return process != null;
   }
 
+  boolean hasNode() {
+    return node != null;
+  }
+
   boolean isReady() {
     checkReadiness();
     return ready;

@@ -5,6 +5,8 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.lake.Member.Role;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,38 @@ class UnwritableLakeScenarioTest {
       machines.forEach(machine -> machine.denyWrites(null));
       cluster.commitRequest(cluster.getNode(2));
     }
+  }
+
+  @Test
+  void oneOfSixMergeNodesAnswersAfterARestartOnAReadOnlyLake() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 6, ALL_REPLICAS, 60_000)) {
+      assertAnswerAfterReadOnlyRestart(cluster, cluster.getNode(5));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the restarted node serves the last commit")
+  void readerAnswersAfterARestartOnAReadOnlyLake() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 60_000)) {
+      assertAnswerAfterReadOnlyRestart(cluster, cluster.addNode(Role.SERVE));
+    }
+  }
+
+  private static void assertAnswerAfterReadOnlyRestart(ScriptedCluster cluster, Machine machine) {
+    List<Machine> machines = cluster.simulation.machines;
+    cluster.scheduler.runFor(5 * SECOND);
+    machines.forEach(other -> other.denyWrites("changelog/"));
+    long snapshotId = cluster.commitRequest(cluster.getNode(0));
+    machines.forEach(other -> other.denyWrites(ALL_KEYS));
+    machine.crash();
+    machine.start();
+    cluster.waitUntil("the node has read the log", machine::hasNode);
+    machine.getCluster().markLakeUnwritable();
+
+    cluster.waitUntil(
+        "the restarted node serves the last commit",
+        () -> machine.getServedSnapshotId() >= snapshotId);
+    cluster.readAnswer(machine, createRequest("orders_daily", snapshotId, null));
   }
 
   private static boolean hasPack(Storage storage) {

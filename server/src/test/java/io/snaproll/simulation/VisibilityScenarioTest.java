@@ -6,6 +6,19 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.Caller;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Member.Role;
+import io.snaproll.query.coordinate.Answer;
+import io.snaproll.query.plan.Query;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
+import io.snaproll.simulation.ScriptedCluster.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
 /** What writers and readers see when the views are slow, though no node has failed. */
 class VisibilityScenarioTest {
   @ScriptedTest
@@ -20,6 +33,60 @@ class VisibilityScenarioTest {
       node.stallNextWrite("data/", 2 * SECOND);
       cluster.commitRequest(node);
       assertThat(cluster.scheduler.getNowMicros() - startMicros).isBetween(7 * SECOND, 8 * SECOND);
+    }
+  }
+
+  @ScriptedTest
+  void nodeGivesNoAnswerAboveTheDefaultLimitAfterItsPause(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 60_000)) {
+      Machine reader = cluster.addNode(Role.SERVE);
+      reader.pause(20 * SECOND);
+      reader.slowDownExecutor("apply", 300 * MILLISECOND);
+      cluster.commitRequest(cluster.getNode(0));
+      cluster.scheduler.runFor(19 * SECOND);
+
+      List<CompletableFuture<Reply>> replies = new ArrayList<>();
+      for (int i = 0; i < 150; i++) {
+        replies.add(cluster.sendRead(reader, createRequest("orders_daily", 0, null)));
+        cluster.scheduler.runFor(20 * MILLISECOND);
+      }
+
+      assertThat(
+              replies.stream()
+                  .map(cluster::awaitResult)
+                  .map(Reply::answer)
+                  .filter(Objects::nonNull))
+          .isNotEmpty()
+          .allMatch(answer -> answer.stalenessMillis() <= 10_000);
+    }
+  }
+
+  @ScriptedTest
+  void exportMayScanForLongerThanTheDefaultLimit(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 600_000)) {
+      Machine machine = cluster.getNode(0);
+      cluster.commitRequest(machine);
+      machine.slowDownExecutor("scan", 200 * MILLISECOND);
+      CompletableFuture<Reply> reply = new CompletableFuture<>();
+      machine.<Answer>call(
+          (node, loop) -> {
+            Cluster process = node.getCluster();
+            Query query = node.getServe().parse(Caller.LOCAL, "orders_daily?format=csv");
+            RequestContext context =
+                new RequestContext(
+                    process.environment(), process.memory(), MemoryPool.QUERIES, "a");
+            return node.getServe().read(List.of(query), query.options(), loop, context);
+          },
+          (answer, refusal) -> reply.complete(new Reply(answer, refusal)));
+      // The scan has then left the queue, in which it may wait for less than a second.
+      cluster.scheduler.runFor(300 * MILLISECOND);
+      machine.slowDownExecutor("scan", 12 * SECOND);
+      cluster.scheduler.runFor(SECOND);
+      machine.slowDownExecutor("scan", 0);
+      cluster.commitRequest(machine);
+
+      assertThat(cluster.awaitResult(reply).refusal()).isNull();
+      assertThat(reply.join().answer().stalenessMillis()).isGreaterThan(10_000);
     }
   }
 

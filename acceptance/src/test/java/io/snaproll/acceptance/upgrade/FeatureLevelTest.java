@@ -5,7 +5,6 @@ import static io.snaproll.acceptance.Fixtures.assertTotal;
 import static io.snaproll.acceptance.Fixtures.commitOrders;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
-import static io.snaproll.acceptance.harness.Launcher.sendSignal;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,11 +76,8 @@ class FeatureLevelTest {
     Process oldNode = startNode(release1, 0);
     waitUntil("the old node is ready", oldClient::isReady);
     commitOrders(oldClient, formatOrder("old", 1, 3, 1_000));
-    // A new node waits for 2 s without an entry, which a lake with this retention rarely has.
-    sendSignal(oldNode, "STOP");
     Process newNode = startNode(LAUNCHER, 1);
     waitUntil("the new node is ready", newClient::isReady);
-    sendSignal(oldNode, "CONT");
 
     long snapshotId = 0;
     for (int index = 1; index <= 300; index++) {

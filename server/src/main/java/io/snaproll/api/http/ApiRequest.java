@@ -1,5 +1,7 @@
 package io.snaproll.api.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterators;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpRequest;
@@ -8,6 +10,7 @@ import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.ValueText;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -78,12 +81,24 @@ record ApiRequest(
       return body;
     }
     try {
-      return bodyChunks.size() == 1
-          ? BODY_READER.readTree(bodyChunks.getFirst())
-          : BODY_READER.readTree(openBody(WorkLimits.NONE));
+      body =
+          bodyChunks.size() == 1
+              ? BODY_READER.readTree(bodyChunks.getFirst())
+              : BODY_READER.readTree(openBody(WorkLimits.NONE));
     } catch (JacksonException e) {
       throw RequestException.invalid("the body is not valid JSON: " + e.getOriginalMessage());
     }
+    checkWellFormedStrings(body);
+    return body;
+  }
+
+  /** A JSON escape can spell half of a surrogate pair, which has no encoding in UTF-8. */
+  private static void checkWellFormedStrings(JsonNode value) {
+    if (value.isString() && !UTF_8.newEncoder().canEncode(value.stringValue())) {
+      throw RequestException.invalid(
+          "the string " + ValueText.quote(value.stringValue()) + " has an unpaired surrogate");
+    }
+    value.forEach(ApiRequest::checkWellFormedStrings);
   }
 
   /** Returns an integer field of {@code body}, or null if it is absent. */

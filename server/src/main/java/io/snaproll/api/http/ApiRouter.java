@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Permission;
+import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member.Role;
@@ -76,6 +77,7 @@ public final class ApiRouter {
   }
 
   private final HttpAuthenticator authenticator;
+  private final Cluster cluster;
   private final EventEndpoints events;
   private final SqlService sqlService;
   private final MemoryAccount memory;
@@ -90,6 +92,7 @@ public final class ApiRouter {
 
   public ApiRouter(Node node, NodeMetrics metrics, HttpAuthenticator authenticator) {
     this.authenticator = authenticator;
+    cluster = node.getCluster();
     memory = node.getCluster().memory();
     requestMetrics = metrics.getRequestMetrics();
     events = new EventEndpoints(node);
@@ -126,22 +129,28 @@ public final class ApiRouter {
                 GET,
                 "/v1/tables/*",
                 WRITE_EVENTS,
-                (_, name) ->
-                    TableEndpoint.describeTable(node.getCluster().lake().schema(), name)
-                        .toFuture()),
+                readCurrent(
+                    (_, name) -> TableEndpoint.describeTable(cluster.lake().schema(), name))),
             new Route(
                 GET,
                 "/v1/tables/*/rows",
                 READ_ROWS,
-                (request, name) -> RowEndpoint.getRow(node, request, name)),
-            new Route(POST, "/v1/tables/*/events", WRITE_EVENTS, events::postTableEvents),
-            new Route(POST, "/v1/events", WRITE_EVENTS, (request, _) -> events.postEvents(request)),
-            new Route(GET, "/v1/loads/*", WRITE_EVENTS, events::getLoad),
+                (request, name) ->
+                    node.getSchemaRetry()
+                        .run(request.eventLoop(), () -> RowEndpoint.getRow(node, request, name))),
+            new Route(
+                POST, "/v1/tables/*/events", WRITE_EVENTS, confirmRefusal(events::postTableEvents)),
+            new Route(
+                POST,
+                "/v1/events",
+                WRITE_EVENTS,
+                confirmRefusal((request, _) -> events.postEvents(request))),
+            new Route(GET, "/v1/loads/*", WRITE_EVENTS, afterSync(events::getLoad)),
             new Route(
                 POST,
                 "/v1/kafka/skips",
                 ADMINISTER,
-                (request, _) -> KafkaEndpoints.requestSkip(node, request)),
+                afterSync((request, _) -> KafkaEndpoints.requestSkip(node, request))),
             new Route(POST, "/v1/pins", PIN, (request, _) -> snapshots.createPin(request)),
             new Route(PUT, "/v1/pins/*", PIN, snapshots::renewPin),
             new Route(DELETE, "/v1/pins/*", PIN, snapshots::deletePin),
@@ -155,20 +164,75 @@ public final class ApiRouter {
                 ADMINISTER,
                 (request, _) -> snapshots.recordVerification(request)),
             new Route(
-                POST, "/v1/erasure", ADMINISTER, (request, _) -> erasures.startErasure(request)),
-            new Route(GET, "/v1/erasure", ADMINISTER, (_, _) -> erasures.getProgress().toFuture()),
-            new Route(GET, "/v1/schema", ADMINISTER, (_, _) -> schemas.getSchema().toFuture()),
+                POST,
+                "/v1/erasure",
+                ADMINISTER,
+                afterSync((request, _) -> erasures.startErasure(request))),
+            new Route(
+                GET, "/v1/erasure", ADMINISTER, readCurrent((_, _) -> erasures.getProgress())),
+            new Route(GET, "/v1/schema", ADMINISTER, readCurrent((_, _) -> schemas.getSchema())),
             new Route(
                 POST, "/v1/schema", ADMINISTER, (request, _) -> schemas.changeSchema(request)),
-            new Route(PUT, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.startDrain(id)),
             new Route(
-                GET, "/v1/nodes/*/drain", ADMINISTER, (_, id) -> drains.getProgress(id).toFuture()),
+                PUT, "/v1/nodes/*/drain", ADMINISTER, afterSync((_, id) -> drains.startDrain(id))),
+            new Route(
+                GET,
+                "/v1/nodes/*/drain",
+                ADMINISTER,
+                readCurrent((_, id) -> drains.getProgress(id))),
             new Route(
                 GET, "/v1/placement", READ_STATUS, (_, _) -> placement.getPlacement().toFuture()),
             new Route(
                 PUT, "/v1/placement", ADMINISTER, (request, _) -> placement.setReplicas(request)),
             new Route(GET, "/v1/status", READ_STATUS, (_, _) -> status.getStatus().toFuture()),
             new Route(GET, "/metrics", READ_METRICS, (_, _) -> metrics.scrape()));
+  }
+
+  /** For a handler that decides from the log's state what to write. */
+  private Handler afterSync(Handler handler) {
+    return (request, segment) ->
+        cluster
+            .log()
+            .syncOrFail()
+            .thenComposeAsync(_ -> handler.apply(request, segment), request.eventLoop());
+  }
+
+  /** For a response that reports the log's state, and has no field for its staleness. */
+  private Handler readCurrent(BiFunction<ApiRequest, String, ApiResponse> reader) {
+    return (request, segment) ->
+        cluster
+            .confirmState()
+            .thenApplyAsync(_ -> reader.apply(request, segment), request.eventLoop());
+  }
+
+  /**
+   * For a handler that consumes the body under this node's schema, which may be outdated. A client
+   * takes 400 and 404 as proof that nothing was committed, even by an earlier attempt.
+   */
+  private Handler confirmRefusal(Handler handler) {
+    return (request, segment) -> {
+      int schemaVersion = cluster.lake().schema().version();
+      return CompletableFuture.completedFuture(request)
+          .thenCompose(_ -> handler.apply(request, segment))
+          .exceptionallyCompose(
+              failure -> {
+                RequestException refusal = RequestException.from(failure);
+                if (refusal.code() != ErrorCode.INVALID_REQUEST
+                    && refusal.code() != ErrorCode.NOT_FOUND) {
+                  throw refusal;
+                }
+                return cluster
+                    .log()
+                    .syncOrFail()
+                    .thenApply(
+                        _ -> {
+                          throw cluster.lake().schema().version() == schemaVersion
+                              ? refusal
+                              : RequestException.unavailable(
+                                  "the schema changed after the events were validated; retry");
+                        });
+              });
+    };
   }
 
   /** Returns the method and path of every route that needs a token. */

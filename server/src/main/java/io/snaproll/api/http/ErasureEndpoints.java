@@ -32,6 +32,7 @@ final class ErasureEndpoints {
 
   CompletableFuture<ApiResponse> startErasure(ApiRequest request) {
     JsonNode body = request.readObject(Set.of("table", "columns", "keys"));
+    long baseSnapshotId = cluster.state().getLatest().id();
     SchemaCatalog.Versions versions = cluster.lake().catalog().getVersions();
     Table table = TableEndpoint.getTable(versions.getLatest(), body.path("table").asString(""));
     List<Integer> columnIndexes =
@@ -52,7 +53,9 @@ final class ErasureEndpoints {
       throw RequestException.invalid(String.valueOf(e.getMessage()));
     }
     return Proposals.propose(
-            cluster.proposer(), new Command.StartErasure(erasure, versions.getLatest().version()))
+            cluster.proposer(),
+            baseSnapshotId,
+            new Command.StartErasure(erasure, versions.getLatest().version()))
         .thenApply(_ -> getProgress());
   }
 

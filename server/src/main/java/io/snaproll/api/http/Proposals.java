@@ -15,6 +15,19 @@ final class Proposals {
   static CompletableFuture<Outcome> propose(Proposer proposer, Command command) {
     CompletableFuture<Outcome> decided = new CompletableFuture<>();
     proposer.propose(command, decided::complete);
+    return refuseUnlessApplied(decided);
+  }
+
+  /** For a command that was checked against the state at {@code baseSnapshotId} or later. */
+  static CompletableFuture<Outcome> propose(
+      Proposer proposer, long baseSnapshotId, Command command) {
+    CompletableFuture<Outcome> decided = new CompletableFuture<>();
+    proposer.propose(baseSnapshotId, command, decided::complete);
+    return refuseUnlessApplied(decided);
+  }
+
+  private static CompletableFuture<Outcome> refuseUnlessApplied(
+      CompletableFuture<Outcome> decided) {
     return decided.thenApply(
         outcome ->
             switch (outcome) {

@@ -34,8 +34,22 @@ final class QueryEndpoints {
 
   CompletableFuture<ApiResponse> getRollup(ApiRequest request, String queryText) {
     ServeService serve = node.getServe();
-    return node.getSchemaRetry()
-        .run(request.eventLoop(), () -> readRollup(serve, request, queryText));
+    return runWithCurrentSchema(request, () -> readRollup(serve, request, queryText));
+  }
+
+  /** A query that is invalid here may name a column of a view that was replaced meanwhile. */
+  private CompletableFuture<ApiResponse> runWithCurrentSchema(
+      ApiRequest request, Supplier<CompletableFuture<ApiResponse>> parseAndRead) {
+    try {
+      return node.getSchemaRetry().run(request.eventLoop(), parseAndRead);
+    } catch (RequestException e) {
+      if (e.code() != ErrorCode.INVALID_REQUEST) {
+        throw e;
+      }
+      return node.getCluster()
+          .confirmState()
+          .thenComposeAsync(_ -> parseAndRead.get(), request.eventLoop());
+    }
   }
 
   private CompletableFuture<ApiResponse> readRollup(
@@ -59,7 +73,7 @@ final class QueryEndpoints {
   CompletableFuture<ApiResponse> postQueries(ApiRequest request) {
     ServeService serve = node.getServe();
     JsonNode body = request.readObject(PAGE_FIELDS);
-    return node.getSchemaRetry().run(request.eventLoop(), () -> readPage(serve, request, body));
+    return runWithCurrentSchema(request, () -> readPage(serve, request, body));
   }
 
   private static CompletableFuture<ApiResponse> readPage(

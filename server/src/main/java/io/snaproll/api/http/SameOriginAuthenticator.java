@@ -49,7 +49,9 @@ public final class SameOriginAuthenticator implements HttpAuthenticator {
     return Caller.LOCAL;
   }
 
-  /** Returns whether a stranger can control the name in the public DNS. */
+  /**
+   * Returns whether a stranger can control the name: in the DNS, by a search domain or by LLMNR.
+   */
   private boolean isForeignHost(String hostAndPort) {
     String name;
     try {
@@ -57,7 +59,7 @@ public final class SameOriginAuthenticator implements HttpAuthenticator {
     } catch (IllegalArgumentException e) {
       return true;
     }
-    return name.contains(".")
+    return !name.equals("localhost")
         && !NetUtil.isValidIpV4Address(name)
         && !NetUtil.isValidIpV6Address(name)
         && !name.endsWith(".localhost")

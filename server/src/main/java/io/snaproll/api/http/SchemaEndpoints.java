@@ -16,6 +16,7 @@ import io.snaproll.schema.SchemaException;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.View;
 import io.snaproll.tool.verify.Recompute;
+import java.io.File;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,9 @@ import tools.jackson.databind.JsonNode;
 
 /** {@code GET} and {@code POST /v1/schema}. Any node serves them. */
 final class SchemaEndpoints {
+  /** Above the largest of the platforms' libraries. */
+  private static final long DUCKDB_LIBRARY_BYTES = 112L << 20;
+
   record SchemaBody(
       int version,
       List<TableBody> tables,
@@ -57,6 +61,8 @@ final class SchemaEndpoints {
   /** Compiles a change and runs its views in DuckDB. */
   private final Executor executor;
 
+  private boolean isDuckDbLoaded;
+
   SchemaEndpoints(Cluster cluster) {
     this.cluster = cluster;
     executor = cluster.environment().createExecutor("schema", 1);
@@ -74,16 +80,11 @@ final class SchemaEndpoints {
           "the body needs ddl, a string, and base_version, the version that GET /v1/schema"
               + " returns");
     }
-    CompletableFuture<Boolean> synced = new CompletableFuture<>();
-    cluster.log().sync(synced::complete);
-    return synced.thenComposeAsync(
-        succeeded -> {
-          if (!succeeded) {
-            throw RequestException.unavailable("cannot read the commit log; retry");
-          }
-          return propose(baseVersion.intValue(), body.path("ddl").asString());
-        },
-        executor);
+    return cluster
+        .log()
+        .syncOrFail()
+        .thenComposeAsync(
+            _ -> propose(baseVersion.intValue(), body.path("ddl").asString()), executor);
   }
 
   private CompletableFuture<ApiResponse> propose(int baseVersion, String ddl) {
@@ -100,7 +101,10 @@ final class SchemaEndpoints {
       DdlLimits.checkHistory(
           cluster.lake().catalog().getVersions().history().sumDdlLength(baseVersion), ddl);
       definition = SchemaDefinition.capture(schemas.get(baseVersion), ddl);
-      warnings = Recompute.checkViews(definition.compileChange(schemas.get(baseVersion)));
+      Schema changed = definition.compileChange(schemas.get(baseVersion));
+      checkSpaceForDuckDb();
+      warnings = Recompute.checkViews(changed);
+      isDuckDbLoaded = true;
     } catch (SchemaException | IOException e) {
       throw RequestException.invalid(String.valueOf(e.getMessage()));
     }
@@ -122,6 +126,16 @@ final class SchemaEndpoints {
               default -> describeSchema(warnings);
             },
         executor);
+  }
+
+  /** DuckDB extracts its library at its first use, and the JVM never repeats a failed attempt. */
+  private void checkSpaceForDuckDb() {
+    File directory = new File(System.getProperty("java.io.tmpdir"));
+    if (!isDuckDbLoaded && directory.getUsableSpace() < DUCKDB_LIBRARY_BYTES) {
+      throw RequestException.unavailable(
+          "a schema change needs %d MiB of free space in java.io.tmpdir=%s on node %s"
+              .formatted(DUCKDB_LIBRARY_BYTES >> 20, directory, cluster.self().nodeId()));
+    }
   }
 
   private ApiResponse describeSchema(List<String> warnings) {

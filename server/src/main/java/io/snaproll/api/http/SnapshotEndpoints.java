@@ -35,6 +35,9 @@ import tools.jackson.databind.JsonNode;
 final class SnapshotEndpoints {
   private static final long DEFAULT_TTL_SECONDS = 600;
 
+  /** A caller's clock may be this far ahead of the commit times when it sends its current time. */
+  private static final long MAX_CLOCK_WAIT_MILLIS = 1_000;
+
   private static final Pattern TAG_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:-]{0,127}");
 
   record PinBody(String pinId, long snapshotId, String expiresAt) {
@@ -89,23 +92,25 @@ final class SnapshotEndpoints {
     }
     JsonNode body = request.readObject(Set.of("snapshot_id", "as_of"));
     Long snapshotId = readSnapshotId(body);
-    Long asOfMillis = readPastTimeMillis(body);
+    Long asOfMillis = readTimeMillis(body);
     if (snapshotId != null && asOfMillis != null) {
       throw RequestException.invalid("snapshot_id and as_of exclude each other");
     }
     if (snapshotId == null && asOfMillis == null) {
       return propose(new Command.CreateTag(name, null), this::describeTag);
     }
-    return syncLog()
-        .thenApplyAsync(
-            _ ->
-                createTagCommand(
-                    name,
-                    asOfMillis == null
-                        ? requireNonNull(snapshotId)
-                        : findCommit(asOfMillis).snapshotId()),
-            timelineExecutor)
-        .thenCompose(command -> propose(command, this::describeTag));
+    CompletableFuture<Long> taggedId =
+        asOfMillis == null
+            ? cluster.log().syncOrFail().thenApply(_ -> requireNonNull(snapshotId))
+            : awaitCommitAfter(asOfMillis)
+                .thenApplyAsync(_ -> findFinalCommit(asOfMillis).snapshotId(), timelineExecutor);
+    return taggedId.thenComposeAsync(
+        id -> {
+          long baseSnapshotId = cluster.state().getLatest().id();
+          return Proposals.propose(cluster.proposer(), baseSnapshotId, createTagCommand(name, id))
+              .thenApply(outcome -> describeOutcome(outcome, this::describeTag));
+        },
+        timelineExecutor);
   }
 
   private Command createTagCommand(String name, long snapshotId) {
@@ -140,24 +145,13 @@ final class SnapshotEndpoints {
     }
   }
 
-  /** A later commit could still precede a time in the future. */
-  private @Nullable Long readPastTimeMillis(JsonNode body) {
+  private static @Nullable Long readTimeMillis(JsonNode body) {
     JsonNode asOf = body.path("as_of");
     if (asOf.isMissingNode() || asOf.isNull()) {
       return null;
     }
     try {
-      long timeMillis = parseTimeMillis(asOf.isString() ? asOf.stringValue() : asOf.toString());
-      long nowMillis =
-          Math.max(
-              cluster.environment().currentTimeMillis(),
-              cluster.state().getLatest().commitTimeMillis());
-      if (timeMillis > nowMillis) {
-        throw RequestException.invalid(
-            "as_of=%s is in the future; it is now %s"
-                .formatted(asOf, AnswerEncoder.formatTime(nowMillis)));
-      }
-      return timeMillis;
+      return parseTimeMillis(asOf.isString() ? asOf.stringValue() : asOf.toString());
     } catch (IllegalArgumentException e) {
       throw RequestException.invalid("invalid as_of: " + e.getMessage());
     }
@@ -178,7 +172,9 @@ final class SnapshotEndpoints {
   }
 
   CompletableFuture<ApiResponse> listTags() {
-    return syncLog()
+    return cluster
+        .log()
+        .syncOrFail()
         .thenApply(
             _ -> cluster.state().getRetention().tags().stream().map(this::describeTag).toList())
         .thenApply(tags -> ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("tags", tags)));
@@ -196,9 +192,21 @@ final class SnapshotEndpoints {
 
   CompletableFuture<ApiResponse> findAsOf(ApiRequest request) {
     long timeMillis = readAsOfMillis(request);
-    return syncLog()
+    return awaitCommitAfter(timeMillis)
         .thenApplyAsync(_ -> findCommit(timeMillis), timelineExecutor)
         .thenApply(commit -> ApiResponse.ofJson(HttpResponseStatus.OK, new SnapshotBody(commit)));
+  }
+
+  /** Refuses a time that a later commit could still precede. */
+  private SnapshotTimeline.Commit findFinalCommit(long timeMillis) {
+    long nowMillis = getLatestCommitTimeMillis();
+    if (timeMillis >= nowMillis) {
+      throw RequestException.invalid(
+          "as_of=%s is in the future; it is now %s"
+              .formatted(
+                  AnswerEncoder.formatTime(timeMillis), AnswerEncoder.formatTime(nowMillis)));
+    }
+    return findCommit(timeMillis);
   }
 
   private SnapshotTimeline.Commit findCommit(long timeMillis) {
@@ -242,38 +250,49 @@ final class SnapshotEndpoints {
     return Math.floorDiv(ValueText.parse(ColumnType.TIMESTAMPTZ, text), 1_000);
   }
 
-  private CompletableFuture<Boolean> syncLog() {
-    CompletableFuture<Boolean> synced = new CompletableFuture<>();
-    cluster
+  /**
+   * Completes once the log has a commit after {@code timeMillis}, unless that is in the future. An
+   * entry gets its time before it is written, so only a later one shows that none is in flight.
+   */
+  private CompletableFuture<?> awaitCommitAfter(long timeMillis) {
+    return cluster
         .log()
-        .sync(
-            succeeded -> {
-              if (succeeded) {
-                synced.complete(true);
-              } else {
-                synced.completeExceptionally(
-                    RequestException.unavailable("the lake is unreachable"));
+        .syncOrFail()
+        .thenCompose(_ -> commitBarrierUnlessPast(timeMillis))
+        .thenCompose(
+            _ -> {
+              long remainingMillis = timeMillis + 1 - getLatestCommitTimeMillis();
+              if (remainingMillis <= 0 || remainingMillis > MAX_CLOCK_WAIT_MILLIS) {
+                return CompletableFuture.completedFuture(null);
               }
+              CompletableFuture<Void> timer = new CompletableFuture<>();
+              cluster
+                  .environment()
+                  .schedule(remainingMillis, timelineExecutor, () -> timer.complete(null));
+              return timer.thenCompose(_ -> commitBarrierUnlessPast(timeMillis));
             });
-    return synced;
+  }
+
+  private CompletableFuture<Outcome> commitBarrierUnlessPast(long timeMillis) {
+    return getLatestCommitTimeMillis() > timeMillis
+        ? CompletableFuture.completedFuture(new Outcome.Applied())
+        : Proposals.propose(cluster.proposer(), new Command.Barrier());
+  }
+
+  private long getLatestCommitTimeMillis() {
+    return cluster.state().getLatest().commitTimeMillis();
   }
 
   private CompletableFuture<ApiResponse> propose(Command command, Function<Hold, Object> toBody) {
-    CompletableFuture<Outcome> decided = new CompletableFuture<>();
-    cluster.proposer().propose(command, decided::complete);
-    return decided.thenApply(
-        outcome ->
-            switch (outcome) {
-              case Outcome.Held(Hold hold, boolean created) ->
-                  ApiResponse.ofJson(
-                      created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK,
-                      toBody.apply(hold));
-              case Outcome.Applied _, Outcome.EventsCommitted _ -> ApiResponse.ofNoContent();
-              case Outcome.Refused(ErrorCode code, String detail) ->
-                  throw new RequestException(code, detail);
-              case Outcome.Unknown(String detail) ->
-                  throw RequestException.unavailable("the outcome is unknown: " + detail);
-            });
+    return Proposals.propose(cluster.proposer(), command)
+        .thenApply(outcome -> describeOutcome(outcome, toBody));
+  }
+
+  private static ApiResponse describeOutcome(Outcome outcome, Function<Hold, Object> toBody) {
+    return outcome instanceof Outcome.Held(Hold hold, boolean created)
+        ? ApiResponse.ofJson(
+            created ? HttpResponseStatus.CREATED : HttpResponseStatus.OK, toBody.apply(hold))
+        : ApiResponse.ofNoContent();
   }
 
   private static @Nullable Long readSnapshotId(JsonNode body) {

@@ -63,6 +63,7 @@ public final class NodeProcess {
   /** Blocks until SIGTERM or SIGINT, then finishes the requests in flight. */
   public static void run(NodeOptions options, Future<Lake> openedLake)
       throws IOException, InterruptedException {
+    Preloader.loadCompressionLibrary();
     PrometheusRegistry registry = new PrometheusRegistry();
     Lake unbound = Preloader.awaitResult(openedLake);
     BoundStore store = ObjectStores.bind(unbound.store(), Lake.CONFIG_KEY);

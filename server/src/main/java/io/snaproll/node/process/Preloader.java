@@ -2,6 +2,7 @@ package io.snaproll.node.process;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.base.Throwables;
 import io.snaproll.common.Json;
 import io.snaproll.lake.LakeConfig;
@@ -39,6 +40,18 @@ final class Preloader {
                 Stream.of(LakeConfig.class, Manifest.class, LogEntry.class)
                     .map(Json.MAPPER::readerFor)
                     .toList());
+  }
+
+  /** zstd-jni would extract its library at its first use, where a failure stops the node. */
+  static void loadCompressionLibrary() throws IOException {
+    try {
+      Native.load();
+    } catch (LinkageError e) {
+      throw new IOException(
+          "cannot load zstd through java.io.tmpdir=%s, which needs 2 MiB of executable space: %s"
+              .formatted(System.getProperty("java.io.tmpdir"), e.getMessage()),
+          e);
+    }
   }
 
   static <T> Future<T> startTask(Callable<T> work) {

@@ -394,7 +394,11 @@ final class CoordinatedRead {
   private Answer merge(Attempt attempt, WorkLimits limits) {
     List<QueryResult> results = NodeResults.merge(queries, attempt.parts().values(), limits);
     Selection selection = attempt.selection();
-    long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, selection);
+    // An export may scan for longer than the default limit, which it met when it began.
+    long stalenessMillis =
+        options.csv() && options.maxStalenessMillis().isEmpty()
+            ? cluster.log().getStalenessMillis(selection.snapshotId())
+            : SnapshotSelector.checkStaleness(cluster, options, selection);
     return new Answer(
         selection.snapshotId(), selection.commitTimeMillis(), stalenessMillis, results);
   }

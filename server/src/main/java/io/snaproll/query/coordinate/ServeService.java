@@ -130,14 +130,23 @@ public final class ServeService {
 
   /**
    * Answers {@code queries} at one snapshot. The caller runs on {@code executor}, which is
-   * single-threaded. The future is already complete if the queries are cheap and this node has
-   * their shards; otherwise it completes on any thread. The rows stay reserved until {@code
-   * context} ends.
+   * single-threaded. The future is already complete if the queries are cheap, name no tag, and this
+   * node has their shards; otherwise it completes on any thread. The rows stay reserved until
+   * {@code context} ends.
    */
   public CompletableFuture<Answer> read(
       List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
-    Answer inline = tryReadInline(queries, options);
-    return inline != null ? retain(inline) : readOrExport(queries, options, executor, context);
+    Supplier<CompletableFuture<Answer>> reader =
+        () -> {
+          Answer inline = tryReadInline(queries, options);
+          return inline != null
+              ? retain(inline)
+              : readOrExport(queries, options, executor, context);
+        };
+    // A tag can be deleted and created again, so only the end of the log tells its snapshot.
+    return options.tag().isPresent()
+        ? cluster.confirmState().thenComposeAsync(_ -> reader.get(), executor)
+        : reader.get();
   }
 
   /**
@@ -150,12 +159,15 @@ public final class ServeService {
       Executor executor,
       Supplier<RequestContext> contextSupplier,
       BiFunction<Answer, Supplier<RequestContext>, T> encoder) {
-    Answer inline = tryReadInline(queries, options);
+    boolean hasTag = options.tag().isPresent();
+    Answer inline = hasTag ? null : tryReadInline(queries, options);
     if (inline != null) {
       return CompletableFuture.completedFuture(encoder.apply(inline, contextSupplier));
     }
     RequestContext context = contextSupplier.get();
-    return readOrExport(queries, options, executor, context)
+    return (hasTag
+            ? read(queries, options, executor, context)
+            : readOrExport(queries, options, executor, context))
         .thenApply(answer -> encoder.apply(answer, () -> context));
   }
 

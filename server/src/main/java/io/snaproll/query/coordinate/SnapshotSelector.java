@@ -8,11 +8,9 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
-import io.snaproll.lake.Member;
 import io.snaproll.lake.Restoration;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.rollup.replica.ServedShards;
-import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotSelector {
   private static final long VISIBILITY_LIMIT_MILLIS = 10_000;
-
-  /** After an outage of the lake, staleness includes time in which no later commit existed. */
-  private static final long MIN_SUPERSEDED_MILLIS = 5_000;
 
   record Selection(long snapshotId, long commitTimeMillis) {}
 
@@ -114,7 +109,7 @@ final class SnapshotSelector {
                   stalenessMillis,
                   options.maxStalenessMillis().getAsLong()));
     }
-    if (stalenessMillis > VISIBILITY_LIMIT_MILLIS && isOverdue(cluster, options, selection)) {
+    if (stalenessMillis > VISIBILITY_LIMIT_MILLIS && hasDefaultLimit(cluster, options)) {
       throw RequestException.unavailable(
           "snapshot %d is %d ms stale; retry, or allow that with max_staleness_ms"
               .formatted(selection.snapshotId(), stalenessMillis));
@@ -122,20 +117,10 @@ final class SnapshotSelector {
     return stalenessMillis;
   }
 
-  /**
-   * Returns whether a stale answer would lack an old commit although nothing has failed. While the
-   * lake or a merge node is unreachable, dashboards keep their last figures instead.
-   */
-  private static boolean isOverdue(Cluster cluster, ReadOptions options, Selection selection) {
-    if (options.fixesSnapshot()
-        || options.maxStalenessMillis().isPresent()
-        || cluster.log().getLogStalenessMillis() > MIN_SUPERSEDED_MILLIS
-        || !cluster.log().isSupersededFor(selection.snapshotId(), MIN_SUPERSEDED_MILLIS)) {
-      return false;
-    }
-    List<Member> mergeMembers = cluster.state().getMembership().listMembers(Member.Role.MERGE);
-    return !mergeMembers.isEmpty()
-        && mergeMembers.stream().allMatch(cluster.peers()::isLive)
-        && !cluster.health().isPartitioned();
+  /** While the lake or a merge node is unreachable, dashboards keep their last figures. */
+  private static boolean hasDefaultLimit(Cluster cluster, ReadOptions options) {
+    return !options.fixesSnapshot()
+        && options.maxStalenessMillis().isEmpty()
+        && !cluster.health().hasFeedOutage();
   }
 }

@@ -183,6 +183,7 @@ final class HttpAccessTest {
             Map.entry(host + "Sec-Fetch-Site: cross-site\n", 403),
             Map.entry(host + "Sec-Fetch-Site: same-site\n", 403),
             Map.entry("Host: other.example:8400\nOrigin: http://other.example:8400\n", 403),
+            Map.entry("Host: intranet:8400\nOrigin: http://intranet:8400\n", 403),
             Map.entry("Host: 127.0.0.1.other.example\n", 403),
             Map.entry("Host: localhost.other.example\n", 403));
     for (Map.Entry<String, Integer> entry : statusesByHeaders.entrySet()) {

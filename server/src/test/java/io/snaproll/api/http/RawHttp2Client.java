@@ -101,7 +101,11 @@ final class RawHttp2Client implements AutoCloseable {
     Stream stream = new Stream(2 * streamsById.size() + 1);
     streamsById.put(stream.id, stream);
     Http2Headers headers =
-        new DefaultHttp2Headers(false).method(method).scheme("http").path(path).authority("node");
+        new DefaultHttp2Headers(false)
+            .method(method)
+            .scheme("http")
+            .path(path)
+            .authority("localhost");
     for (int i = 0; i < namesAndValues.length; i += 2) {
       headers.set(namesAndValues[i], namesAndValues[i + 1]);
     }

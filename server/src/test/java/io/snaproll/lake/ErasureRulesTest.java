@@ -1,0 +1,101 @@
+package io.snaproll.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.common.ErrorCode;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** An erasure and a past tag whose proposers have not seen each other's command. */
+class ErasureRulesTest {
+  private static final LakeConfig CONFIG = LakeConfigs.create(LakeConfig.ALL_REPLICAS);
+  private static final Command START_ERASURE =
+      new Command.StartErasure(new Erasure(0, List.of(2), List.of(List.of("1"))), 0);
+  private static final Command CREATE_PAST_TAG = new Command.CreatePastTag("close", 1, 0);
+
+  private final LakeState state =
+      new LakeState(
+          CONFIG, new SchemaCatalog(CONFIG.schema().compile()), Manifest.createInitial(CONFIG));
+  private long logTimeMillis;
+
+  @Test
+  void refusesAnErasureThatWasCheckedBeforeAPastTag() {
+    long baseId = expireFirstSnapshots(LogRules.CURRENT);
+    createRebuiltTag();
+
+    assertUnavailable(apply(baseId, START_ERASURE));
+    assertThat(apply(START_ERASURE)).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void replaysThatErasureUnchangedBelowLevel3() {
+    long baseId = expireFirstSnapshots(LogRules.INITIAL);
+    createRebuiltTag();
+
+    assertThat(apply(baseId, START_ERASURE)).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void acceptsAnErasureAfterATagOfARetainedSnapshot() {
+    long baseId = expireFirstSnapshots(LogRules.CURRENT);
+    apply(new Command.CreateTag("newest", null));
+
+    assertThat(apply(baseId, START_ERASURE)).isInstanceOf(Outcome.Applied.class);
+  }
+
+  @Test
+  void refusesAPastTagThatWasCheckedBeforeAnErasure() {
+    long baseId = expireFirstSnapshots(LogRules.CURRENT);
+    apply(START_ERASURE);
+    apply(new Command.ReportErasedBuckets(1, CONFIG.bucketCount()));
+    long cutoffId = state.getLatest().id();
+    Pack pack = createPack(cutoffId, "a");
+    apply(new Command.AddPack(pack));
+    apply(
+        new Command.RewritePack(
+            1, pack.indexKey(), createPack(cutoffId, "b"), List.of(), cutoffId));
+    assertThat(state.getErasures().rewritesData()).isFalse();
+
+    assertUnavailable(apply(baseId, CREATE_PAST_TAG));
+    assertThat(apply(CREATE_PAST_TAG)).isInstanceOf(Outcome.Held.class);
+  }
+
+  private long expireFirstSnapshots(LogRules rules) {
+    apply(new Command.SetRules(rules));
+    apply(new Command.Barrier());
+    logTimeMillis += 2 * CONFIG.snapshotRetentionMillis();
+    apply(new Command.Barrier());
+    assertThat(state.findQueryableCommitTime(1)).isEmpty();
+    return state.getLatest().id();
+  }
+
+  private void createRebuiltTag() {
+    apply(CREATE_PAST_TAG);
+    apply(
+        new Command.ReportRebuild(1, IntStream.range(0, CONFIG.shardCount()).boxed().toList(), 1));
+    assertThat(state.getRebuilds().isEmpty()).isTrue();
+  }
+
+  private static Pack createPack(long lastId, String directory) {
+    String indexKey = "data/_index/" + directory + "/" + SnapshotKeys.format(lastId);
+    return new Pack(0, 1, lastId, 0, 0, indexKey, List.of());
+  }
+
+  private static void assertUnavailable(Outcome outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  private Outcome apply(Command command) {
+    return apply(state.getLatest().id(), command);
+  }
+
+  private Outcome apply(long baseSnapshotId, Command command) {
+    long id = state.getLatest().id() + 1;
+    List<Proposal> proposals = List.of(new Proposal(id, baseSnapshotId, command));
+    return state.apply(new LogEntry(id, logTimeMillis, logTimeMillis, proposals)).get(id);
+  }
+}
