@@ -13,7 +13,7 @@ import java.util.List;
  * however long the history is.
  *
  * @param indexKey the object that holds the {@link PackIndex}
- * @param files at most one for each table and column count; none above {@link #MAX_FILE_LEVEL}
+ * @param files at most one for each table at level 0; none above {@link #MAX_FILE_LEVEL}
  */
 public record Pack(
     int level,

@@ -1,19 +1,28 @@
 package io.snaproll.schema;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Growable columnar rows of one table. A deleted row has only its key and version set. One thread
  * fills a batch; after safe publication any number may read it. VARCHAR arrays are shared between
  * rows and batches, so they are never modified.
+ *
+ * <p>A nullable column may be <em>absent</em>: it is NULL in every row, takes no memory of its own,
+ * and must not be given a value. So a column that is added later does not enlarge earlier events.
  */
 public final class RowBatch {
+  /** A value or a reference, and the NULL flag. */
+  public static final int CELL_BYTES = Long.BYTES + 1;
+
   private static final int DEFAULT_CAPACITY = 16;
   private static final int ARRAY_OVERHEAD_BYTES = 16;
   private static final byte[] EMPTY = new byte[0];
 
   private final Table table;
   private final boolean[] varchars;
+  private final int[] presentIndexes;
   private final long[][] longs;
   private final byte[][][] bytes;
   private final boolean[][] nulls;
@@ -25,15 +34,27 @@ public final class RowBatch {
   }
 
   public RowBatch(Table table, int capacity) {
+    this(table, capacity, _ -> true);
+  }
+
+  /** A nullable column is absent unless {@code hasValues} accepts its index. */
+  public RowBatch(Table table, int capacity, IntPredicate hasValues) {
     this.table = table;
     int columnCount = table.columns().size();
     varchars = new boolean[columnCount];
     longs = new long[columnCount][0];
     bytes = new byte[columnCount][0][];
     nulls = new boolean[columnCount][0];
+    int[] indexes = new int[columnCount];
+    int presentCount = 0;
     for (int i = 0; i < columnCount; i++) {
-      varchars[i] = table.columns().get(i).type().isVarchar();
+      Column column = table.columns().get(i);
+      varchars[i] = column.type().isVarchar();
+      if (!column.nullable() || hasValues.test(i)) {
+        indexes[presentCount++] = i;
+      }
     }
+    presentIndexes = Arrays.copyOf(indexes, presentCount);
     resize(capacity);
   }
 
@@ -43,6 +64,22 @@ public final class RowBatch {
 
   public int rowCount() {
     return rowCount;
+  }
+
+  public boolean isPresent(int columnIndex) {
+    return Arrays.binarySearch(presentIndexes, columnIndex) >= 0;
+  }
+
+  public int countPresentColumns() {
+    return presentIndexes.length;
+  }
+
+  /** Returns a copy of some rows, from which the columns without a value are absent. */
+  public RowBatch copyRows(int start, int end) {
+    RowBatch copy = new RowBatch(table, end - start, i -> hasValue(i, start, end));
+    var _ = copy.addRows(end - start);
+    copy.copyColumns(copy.presentIndexes, this, start, end, 0);
+    return copy;
   }
 
   /** Appends a row that is all NULL and not deleted, and returns its index. */
@@ -67,7 +104,7 @@ public final class RowBatch {
    */
   public int appendRow(RowBatch source, int rowIndex) {
     int targetIndex = addRow();
-    for (int i = 0; i < source.varchars.length; i++) {
+    for (int i : source.presentIndexes) {
       nulls[i][targetIndex] = source.nulls[i][rowIndex];
       if (varchars[i]) {
         bytes[i][targetIndex] = source.bytes[i][rowIndex];
@@ -81,9 +118,14 @@ public final class RowBatch {
 
   /** Appends copies of the rows from {@code start} to before {@code end}; see {@link #addRows}. */
   public int appendRows(RowBatch source, int start, int end) {
+    int targetIndex = addRows(end - start);
+    copyColumns(source.presentIndexes, source, start, end, targetIndex);
+    return targetIndex;
+  }
+
+  private void copyColumns(int[] indexes, RowBatch source, int start, int end, int targetIndex) {
     int count = end - start;
-    int targetIndex = addRows(count);
-    for (int i = 0; i < source.varchars.length; i++) {
+    for (int i : indexes) {
       System.arraycopy(source.nulls[i], start, nulls[i], targetIndex, count);
       if (varchars[i]) {
         System.arraycopy(source.bytes[i], start, bytes[i], targetIndex, count);
@@ -92,7 +134,11 @@ public final class RowBatch {
       }
     }
     System.arraycopy(source.deleted, start, deleted, targetIndex, count);
-    return targetIndex;
+  }
+
+  private boolean hasValue(int columnIndex, int start, int end) {
+    return isPresent(columnIndex)
+        && IntStream.range(start, end).anyMatch(rowIndex -> !isNull(columnIndex, rowIndex));
   }
 
   public boolean isNull(int columnIndex, int rowIndex) {
@@ -157,7 +203,7 @@ public final class RowBatch {
 
   /** Removes all rows and keeps the capacity. */
   public void clear() {
-    for (int i = 0; i < varchars.length; i++) {
+    for (int i : presentIndexes) {
       fillNull(i, 0, rowCount);
     }
     Arrays.fill(deleted, 0, rowCount, false);
@@ -171,8 +217,8 @@ public final class RowBatch {
 
   /** Like {@link #estimateSizeBytes()}, for the rows from {@code start} to before {@code end}. */
   public long estimateSizeBytes(int start, int end) {
-    long sizeBytes = (long) (end - start) * (1 + varchars.length * (Long.BYTES + 1));
-    for (int i = 0; i < varchars.length; i++) {
+    long sizeBytes = (long) (end - start) * (1 + presentIndexes.length * CELL_BYTES);
+    for (int i : presentIndexes) {
       if (varchars[i]) {
         for (int rowIndex = start; rowIndex < end; rowIndex++) {
           sizeBytes += ARRAY_OVERHEAD_BYTES + getBytes(i, rowIndex).length;
@@ -186,7 +232,7 @@ public final class RowBatch {
   private void resize(int capacity) {
     int oldCapacity = deleted.length;
     deleted = Arrays.copyOf(deleted, capacity);
-    for (int i = 0; i < varchars.length; i++) {
+    for (int i : presentIndexes) {
       nulls[i] = Arrays.copyOf(nulls[i], capacity);
       if (varchars[i]) {
         bytes[i] = Arrays.copyOf(bytes[i], capacity);
@@ -194,6 +240,24 @@ public final class RowBatch {
         longs[i] = Arrays.copyOf(longs[i], capacity);
       }
       fillNull(i, oldCapacity, capacity);
+    }
+    if (presentIndexes.length < varchars.length) {
+      resizeAbsentColumns(capacity);
+    }
+  }
+
+  private void resizeAbsentColumns(int capacity) {
+    boolean[] sharedNulls = new boolean[capacity];
+    long[] sharedLongs = new long[capacity];
+    byte[][] sharedBytes = new byte[capacity][];
+    Arrays.fill(sharedNulls, true);
+    Arrays.fill(sharedBytes, EMPTY);
+    for (int i = 0; i < varchars.length; i++) {
+      if (!isPresent(i)) {
+        nulls[i] = sharedNulls;
+        longs[i] = sharedLongs;
+        bytes[i] = sharedBytes;
+      }
     }
   }
 

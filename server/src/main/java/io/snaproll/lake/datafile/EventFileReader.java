@@ -13,6 +13,7 @@ import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.PageType;
 import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.metadata.Statistics;
 import dev.hardwood.schema.ColumnSchema;
 import dev.hardwood.schema.FileSchema;
 import io.snaproll.common.CorruptDataException;
@@ -27,6 +28,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,25 +98,36 @@ final class EventFileReader {
     return content;
   }
 
-  /** Returns the table of the decoded rows, which may have more columns than the file. */
-  Table getTable() {
-    return table;
-  }
-
   List<RowGroup> getRowGroups() {
     return rowGroups;
   }
 
   Rows decode(List<RowGroup> selectedGroups) throws CorruptDataException {
     int rowCount = Math.toIntExact(selectedGroups.stream().mapToLong(RowGroup::numRows).sum());
-    Rows rows = new Rows(new RowBatch(table, rowCount), new long[rowCount]);
+    RowBatch batch = new RowBatch(table, rowCount, i -> hasValues(selectedGroups, i));
+    Rows rows = new Rows(batch, new long[rowCount]);
     for (RowGroup rowGroup : selectedGroups) {
       int start = rows.batch().addRows((int) rowGroup.numRows());
       for (int i = 0; i <= FileLayout.getOriginColumnIndex(file); i++) {
-        decodeChunk(rowGroup.columns().get(i), i, rows, start);
+        if (i >= file.columnCount() || batch.isPresent(i)) {
+          decodeChunk(rowGroup.columns().get(i), i, rows, start);
+        }
       }
     }
     return rows;
+  }
+
+  private boolean hasValues(List<RowGroup> groups, int columnIndex) {
+    if (columnIndex >= file.columnCount()) {
+      return false;
+    }
+    for (RowGroup group : groups) {
+      Statistics statistics = group.columns().get(columnIndex).metaData().statistics();
+      if (statistics == null || !Objects.equals(statistics.nullCount(), group.numRows())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void decodeChunk(ColumnChunk chunk, int columnIndex, Rows rows, int start)

@@ -1,5 +1,6 @@
 package io.snaproll.lake.datafile;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
@@ -38,6 +39,7 @@ final class EventFileWriter {
   private static final long MAX_ROW_GROUP_BYTES = 16 << 20;
   private static final int TYPICAL_FOOTER_BYTES = 2 << 10;
   private static final int TYPICAL_ROW_BYTES = 40;
+  private static final int TYPICAL_CELL_BYTES = 16;
 
   /** The size of the open row group is checked after this many rows at most. */
   private static final int MAX_SLICE_ROW_COUNT = 1 << 10;
@@ -45,6 +47,7 @@ final class EventFileWriter {
   private static final long MAX_SLICE_BYTES = 1 << 20;
 
   private final Table table;
+  private final int columnCount;
   private final FileLayout layout;
   private final FileSchema schema;
   private final ByteWriter file;
@@ -55,28 +58,47 @@ final class EventFileWriter {
   private long encodedRowCount;
   private long decodedBytes;
 
-  /** {@code expectedRowCount} only sizes buffers. */
-  EventFileWriter(Table table, FileLayout layout, long expectedRowCount) {
+  /**
+   * The file has the first {@code columnCount} columns, and the others are absent from all rows.
+   * {@code expectedRowCount} only sizes buffers.
+   */
+  EventFileWriter(Table table, int columnCount, FileLayout layout, long expectedRowCount) {
     this.table = table;
+    this.columnCount = columnCount;
     this.layout = layout;
-    schema = layout.createSchema(table);
-    int capacity = (int) Math.min(expectedRowCount, MAX_ROW_GROUP_ROW_COUNT);
+    schema = layout.createSchema(table, columnCount);
+    int capacity = (int) Math.min(expectedRowCount, estimateGroupRowCount(columnCount));
     file = new ByteWriter(TYPICAL_FOOTER_BYTES + capacity * TYPICAL_ROW_BYTES);
-    openRows = new RowBatch(table, capacity);
+    openRows = new RowBatch(table, capacity, i -> i < columnCount);
     openOrigins = new LongArrayList(capacity);
     write(MAGIC);
   }
 
+  /** Estimates the rows of a full row group. */
+  static int estimateGroupRowCount(int columnCount) {
+    return Math.clamp(
+        MAX_ROW_GROUP_BYTES / columnCount / TYPICAL_CELL_BYTES, 1, MAX_ROW_GROUP_ROW_COUNT);
+  }
+
+  /** Estimates the entries of a footer, each of which takes about 600 bytes of heap. */
+  static long estimateChunkCount(long rowCount, int columnCount) {
+    return rowCount * columnCount / estimateGroupRowCount(columnCount);
+  }
+
   /** Appends {@code rows}, all with the same {@code origin}; see {@link FileLayout}. */
   void append(RowBatch rows, long origin) {
+    for (int i = columnCount; i < rows.table().columns().size(); i++) {
+      checkArgument(
+          !rows.isPresent(i), "columnIndex=%s is not among the file's %s", i, columnCount);
+    }
     int start = 0;
     while (start < rows.rowCount()) {
       int freeCount = MAX_ROW_GROUP_ROW_COUNT - openRows.rowCount();
       int end = Math.min(rows.rowCount(), start + Math.min(freeCount, MAX_SLICE_ROW_COUNT));
-      long sliceBytes = rows.estimateSizeBytes(start, end);
+      long sliceBytes = estimateOpenBytes(rows, start, end);
       while (sliceBytes > MAX_SLICE_BYTES && end - start > 1) {
         end = (start + end) / 2;
-        sliceBytes = rows.estimateSizeBytes(start, end);
+        sliceBytes = estimateOpenBytes(rows, start, end);
       }
       int firstIndex = openRows.appendRows(rows, start, end);
       openOrigins.size(openRows.rowCount());
@@ -87,6 +109,11 @@ final class EventFileWriter {
       }
       start = end;
     }
+  }
+
+  private long estimateOpenBytes(RowBatch rows, int start, int end) {
+    long absentCellCount = (long) (end - start) * (columnCount - rows.countPresentColumns());
+    return rows.estimateSizeBytes(start, end) + absentCellCount * RowBatch.CELL_BYTES;
   }
 
   /** Ends the file and writes it durably to {@code key}. */
@@ -106,7 +133,7 @@ final class EventFileWriter {
         encodedRowCount,
         content.length,
         computeChecksum(content),
-        table.columns().size(),
+        columnCount,
         decodedBytes);
   }
 
@@ -117,7 +144,7 @@ final class EventFileWriter {
   private void writeRowGroup() {
     int rowCount = openRows.rowCount();
     List<ColumnChunk> chunks = new ArrayList<>();
-    for (int i = 0; i < table.columns().size(); i++) {
+    for (int i = 0; i < columnCount; i++) {
       ColumnChunkWriter writer =
           new ColumnChunkWriter(file, schema.getColumn(i), openRows.nullArray(i), rowCount);
       chunks.add(

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * are independent and need no closing.
  */
 public final class EventReader {
+  /** Further row groups, of a pack with many tables, are decoded again for each snapshot. */
+  private static final long MAX_DECODED_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
   private record OpenSegment(Segment segment, List<PackedFileCursor> cursors) {}
 
   private final Lake lake;
@@ -52,8 +55,10 @@ public final class EventReader {
     Pack pack = state.findPack(snapshotId);
     List<RowBatch> batches = new ArrayList<>();
     if (pack != null) {
+      long availableBytes = MAX_DECODED_BYTES;
       for (PackedFileCursor cursor : openCursors(pack, snapshotId)) {
-        batches.add(cursor.read(snapshotId));
+        batches.addAll(cursor.read(snapshotId));
+        availableBytes -= cursor.limitDecodedBytes(availableBytes);
       }
     } else if (snapshot != null) {
       openSegment = null;

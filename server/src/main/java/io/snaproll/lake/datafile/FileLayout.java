@@ -51,9 +51,9 @@ enum FileLayout {
     };
   }
 
-  FileSchema createSchema(Table table) {
+  FileSchema createSchema(Table table, int columnCount) {
     FileSchema.Builder builder = FileSchema.builder(table.name());
-    for (int i = 0; i < table.columns().size(); i++) {
+    for (int i = 0; i < columnCount; i++) {
       Column column = table.columns().get(i);
       PhysicalType physicalType = getPhysicalType(column.type());
       RepetitionType repetition = isRequired(table, i) ? REQUIRED : OPTIONAL;

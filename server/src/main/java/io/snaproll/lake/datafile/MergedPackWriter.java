@@ -10,16 +10,16 @@ import io.snaproll.lake.SnapshotRange;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 
 /** Writes the pack that replaces consecutive packs of one level; see {@link Pack}. */
 public final class MergedPackWriter {
+  private static final long MAX_CHUNK_COUNT = 50_000;
+
   private MergedPackWriter() {}
 
   /**
@@ -94,15 +94,31 @@ public final class MergedPackWriter {
 
   /**
    * The row groups of a Parquet file have the same columns, so an added column starts a new file.
+   * So does a full footer, which its writer and every reader hold in memory.
    */
-  private static Collection<List<Slice>> groupSlices(List<Segment> segments, Table table) {
-    return segments.stream()
-        .flatMap(segment -> segment.slices().stream())
-        .filter(slice -> slice.file().tableId() == table.id())
-        .collect(
-            Collectors.groupingBy(
-                slice -> slice.file().columnCount(), TreeMap::new, Collectors.toList()))
-        .values();
+  private static List<List<Slice>> groupSlices(List<Segment> segments, Table table) {
+    List<Slice> slices =
+        segments.stream()
+            .flatMap(segment -> segment.slices().stream())
+            .filter(slice -> slice.file().tableId() == table.id())
+            .sorted(Comparator.comparingInt(slice -> slice.file().columnCount()))
+            .toList();
+    List<List<Slice>> groups = new ArrayList<>();
+    int groupColumnCount = 0;
+    long groupChunkCount = 0;
+    for (Slice slice : slices) {
+      int columnCount = slice.file().columnCount();
+      long chunkCount =
+          columnCount + EventFileWriter.estimateChunkCount(slice.file().rowCount(), columnCount);
+      if (columnCount != groupColumnCount || groupChunkCount + chunkCount > MAX_CHUNK_COUNT) {
+        groups.add(new ArrayList<>());
+        groupColumnCount = columnCount;
+        groupChunkCount = 0;
+      }
+      groups.getLast().add(slice);
+      groupChunkCount += chunkCount;
+    }
+    return groups;
   }
 
   private static Segment replaceSlices(Segment segment, Map<Slice, Slice> copiesBySource) {

@@ -90,12 +90,12 @@ public final class PackEraser {
 
   private Slice rewriteSlice(Slice slice) throws IOException {
     EventFileReader reader = openSlice(slice);
-    PackWriter writer = new PackWriter(lake);
+    PackWriter writer = new PackWriter(lake, _ -> slice.file().columnCount());
     for (var rowGroup : reader.getRowGroups()) {
       Interrupts.checkNotInterrupted();
       EventFileReader.Rows rows = reader.decode(List.of(rowGroup));
       long[] snapshotIds = rows.origins();
-      RowBatch batch = new RowBatch(reader.getTable());
+      RowBatch batch = new RowBatch(rows.batch().table(), 0, rows.batch()::isPresent);
       for (int i = 0; i < snapshotIds.length; i++) {
         int rowIndex = batch.appendRow(rows.batch(), i);
         if (isErased(rows, i)) {

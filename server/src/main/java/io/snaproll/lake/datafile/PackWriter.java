@@ -1,5 +1,7 @@
 package io.snaproll.lake.datafile;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
@@ -8,6 +10,7 @@ import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.PackIndex.Segment;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /**
  * Builds a pack of level 0: at most one file for each table, and an index. The files stay in
@@ -26,15 +30,93 @@ import java.util.TreeMap;
  * and compared with the appended rows.
  */
 public final class PackWriter {
+  /** Bounds the footers, which a reader of the pack holds together. */
+  private static final long MAX_CHUNK_COUNT = 50_000;
+
+  /** Bounds the row groups, one of each table, that a reader of the pack holds together. */
+  private static final long MAX_OPEN_CELL_COUNT = 4_000_000;
+
+  /** Returns each file once. */
+  public interface FileSource {
+    SmallFiles.FetchedFile fetchFile(CommittedFile file) throws IOException;
+  }
+
+  private record TableSize(long rowCount, int columnCount) {
+    TableSize add(TableSize other) {
+      return new TableSize(rowCount + other.rowCount, Math.max(columnCount, other.columnCount));
+    }
+
+    long estimateChunkCount() {
+      return EventFileWriter.estimateChunkCount(rowCount, columnCount);
+    }
+
+    long estimateOpenCellCount() {
+      return Math.min(rowCount, EventFileWriter.estimateGroupRowCount(columnCount)) * columnCount;
+    }
+  }
+
   private final Lake lake;
   private final Schema schema;
+  private final ToIntFunction<Table> columnCounts;
   private final Map<Integer, EventFileWriter> writersByTableId = new TreeMap<>();
   private final Map<Integer, RowDigest> digestsByTableId = new TreeMap<>();
+  private final List<EventFile> files = new ArrayList<>();
 
   /** The files get the columns of the current schema, so no row may be from a later one. */
   public PackWriter(Lake lake) {
+    this(lake, table -> table.columns().size());
+  }
+
+  PackWriter(Lake lake, ToIntFunction<Table> columnCounts) {
     this.lake = lake;
+    this.columnCounts = columnCounts;
     schema = lake.schema();
+  }
+
+  /** Returns the first of {@code snapshots}, and the next ones while their pack stays readable. */
+  public static List<Snapshot> limitSnapshots(List<Snapshot> snapshots) {
+    Map<Integer, TableSize> sizes = new TreeMap<>();
+    for (int count = 0; count < snapshots.size(); count++) {
+      addSizes(snapshots.get(count), sizes);
+      if (sizes.values().stream().mapToLong(TableSize::estimateChunkCount).sum() > MAX_CHUNK_COUNT
+          || sizes.values().stream().mapToLong(TableSize::estimateOpenCellCount).sum()
+              > MAX_OPEN_CELL_COUNT) {
+        return snapshots.subList(0, Math.max(1, count));
+      }
+    }
+    return snapshots;
+  }
+
+  /**
+   * Durably writes the pack of consecutive {@code snapshots}, one table at a time. A file has no
+   * more columns than the widest of its sources.
+   */
+  public static Pack write(
+      Lake lake, List<Snapshot> snapshots, FileSource source, long baseSnapshotId, long randomId)
+      throws IOException {
+    Map<Integer, TableSize> sizes = new TreeMap<>();
+    snapshots.forEach(snapshot -> addSizes(snapshot, sizes));
+    PackWriter writer =
+        new PackWriter(lake, table -> requireNonNull(sizes.get(table.id())).columnCount);
+    for (int tableId : sizes.keySet()) {
+      for (Snapshot snapshot : snapshots) {
+        for (CommittedFile file : snapshot.files()) {
+          if (file.file().tableId() == tableId) {
+            source.fetchFile(file).appendTo(writer, snapshot.id());
+          }
+        }
+      }
+      var _ = writer.writeFiles(baseSnapshotId, randomId);
+    }
+    return writer.finish(snapshots, baseSnapshotId, randomId);
+  }
+
+  private static void addSizes(Snapshot snapshot, Map<Integer, TableSize> sizesByTableId) {
+    for (CommittedFile committed : snapshot.files()) {
+      EventFile file = committed.file();
+      sizesByTableId.merge(
+          file.tableId(), new TableSize(file.rowCount(), file.columnCount()), TableSize::add);
+    }
   }
 
   /** Appends accepted rows. Calls come in ascending snapshot order, and then in event order. */
@@ -44,9 +126,10 @@ public final class PackWriter {
     }
     EventFileWriter writer = writersByTableId.get(rows.table().id());
     if (writer == null) {
+      Table table = schema.tables().get(rows.table().id());
       writer =
           new EventFileWriter(
-              schema.tables().get(rows.table().id()), FileLayout.PACKED, rows.rowCount());
+              table, columnCounts.applyAsInt(table), FileLayout.PACKED, rows.rowCount());
       writersByTableId.put(rows.table().id(), writer);
     }
     getDigest(rows.table().id()).addRows(rows, _ -> snapshotId);
@@ -56,7 +139,7 @@ public final class PackWriter {
   /** Durably writes the pack of {@code snapshots}, which are consecutive and all appended. */
   public Pack finish(List<Snapshot> snapshots, long baseSnapshotId, long randomId)
       throws IOException {
-    List<EventFile> files = writeFiles(baseSnapshotId, randomId);
+    var _ = writeFiles(baseSnapshotId, randomId);
     Segment segment =
         new Segment(
             snapshots.getFirst().id(),
@@ -82,12 +165,12 @@ public final class PackWriter {
         lake, 0, new PackIndex(List.of(), List.of(segment)), baseSnapshotId, randomId);
   }
 
+  /** Ends the files of the tables that were appended to, and returns all files so far. */
   List<EventFile> writeFiles(long baseSnapshotId, long randomId) throws IOException {
-    List<EventFile> files = new ArrayList<>();
-    for (Map.Entry<Integer, EventFileWriter> entry : writersByTableId.entrySet()) {
-      Table table = schema.tables().get(entry.getKey());
+    for (int tableId : List.copyOf(writersByTableId.keySet())) {
+      Table table = schema.tables().get(tableId);
       String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
-      files.add(entry.getValue().finish(lake, key));
+      files.add(requireNonNull(writersByTableId.remove(tableId)).finish(lake, key));
       checkStoredRows(files.getLast());
     }
     return files;

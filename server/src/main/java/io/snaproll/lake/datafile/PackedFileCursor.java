@@ -10,6 +10,7 @@ import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ final class PackedFileCursor {
   private final List<RowGroup> rowGroups;
   private EventFileReader.@Nullable Rows decoded;
   private int decodedRowGroupIndex;
+  private long decodedBytes;
 
   /** Blocks on the store. */
   PackedFileCursor(Lake lake, Slice slice) throws IOException {
@@ -32,18 +34,26 @@ final class PackedFileCursor {
     rowGroups = reader.getRowGroups();
   }
 
-  RowBatch read(long snapshotId) throws IOException {
-    RowBatch batch = new RowBatch(reader.getTable());
+  /** Returns the snapshot's rows, in a batch for each row group. */
+  List<RowBatch> read(long snapshotId) throws IOException {
+    List<RowBatch> batches = new ArrayList<>();
     for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
       if (mayContain(rowGroups.get(groupIndex), snapshotId)) {
         EventFileReader.Rows rows = decodeRowGroup(groupIndex);
-        int end = findLowerBound(rows.origins(), snapshotId + 1);
-        for (int i = findLowerBound(rows.origins(), snapshotId); i < end; i++) {
-          batch.appendRow(rows.batch(), i);
-        }
+        int start = findLowerBound(rows.origins(), snapshotId);
+        batches.add(rows.batch().copyRows(start, findLowerBound(rows.origins(), snapshotId + 1)));
       }
     }
-    return batch;
+    return batches;
+  }
+
+  /** Drops the decoded row group if it exceeds {@code maxBytes}, and returns the bytes kept. */
+  long limitDecodedBytes(long maxBytes) {
+    if (decodedBytes > maxBytes) {
+      decoded = null;
+      decodedBytes = 0;
+    }
+    return decodedBytes;
   }
 
   /** Returns the digest of the rows that {@link #read} finds, decoding one row group at a time. */
@@ -66,6 +76,7 @@ final class PackedFileCursor {
     if (decoded == null || decodedRowGroupIndex != groupIndex) {
       decoded = reader.decode(List.of(rowGroups.get(groupIndex)));
       decodedRowGroupIndex = groupIndex;
+      decodedBytes = decoded.batch().estimateSizeBytes();
     }
     return decoded;
   }

@@ -20,7 +20,8 @@ final class RowDigest {
     CRC32C checksum = new CRC32C();
     for (int columnIndex = 0; columnIndex < rows.table().columns().size(); columnIndex++) {
       boolean isVarchar = rows.table().columns().get(columnIndex).type().isVarchar();
-      for (int i = 0; i < rowHashes.length; i++) {
+      int rowCount = rows.isPresent(columnIndex) ? rowHashes.length : 0;
+      for (int i = 0; i < rowCount; i++) {
         if (!rows.isNull(columnIndex, i)) {
           long cell =
               isVarchar

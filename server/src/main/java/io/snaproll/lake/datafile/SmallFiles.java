@@ -3,6 +3,7 @@ package io.snaproll.lake.datafile;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Snapshot.CommittedFile;
+import io.snaproll.runtime.Interrupts;
 import io.snaproll.runtime.ThreadPriority;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
@@ -17,9 +18,31 @@ public final class SmallFiles {
   public record RequestBatch(int requestIndex, RowBatch rows) {}
 
   /** A file in memory, still compressed. */
-  public interface FetchedFile {
+  public static final class FetchedFile {
+    private final Lake lake;
+    private final CommittedFile file;
+    private final byte[] content;
+
+    private FetchedFile(Lake lake, CommittedFile file, byte[] content) {
+      this.lake = lake;
+      this.file = file;
+      this.content = content;
+    }
+
     /** Returns the rows of the accepted requests in event order; there may be none. */
-    RowBatch decode() throws IOException;
+    public RowBatch decode() throws IOException {
+      EventFileReader reader = new EventFileReader(lake, file.file(), content);
+      return selectAccepted(reader.decode(reader.getRowGroups()), file);
+    }
+
+    /** Appends those rows, with only one row group in memory. */
+    void appendTo(PackWriter writer, long snapshotId) throws IOException {
+      EventFileReader reader = new EventFileReader(lake, file.file(), content);
+      for (var rowGroup : reader.getRowGroups()) {
+        Interrupts.checkNotInterrupted();
+        writer.append(snapshotId, selectAccepted(reader.decode(List.of(rowGroup)), file));
+      }
+    }
   }
 
   private SmallFiles() {}
@@ -34,7 +57,8 @@ public final class SmallFiles {
             .max(Comparator.comparingInt(Table::schemaVersion))
             .orElseThrow();
     long rowCount = batches.stream().mapToLong(batch -> batch.rows().rowCount()).sum();
-    EventFileWriter writer = new EventFileWriter(table, FileLayout.SMALL, rowCount);
+    EventFileWriter writer =
+        new EventFileWriter(table, table.columns().size(), FileLayout.SMALL, rowCount);
     for (RequestBatch batch : batches) {
       writer.append(batch.rows(), batch.requestIndex());
     }
@@ -47,8 +71,7 @@ public final class SmallFiles {
     if (!ThreadPriority.isBackgroundThread()) {
       lake.smallFileCache().addObject(file.file().key(), content);
     }
-    EventFileReader reader = new EventFileReader(lake, file.file(), content);
-    return () -> selectAccepted(reader.decode(reader.getRowGroups()), file);
+    return new FetchedFile(lake, file, content);
   }
 
   private static RowBatch selectAccepted(EventFileReader.Rows rows, CommittedFile file) {
@@ -57,7 +80,7 @@ public final class SmallFiles {
     }
     BitSet rejected = new BitSet();
     file.rejectedRequestIndexes().forEach(rejected::set);
-    RowBatch accepted = new RowBatch(rows.batch().table());
+    RowBatch accepted = new RowBatch(rows.batch().table(), 0, rows.batch()::isPresent);
     for (int i = 0; i < rows.origins().length; i++) {
       if (!rejected.get((int) rows.origins()[i])) {
         accepted.appendRow(rows.batch(), i);

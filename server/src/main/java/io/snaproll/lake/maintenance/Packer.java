@@ -11,7 +11,6 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.Snapshot.CommittedFile;
 import io.snaproll.lake.datafile.PackWriter;
 import io.snaproll.lake.datafile.SmallFiles;
-import io.snaproll.runtime.Interrupts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,10 +121,12 @@ final class Packer implements Job {
     }
     long cutoffId = state.getErasures().cutoffSnapshotId();
     boolean delaysErasure = state.getPackedSnapshotId() < cutoffId && cutoffId <= lastId;
+    List<Snapshot> limited = PackWriter.limitSnapshots(snapshots);
     return fullness >= minFullness
+            || limited.size() < snapshots.size()
             || delaysErasure
             || snapshots.stream().anyMatch(this::hasOldEvents)
-        ? snapshots
+        ? limited
         : List.of();
   }
 
@@ -141,16 +142,15 @@ final class Packer implements Job {
   private CompletableFuture<Outcome> writePack(
       List<Snapshot> snapshots, Map<CommittedFile, SmallFiles.FetchedFile> fetchedFiles) {
     try {
-      PackWriter writer = new PackWriter(cluster.lake());
-      for (Snapshot snapshot : snapshots) {
-        for (CommittedFile file : snapshot.files()) {
-          Interrupts.checkNotInterrupted();
-          writer.append(snapshot.id(), requireNonNull(fetchedFiles.remove(file)).decode());
-        }
-      }
       long baseSnapshotId = cluster.state().getLatest().id();
       activeBaseSnapshotId = baseSnapshotId;
-      Pack pack = writer.finish(snapshots, baseSnapshotId, cluster.environment().nextRandomLong());
+      Pack pack =
+          PackWriter.write(
+              cluster.lake(),
+              snapshots,
+              file -> requireNonNull(fetchedFiles.remove(file)),
+              baseSnapshotId,
+              cluster.environment().nextRandomLong());
       return Job.propose(cluster, baseSnapshotId, new Command.AddPack(pack));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);

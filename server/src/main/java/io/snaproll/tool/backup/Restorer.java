@@ -108,16 +108,17 @@ public final class Restorer {
     Lake backupFiles = new Lake(source, lake.config(), lake.catalog());
     List<Pack> packs = new ArrayList<>(manifest.packs());
     List<Snapshot> unpacked = manifest.listUnpackedSnapshots();
-    for (int end = 0; end < unpacked.size(); ) {
-      int start = end;
-      PackWriter writer = new PackWriter(lake);
-      for (long sizeBytes = 0; end < unpacked.size() && sizeBytes < MAX_PACK_BYTES; end++) {
-        for (Snapshot.CommittedFile file : unpacked.get(end).files()) {
-          writer.append(unpacked.get(end).id(), SmallFiles.fetch(backupFiles, file).decode());
-          sizeBytes += file.file().sizeBytes();
-        }
+    while (!unpacked.isEmpty()) {
+      int count = 0;
+      for (long sizeBytes = 0; count < unpacked.size() && sizeBytes < MAX_PACK_BYTES; count++) {
+        sizeBytes +=
+            unpacked.get(count).files().stream().mapToLong(f -> f.file().sizeBytes()).sum();
       }
-      packs.add(writer.finish(unpacked.subList(start, end), firstId, packs.size()));
+      List<Snapshot> snapshots = PackWriter.limitSnapshots(unpacked.subList(0, count));
+      packs.add(
+          PackWriter.write(
+              lake, snapshots, file -> SmallFiles.fetch(backupFiles, file), firstId, packs.size()));
+      unpacked = unpacked.subList(snapshots.size(), unpacked.size());
     }
     packs.add(
         PackWriter.writeLostRange(lake, manifest.snapshots().getLast(), firstId, packs.size()));

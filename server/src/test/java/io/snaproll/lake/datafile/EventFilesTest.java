@@ -146,7 +146,9 @@ class EventFilesTest {
 
     EventFile packed = packThrough(3).files().getFirst();
     for (int snapshotId : new int[] {1, 2, 3, 1}) {
-      assertSameRows(reader.read(snapshotId).getFirst(), batches.get(snapshotId - 1));
+      RowBatch joined = new RowBatch(samples);
+      reader.read(snapshotId).forEach(rows -> joined.appendRows(rows, 0, rows.rowCount()));
+      assertSameRows(joined, batches.get(snapshotId - 1));
     }
     String sql =
         "SELECT " + SAMPLE_LINE_SQL + " FROM %s WHERE _ordinal = 999004 AND _snapshot_id = 2";

@@ -1,0 +1,113 @@
+package io.snaproll.acceptance.limits;
+
+import static io.snaproll.acceptance.Fixtures.assertRows;
+import static io.snaproll.acceptance.Fixtures.changeSchema;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Directories;
+import io.snaproll.acceptance.harness.Waiting;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node with the smallest documented heap packs a backlog, and then rebuilds from the packs. */
+class PackMemoryTest {
+  @TempDir private Path directory;
+
+  @Test
+  void columnsAreAddedAfterALargeRequest() throws IOException {
+    Path lake;
+    try (Cluster cluster = startWithoutPacking(formatDdl(1, 1))) {
+      commitRows(cluster.getClient(0), "t0", 0, 400_000);
+      changeSchema(
+          cluster.getClient(0), joinTexts(200, "ALTER TABLE t0 ADD COLUMN x%d BIGINT;"::formatted));
+      lake = cluster.getLakeDirectory();
+    }
+    assertPackedAndRebuilt(lake, 400_000);
+  }
+
+  @Test
+  void manyTablesGetSmallRequests() throws IOException {
+    int tableCount = 60;
+    Path lake;
+    try (Cluster cluster = startWithoutPacking(formatDdl(tableCount, 50))) {
+      for (int i = 0; i < 2 * tableCount; i++) {
+        commitRows(cluster.getClient(0), "t" + i % tableCount, i * 8_000, 8_000);
+      }
+      lake = cluster.getLakeDirectory();
+    }
+    assertPackedAndRebuilt(lake, 16_000);
+  }
+
+  private static void assertPackedAndRebuilt(Path lake, int rowCount) {
+    String expectedRows = "[['a',%d]]".formatted(rowCount);
+    try (Cluster cluster =
+        createBuilder()
+            .useExistingLake(lake.toString())
+            .addJavaOptions(List.of("-Dsnaproll.maintenance.interval=0.5s"))
+            .startCluster()) {
+      Waiting.waitUntil(
+          "the small files are deleted",
+          () -> {
+            cluster.requireRunning();
+            return Directories.listFiles(lake.resolve("data")).stream()
+                .noneMatch(file -> file.getParent().endsWith("small"));
+          });
+      cluster.killAllNodes();
+      for (String name : List.of("checkpoints", "rollups", "index", "changelog")) {
+        Directories.deleteDirectory(lake.resolve(name));
+      }
+      Directories.deleteDirectory(cluster.getNode(0).getDataDirectory());
+      cluster.startAllNodes();
+      assertRows(cluster.getClient(0).queryRollup("row_counts"), expectedRows);
+      assertThat(cluster.runVerify().exitCode()).isZero();
+    }
+  }
+
+  private Cluster startWithoutPacking(String ddl) throws IOException {
+    return createBuilder()
+        .setSchema(Files.writeString(directory.resolve("schema.sql"), ddl))
+        .setRetention(Duration.ofSeconds(1))
+        .addInitArguments("--replaced-file-grace=1s", "--shards=2")
+        .addJavaOptions(List.of("-Dsnaproll.maintenance.interval=1000s"))
+        .startCluster();
+  }
+
+  private static Cluster.Builder createBuilder() {
+    return Cluster.builder("pack-memory").addJavaOptions(List.of("-Xmx512m")).addNodes(1);
+  }
+
+  private static String formatDdl(int tableCount, int textColumnCount) {
+    String table =
+        "CREATE TABLE t%d (id BIGINT PRIMARY KEY, version BIGINT NOT NULL"
+            + joinTexts(textColumnCount, ", c%d VARCHAR"::formatted)
+            + ") WITH (version_column = 'version');";
+    return joinTexts(tableCount, table::formatted)
+        + "CREATE MATERIALIZED VIEW row_counts AS SELECT c0, COUNT(*) AS n FROM t0 GROUP BY 1";
+  }
+
+  private static void commitRows(ApiClient client, String table, int firstId, int rowCount) {
+    String body = "id,version,c0\n" + joinTexts(rowCount, i -> (firstId + i) + ",1,a\n");
+    client
+        .postBody(
+            "/v1/tables/" + table + "/events",
+            BodyPublishers.ofString(body),
+            Map.of("Content-Type", "text/csv"))
+        .requireStatus(200);
+  }
+
+  private static String joinTexts(int count, IntFunction<String> formatter) {
+    return IntStream.range(0, count).mapToObj(formatter).collect(joining());
+  }
+}
