@@ -3,6 +3,7 @@ package io.snaproll.lake;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.RowText;
 import io.snaproll.schema.Table;
+import io.snaproll.schema.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,10 @@ import java.util.stream.Collectors;
  */
 public record Erasure(int tableId, List<Integer> columnIndexes, List<List<String>> keys) {
   public static final int MAX_KEY_COUNT = 10_000;
+
+  public boolean isReadBy(View view) {
+    return view.table().id() == tableId && columnIndexes.stream().anyMatch(view::readsColumn);
+  }
 
   /** Returns a mask for the rows of any version of {@code table}. */
   public Mask createMask(Table table) {

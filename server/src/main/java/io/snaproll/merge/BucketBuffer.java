@@ -78,6 +78,12 @@ final class BucketBuffer {
     return end.equals(missingPosition);
   }
 
+  boolean hasPermanentGap() {
+    return hasGap()
+        && (LegacySegmentReader.isLegacyPosition(end)
+            || ErasedViews.fromCatalog(cluster.lake().catalog()).isObsolete(end));
+  }
+
   /** Returns whether the oldest chunk is of {@code snapshotId} and has {@code endsSnapshot}. */
   boolean hasChunk(long snapshotId, boolean endsSnapshot) {
     ChangeChunk chunk = chunks.peekFirst();

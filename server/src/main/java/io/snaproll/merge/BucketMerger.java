@@ -37,6 +37,10 @@ final class BucketMerger {
   private final LongAdder staleEventCount;
   private final SchemaCatalog catalog;
   private final BucketEraser eraser;
+
+  /** A later erasure replaces the replica before it rewrites events that are not merged yet. */
+  private final ErasedViews erasedViews;
+
   private final List<RowCodec> codecsByTableId = new ArrayList<>();
   private int codecSchemaVersion = -1;
   private @Nullable ViewProjector projector;
@@ -80,7 +84,10 @@ final class BucketMerger {
           eraser.prepareCodecs(codecsByTableId, snapshot.snapshotId());
           context
               .chunks()
-              .beginSnapshot(keys, lake.config().findSuccessorId(snapshot.snapshotId()));
+              .beginSnapshot(
+                  keys,
+                  lake.config().findSuccessorId(snapshot.snapshotId()),
+                  erasedViews.getSecondChunkIndex(snapshot.snapshotId()));
           current = new SnapshotMerge(context, views, snapshot.listEvents(keys.activeBucketId()));
         }
         if (!current.resume()) {
@@ -104,6 +111,7 @@ final class BucketMerger {
     shardCount = lake.config().shardCount();
     catalog = lake.catalog();
     eraser = new BucketEraser(catalog);
+    erasedViews = ErasedViews.fromCatalog(catalog);
   }
 
   BucketEntries getEntries() {
@@ -165,7 +173,7 @@ final class BucketMerger {
     Schema schema = versions.findSchema(snapshotId);
     if (projector == null || projector.getSchemaVersion() != schema.version()) {
       prepareCodecs(schema);
-      projector = new ViewProjector(schema, versions.history(), entries);
+      projector = new ViewProjector(schema, versions.history(), erasedViews, entries);
     }
     projector.beginSnapshot(versions.history(), snapshotId, keys);
     return projector;

@@ -55,6 +55,12 @@ public final class ChangeFeed {
     boolean hasGap();
 
     /**
+     * Returns whether a gap is within a snapshot that a regeneration would cut into other chunks.
+     * The subscriber must then discard that snapshot's chunks and subscribe again.
+     */
+    boolean hasPermanentGap();
+
+    /**
      * Asks one replica of each bucket with a gap to merge it again, up to {@code lastSnapshotId}.
      * Repeat while the gap lasts.
      */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * changelog/<bucket>/<last>.<extra>-<first>.<skipped>}. A segment has the snapshots from {@code
  * first} to {@code last}, without {@code skipped} chunks of the first and with {@code extra} chunks
  * of the next. Each replica writes its own, so segments overlap; they agree, because merging is
- * deterministic. One thread at a time uses an instance; every method blocks.
+ * deterministic but for {@link ErasedViews}. One thread at a time uses an instance; every method
+ * blocks.
  */
 public final class ChangeLog {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
@@ -97,16 +99,17 @@ public final class ChangeLog {
               || segment.isLegacy() == LegacySegmentReader.isLegacyPosition(position))) {
         byte[] object = lake.store().get(segment.key());
         try {
-          if (object != null) {
-            return segment.isLegacy()
-                ? readLegacy(
-                    new LegacySegmentReader(
-                        segment.key(),
-                        object,
-                        encodeIdentity(segment.key()),
-                        position,
-                        segment.end()))
-                : decode(segment, object);
+          if (object == null) {
+            continue;
+          }
+          if (segment.isLegacy()) {
+            return readLegacy(
+                new LegacySegmentReader(
+                    segment.key(), object, encodeIdentity(segment.key()), position, segment.end()));
+          }
+          ChangeRange range = decode(segment, object);
+          if (range.continues(position) && !hasObsoleteChunk(range, position)) {
+            return range;
           }
         } catch (CorruptDataException e) {
           LOG.atWarn().addKeyValue("error", e.getMessage()).log("Deleting a change log segment");
@@ -115,6 +118,13 @@ public final class ChangeLog {
       }
     }
     return null;
+  }
+
+  /** No regeneration could complete the snapshot of such a chunk after {@code position}. */
+  private boolean hasObsoleteChunk(ChangeRange range, ChangePosition position) {
+    return Stream.concat(range.chunks().stream().map(ChangeChunk::position), Stream.of(range.end()))
+        .filter(other -> other.snapshotId() >= position.snapshotId())
+        .anyMatch(ErasedViews.fromCatalog(lake.catalog())::isObsolete);
   }
 
   private ChangeRange readLegacy(LegacySegmentReader reader) throws IOException {

@@ -111,6 +111,11 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   @Override
+  public boolean hasPermanentGap() {
+    return buffers.stream().anyMatch(BucketBuffer::hasPermanentGap);
+  }
+
+  @Override
   public void requestRegeneration(long lastSnapshotId) {
     for (int bucketId = 0; bucketId < buffers.size(); bucketId++) {
       BucketBuffer buffer = buffers.get(bucketId);

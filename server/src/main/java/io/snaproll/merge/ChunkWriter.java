@@ -10,8 +10,8 @@ import java.util.List;
 /**
  * Cuts the changes of consecutive snapshots into chunks. A subscriber may switch replicas between
  * any two chunks, so the cuts depend on the log alone, never on a heap size or on when a merge
- * yields. Whatever moves them needs a new version of the change log and of its messages. One thread
- * at a time uses it.
+ * yields. Whatever moves them needs a new version of the change log and of its messages, or other
+ * chunk indexes; see {@link ErasedViews}. One thread at a time uses it.
  */
 final class ChunkWriter {
   private static final long MAX_SUM_BYTES = 1L << 20;
@@ -34,6 +34,7 @@ final class ChunkWriter {
   private ChangePosition position;
   private long maxSumBytes = MAX_SUM_BYTES;
   private long successorId;
+  private int secondChunkIndex;
   private boolean publishing;
   private long inputBytes;
   private long outputBytes;
@@ -45,7 +46,8 @@ final class ChunkWriter {
     position = start;
   }
 
-  void beginSnapshot(KeyRange keys, long successorId) {
+  void beginSnapshot(KeyRange keys, long successorId, int secondChunkIndex) {
+    this.secondChunkIndex = secondChunkIndex;
     this.successorId = successorId;
     maxSumBytes = Math.min(MAX_SUM_BYTES, MAX_SUM_BYTES_OF_ALL_BUCKETS / keys.activeBucketCount());
     publishing = keys.activeBucketId() == bucketId;
@@ -97,6 +99,10 @@ final class ChunkWriter {
       chunks.add(chunk);
       outputBytes += chunk.estimateSizeBytes();
     }
-    position = endsSnapshot ? ChangePosition.startOf(successorId) : position.advance(false);
+    int nextIndex = position.chunkIndex() == 0 ? secondChunkIndex : position.chunkIndex() + 1;
+    position =
+        endsSnapshot
+            ? ChangePosition.startOf(successorId)
+            : new ChangePosition(position.snapshotId(), nextIndex);
   }
 }

@@ -39,11 +39,12 @@ final class ViewProjector {
     /** Ingestion has validated every row that reaches a view which is ready. */
     boolean mayOverflow;
 
-    /** A later snapshot drops the view, so a value that it reads may have been erased since. */
-    boolean isDropped;
+    /** Ingestion has not validated the values that an erasure leaves. */
+    final boolean readsErasedColumn;
 
-    Target(View view) {
+    Target(View view, boolean readsErasedColumn) {
       this.view = view;
+      this.readsErasedColumn = readsErasedColumn;
       contribution = new Contribution(view);
     }
   }
@@ -58,20 +59,23 @@ final class ViewProjector {
   private @Nullable UnfinishedRow unfinishedRow;
   private @Nullable KeyRange bucketKeys;
 
-  ViewProjector(Schema schema, SchemaHistory history, BucketEntries entries) {
+  ViewProjector(
+      Schema schema, SchemaHistory history, ErasedViews erasedViews, BucketEntries entries) {
     schemaVersion = schema.version();
     this.entries = entries;
     targetsByTableId =
         schema.tables().stream()
-            .map(table -> schema.viewsOf(table).stream().map(Target::new).toArray(Target[]::new))
+            .map(
+                table ->
+                    schema.viewsOf(table).stream()
+                        .filter(view -> !erasedViews.mustSkip(schema, view))
+                        .map(view -> new Target(view, erasedViews.contains(schema, view)))
+                        .toArray(Target[]::new))
             .toArray(Target[][]::new);
     Arrays.stream(targetsByTableId)
         .flatMap(Arrays::stream)
         .filter(target -> history.backfills().containsKey(target.view.id()))
         .forEach(backfilledTargets::add);
-    Arrays.stream(targetsByTableId)
-        .flatMap(Arrays::stream)
-        .forEach(target -> target.isDropped = history.droppedViewIds().contains(target.view.id()));
   }
 
   /** Returns the key of the entry that describes an overflow of a view, if the bucket had one. */
@@ -206,7 +210,7 @@ final class ViewProjector {
     } catch (ArithmeticException e) {
       if (target.mayOverflow) {
         target.unsavedOverflow = e.getMessage();
-      } else if (!target.isDropped) {
+      } else if (!target.readsErasedColumn) {
         throw e;
       }
     }

@@ -42,7 +42,7 @@ public final class ShardReplay {
      */
     default void onChunks(long snapshotId, ChangeFeed.Chunks chunks) {}
 
-    /** The next changes have expired, and every shard has a newer checkpoint. */
+    /** The next changes have expired, and the shards must start again from checkpoints. */
     void onSuperseded(ShardReplay replay);
 
     /** A {@link SnapshotSpill} has ended the replay; a new one continues with {@code shards}. */
@@ -391,6 +391,11 @@ public final class ShardReplay {
       LOG.atInfo()
           .addKeyValue("snapshot_id", snapshotId)
           .log("The next changes have expired; restoring checkpoints");
+      listener.onSuperseded(this);
+    } else if (subscription.hasPermanentGap()) {
+      LOG.atInfo()
+          .addKeyValue("snapshot_id", snapshotId)
+          .log("The rest of a snapshot's chunks is lost; restoring checkpoints");
       listener.onSuperseded(this);
     } else {
       subscription.requestRegeneration(context.targetId());
