@@ -3,6 +3,7 @@ package io.snaproll;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -23,6 +24,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.constantpool.NameAndTypeEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -114,6 +116,21 @@ final class ArchitectureTest {
         .doNotHaveSimpleName("IngestPath")
         .should()
         .callMethodWhere(target(name("submit")).and(target(owner(type(IngestService.class)))))
+        .check(CLASSES);
+  }
+
+  /** They throw unchecked exceptions, which stop a node. The two classes convert those. */
+  @Test
+  void directoriesAreNotListedLazily() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*\\.(DirectoryStore|PostgresBinaries)")
+        .and()
+        .resideOutsideOfPackage(ROOT + "tool..")
+        .should()
+        .callMethodWhere(
+            target(nameMatching("newDirectoryStream|list|walk|find|lines"))
+                .and(target(owner(type(Files.class)))))
         .check(CLASSES);
   }
 

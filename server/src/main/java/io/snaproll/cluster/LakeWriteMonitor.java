@@ -7,7 +7,7 @@ import io.snaproll.runtime.FailureLog;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
-import java.util.HexFormat;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 
 /**
@@ -43,7 +43,7 @@ final class LakeWriteMonitor {
   LakeWriteMonitor(Environment environment, ObjectStore store, Member self) {
     this.environment = environment;
     this.store = store;
-    probeKey = "tmp/probe-" + HexFormat.of().toHexDigits(self.incarnation());
+    probeKey = "tmp/probe-" + new UUID(self.incarnation(), 0);
     probeExecutor = environment.createExecutor("write-probe", 1);
     failureLog = new FailureLog(environment);
   }

@@ -38,7 +38,7 @@ final class Holds {
 
   Outcome put(Hold hold, LogRules rules) {
     if (!holdsByName.containsKey(hold.name())) {
-      if (holdsByName.size() >= rules.maxHoldCount()) {
+      if (holdsByName.size() >= getMaxCount(hold.name(), rules)) {
         return new Outcome.Refused(
             ErrorCode.OVERLOADED,
             "the lake has its limit of " + rules.maxHoldCount() + " " + kind + "s");
@@ -54,6 +54,14 @@ final class Holds {
       }
     }
     return new Outcome.Held(hold, holdsByName.put(hold.name(), hold) == null);
+  }
+
+  /** The leader's tags have a reserve, so that a day gets its tag however many others exist. */
+  private static int getMaxCount(String name, LogRules rules) {
+    boolean isAutomatic = name.startsWith("daily-") || name.startsWith("withdrawn-");
+    return isAutomatic && rules.featureLevel() >= 3
+        ? 2 * rules.maxHoldCount()
+        : rules.maxHoldCount();
   }
 
   /** Applies {@code action} to a hold if {@code caller} is its owner or an admin. */

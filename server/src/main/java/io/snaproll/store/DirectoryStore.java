@@ -278,7 +278,7 @@ public final class DirectoryStore implements ObjectStore {
       }
       for (Path child : children) {
         String key = prefix + child.getFileName();
-        if (Files.isDirectory(child)) {
+        if (isDirectory(root.resolve(key))) {
           collectKeys(key + "/", keys);
         } else {
           keys.add(key);
@@ -286,6 +286,15 @@ public final class DirectoryStore implements ObjectStore {
       }
     } catch (DirectoryIteratorException e) {
       throw e.getCause();
+    }
+  }
+
+  /** {@link Files#isDirectory} returns false after an I/O error, which would shorten a listing. */
+  private static boolean isDirectory(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 
@@ -297,6 +306,8 @@ public final class DirectoryStore implements ObjectStore {
       }
     } catch (NoSuchFileException e) {
       throw new IOException("the lake directory " + root + " does not exist", e);
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
     throw new IOException("the lake directory " + root + " is empty");
   }

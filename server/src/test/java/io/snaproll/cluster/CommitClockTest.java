@@ -14,6 +14,7 @@ import io.snaproll.lake.Proposal;
 import io.snaproll.lake.SnapshotTimeline;
 import io.snaproll.runtime.Environment;
 import io.snaproll.store.DirectoryStore;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -191,6 +192,30 @@ class CommitClockTest {
     assertTrueTimes();
     assertThat(listTags())
         .endsWith("daily-1970-01-04=72", "daily-1970-01-05=72", "withdrawn-1970-01-06-72=72");
+  }
+
+  @Test
+  void tagsADayAlthoughOtherTagsHaveReachedTheLimit() throws IOException {
+    List<Proposal> proposals = new ArrayList<>();
+    for (int index = 0; index < LogRules.CURRENT.maxHoldCount(); index++) {
+      proposals.add(new Proposal(nextProposalId++, 0, new Command.CreateTag("t" + index, null)));
+    }
+    state.apply(clock.createEmptyEntry().withProposals(proposals));
+    assertThat(listTags()).hasSize(LogRules.CURRENT.maxHoldCount());
+
+    commitEntries(1, DAY);
+
+    assertThat(state.findTag("daily-1970-01-04")).isNotNull();
+  }
+
+  /** Its inputs equal those of a node with the right clock after two days of downtime. */
+  @Test
+  @ExpectedFailure("the tags of days that have ended")
+  void singleNodeThatStartsAheadTagsNoFutureDay() throws IOException {
+    restartNode(10 * SECOND, 2 * DAY);
+    commitEntries(5, SECOND);
+
+    assertThat(listTags()).as("the tags of days that have ended").isEqualTo(INITIAL_TAGS);
   }
 
   private void restartNode(long downtimeMillis, long startErrorMillis) throws IOException {

@@ -33,6 +33,17 @@ import java.util.Set;
 final class CachingFileSystem extends FileSystem {
   private final Set<Path> missingPaths = new HashSet<>();
   private final FileSystemProvider provider = new Provider();
+  private boolean failsDirectoryReads;
+  private boolean failsAttributeReads;
+
+  /** Makes each read of a directory's entries fail, as EIO does; opening it still succeeds. */
+  void failDirectoryReads() {
+    failsDirectoryReads = true;
+  }
+
+  void failAttributeReads() {
+    failsAttributeReads = true;
+  }
 
   @Override
   public Path getPath(String first, String... more) {
@@ -120,7 +131,17 @@ final class CachingFileSystem extends FileSystem {
         Path path, DirectoryStream.Filter<? super Path> filter) throws IOException {
       Path directory = lookUpPath(path);
       missingPaths.removeIf(missing -> directory.equals(missing.getParent()));
-      return directory.getFileSystem().provider().newDirectoryStream(directory, filter);
+      return directory
+          .getFileSystem()
+          .provider()
+          .newDirectoryStream(
+              directory,
+              entry -> {
+                if (failsDirectoryReads) {
+                  throw new IOException("cannot read the entries of " + directory);
+                }
+                return filter.accept(entry);
+              });
     }
 
     @Override
@@ -140,6 +161,9 @@ final class CachingFileSystem extends FileSystem {
     @Override
     public <A extends BasicFileAttributes> A readAttributes(
         Path path, Class<A> type, LinkOption... options) throws IOException {
+      if (failsAttributeReads) {
+        throw new IOException("cannot read the attributes of " + path);
+      }
       return Files.readAttributes(lookUpPath(path), type, options);
     }
 

@@ -38,6 +38,29 @@ class DirectoryStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void failedReadOfADirectoryIsACheckedException() throws IOException {
+    store.put("log/1", new byte[1]);
+    CachingFileSystem fileSystem = new CachingFileSystem();
+    ObjectStore reader = DirectoryStore.open(fileSystem.getPath(store.locate("")));
+
+    fileSystem.failDirectoryReads();
+
+    assertThatIOException().isThrownBy(() -> reader.get("log/2"));
+    assertThatIOException().isThrownBy(() -> reader.list("log/"));
+  }
+
+  @Test
+  void failedReadOfAttributesDoesNotShortenAListing() throws IOException {
+    store.put("checkpoints/0/1", new byte[1]);
+    CachingFileSystem fileSystem = new CachingFileSystem();
+    ObjectStore reader = DirectoryStore.open(fileSystem.getPath(store.locate("")));
+
+    fileSystem.failAttributeReads();
+
+    assertThatIOException().isThrownBy(() -> reader.list("checkpoints/"));
+  }
+
+  @Test
   void missingRootIsAnErrorAndIsNotRecreated() throws IOException {
     Path root = directory.resolve("lake");
     store.put("log/1", new byte[1]);

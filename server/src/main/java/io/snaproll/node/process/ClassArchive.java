@@ -2,10 +2,10 @@ package io.snaproll.node.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.io.MoreFiles;
 import io.snaproll.runtime.Environment;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -69,10 +69,9 @@ final class ClassArchive {
   }
 
   private void writeArchive() throws IOException, InterruptedException {
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(archive.resolveSibling(""), "[0-9]*.jsa")) {
-      for (Path outdated : files) {
-        Files.delete(outdated);
+    for (Path file : MoreFiles.listFiles(archive.resolveSibling(""))) {
+      if (file.getFileName().toString().matches("[0-9].*\\.jsa")) {
+        Files.delete(file);
       }
     }
     // The JVM still appends to the list, so its last line may be incomplete.

@@ -2,6 +2,7 @@ package io.snaproll.rollup.replica;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.io.MoreFiles;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.Segment;
@@ -11,7 +12,6 @@ import io.snaproll.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -158,16 +158,13 @@ final class SegmentCache {
     for (long startMillis : retentionStartMillis.elementSet()) {
       idleEndMillis = Math.min(idleEndMillis, startMillis);
     }
-    try (DirectoryStream<Path> paths =
-        Files.newDirectoryStream(Files.createDirectories(directory))) {
-      for (Path path : paths) {
-        if (FILE_NAME.matcher(path.getFileName().toString()).matches()
-            && !unfinishedFiles.contains(path)
-            && idleEndMillis - lastUseMillis.computeIfAbsent(path, _ -> nowMillis) > idleMillis) {
-          Files.deleteIfExists(path);
-          sharedSegments.remove(path);
-          lastUseMillis.remove(path);
-        }
+    for (Path path : MoreFiles.listFiles(Files.createDirectories(directory))) {
+      if (FILE_NAME.matcher(path.getFileName().toString()).matches()
+          && !unfinishedFiles.contains(path)
+          && idleEndMillis - lastUseMillis.computeIfAbsent(path, _ -> nowMillis) > idleMillis) {
+        Files.deleteIfExists(path);
+        sharedSegments.remove(path);
+        lastUseMillis.remove(path);
       }
     }
     lastUseMillis
