@@ -761,6 +761,7 @@ components:
         lake_id: { type: string }
         node_id: { type: string }
         leader_id: { type: [string, "null"] }
+        lake_available: { type: boolean, description: "False while no live node that may lead can read and write the lake." }
         upstream_id: { type: [string, "null"], description: "The node that feeds this one, if this one only serves." }
         committed_snapshot_id: { $ref: "#/components/schemas/Count" }
         visible_snapshot_id: { type: [integer, "null"], format: int64 }

@@ -34,6 +34,7 @@ const IDLE_TIMEOUT_MILLIS = 30_000;
  * @typedef {object} Status
  * @property {string} node_id
  * @property {string | null} leader_id
+ * @property {boolean} lake_available
  * @property {bigint} committed_snapshot_id
  * @property {bigint | null} visible_snapshot_id
  * @property {bigint} oldest_retained_snapshot_id
@@ -138,7 +139,17 @@ export async function fetchTags(signal) {
  */
 export function fetchCsv(view, parameters, snapshotId, signal) {
   const query = formatQuery(view, { ...parameters, snapshot: String(snapshotId), format: "csv" });
-  return fetchBody(`v1/rollups/${query}`, signal);
+  return fetchBody(`v1/rollups/${query}`, "text/csv", signal);
+}
+
+/**
+ * Returns whether this address now serves another lake than the one that served the document.
+ * @param {AbortSignal} signal
+ */
+export async function detectLakeChange(signal) {
+  const page = await (await fetchBody("./", "text/html", signal)).text();
+  const lakeKey = /data-lake-key="(\w+)"/.exec(page)?.[1];
+  return lakeKey !== undefined && lakeKey !== document.body.dataset.lakeKey;
 }
 
 /**
@@ -148,15 +159,17 @@ export function fetchCsv(view, parameters, snapshotId, signal) {
  */
 async function fetchJson(path, signal, body) {
   const timedSignal = AbortSignal.any([signal, AbortSignal.timeout(TIMEOUT_MILLIS)]);
-  return JSON.parse(await (await fetchBody(path, timedSignal, body)).text(), reviveInteger);
+  const content = await fetchBody(path, "application/json", timedSignal, body);
+  return JSON.parse(await content.text(), reviveInteger);
 }
 
 /**
  * @param {string} path relative, so that a proxy may add a prefix
+ * @param {string} mediaType the expected one; a proxy may answer with a page of its own
  * @param {AbortSignal} signal
  * @param {string} [body] makes it a POST request
  */
-async function fetchBody(path, signal, body) {
+async function fetchBody(path, mediaType, signal, body) {
   const token = getToken();
   const headers = new Headers(body === undefined ? {} : { "Content-Type": "application/json" });
   if (token !== null) {
@@ -186,6 +199,11 @@ async function fetchBody(path, signal, body) {
     const isProblem = content.type === "application/problem+json";
     const detail = isProblem ? JSON.parse(await content.text()).detail : response.statusText;
     throw new RefusalError(response.status, detail);
+  }
+  if (!content.type.startsWith(mediaType)) {
+    throw new Error(
+      `The response has the type '${content.type}', not ${mediaType}. A proxy may have sent it.`,
+    );
   }
   return content;
 }

@@ -4,7 +4,7 @@
  * tiles are hidden meanwhile, and a document never outlives its token.
  */
 
-import { RefusalError } from "./api.js";
+import { detectLakeChange, RefusalError } from "./api.js";
 import { getElement, getElementOfType, setText } from "./dom.js";
 import { listenToDownloads } from "./download.js";
 import { financeView } from "./finance-view.js";
@@ -13,7 +13,14 @@ import { healthView } from "./health-view.js";
 import { listenToPickers, renderPickers } from "./pickers.js";
 import { revenueView } from "./revenue-view.js";
 import { formatRoute, readRoute } from "./route.js";
-import { getClaims, getToken, removeToken, storeToken, takeSignOutReason } from "./session.js";
+import {
+  getClaims,
+  getToken,
+  removeToken,
+  storeToken,
+  takeCallerChange,
+  takeSignOutReason,
+} from "./session.js";
 
 /** @import { Route, ViewName } from "./route.js" */
 
@@ -127,6 +134,11 @@ async function pollSelection({ controller: { signal }, firstLoad }) {
       }
     }
     firstLoad.resolve();
+    // The session's snapshot id means nothing in a restored or new lake.
+    if (failure instanceof RefusalError && (await detectLakeChange(signal).catch(() => false))) {
+      clearDocument();
+      location.reload();
+    }
     await new Promise((resolve) => setTimeout(resolve, refreshMillis));
     // A hidden tab gets no animation frame, so it sends no requests.
     await new Promise(requestAnimationFrame);
@@ -161,8 +173,11 @@ function handleFailure(error) {
     requestToken();
     return;
   }
-  // The tiles belong to another route, or their view was revoked or dropped.
-  if (freshness === null || (error instanceof RefusalError && [403, 404].includes(error.status))) {
+  // The tiles belong to another route or name no snapshot, or their view was revoked or dropped.
+  if (
+    !freshness?.snapshot ||
+    (error instanceof RefusalError && [403, 404].includes(error.status))
+  ) {
     renderedViewName = null;
     hideScreen("failed");
   }
@@ -188,9 +203,6 @@ function requestToken() {
 
 /** @param {string} reason shown on the sign-in form */
 function signOut(reason) {
-  const url = new URL(location.href);
-  url.searchParams.delete("currency");
-  history.replaceState(null, "", url);
   removeToken(reason);
   clearDocument();
   location.reload();
@@ -213,6 +225,9 @@ getElement("sign-in").addEventListener("submit", (event) => {
   const input = getElementOfType("token", HTMLInputElement);
   if (storeToken(input.value.trim())) {
     input.value = "";
+    if (takeCallerChange()) {
+      history.replaceState(null, "", formatRoute({ ...readRoute(), currency: null }));
+    }
     openRoute();
   } else {
     setText("sign-in-error", "This is not a token. Paste all three parts, with the dots.");

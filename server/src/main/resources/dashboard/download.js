@@ -5,7 +5,7 @@
  */
 
 import { fetchCsv } from "./api.js";
-import { setText } from "./dom.js";
+import { getElement, setText } from "./dom.js";
 
 const MAX_SCOPE_LENGTH = 32;
 
@@ -34,37 +34,52 @@ export function listenToDownloads(getSelection) {
       }
       download = new AbortController();
       button.ariaBusy = "true";
-      const status = await saveExport(button.id, getSelection(), download.signal);
+      const status = await saveExport(button, getSelection(), download.signal);
       button.ariaBusy = null;
       if (button.isConnected) {
-        setText(
-          "download-status",
-          download.signal.aborted ? "The download was cancelled." : status,
-        );
+        showStatus(button, download.signal.aborted ? "The download was cancelled." : status);
       }
     });
   }
 }
 
 /**
+ * Shows `text` below `button`, or above the tiles while those are hidden.
+ * @param {Element} button
+ * @param {string} text
+ * @param {import("./dom.js").Tone} tone
+ */
+function showStatus(button, text, tone = "") {
+  const status = getElement("download-status");
+  const heading = button.checkVisibility({ visibilityProperty: true })
+    ? button.parentElement
+    : null;
+  (heading ?? getElement("stale-notice")).after(status);
+  setText("download-status", text, tone);
+  if (text !== "" && tone === "") {
+    status.scrollIntoView({ block: "nearest" });
+  }
+}
+
+/**
  * Returns the reason why no file was saved, or the empty string.
- * @param {string} buttonId
+ * @param {Element} button
  * @param {Selection} selection
  * @param {AbortSignal} cancellation
  */
-async function saveExport(buttonId, selection, cancellation) {
+async function saveExport(button, selection, cancellation) {
   const signal = AbortSignal.any([selection.controller.signal, cancellation]);
   let fileName = "The file";
   try {
-    setText("download-status", "The download starts when the figures have loaded…", "muted");
+    showStatus(button, "The download starts when the figures have loaded…", "muted");
     await selection.firstLoad.promise;
     signal.throwIfAborted();
-    const csvExport = selection.screen?.exportsByButtonId?.[buttonId];
+    const csvExport = selection.screen?.exportsByButtonId?.[button.id];
     if (!csvExport) {
       throw new Error("This selection has no figures.");
     }
     fileName = formatFileName(csvExport);
-    setText("download-status", `Downloading ${fileName}… Click again to cancel.`, "muted");
+    showStatus(button, `Downloading ${fileName}… Click again to cancel.`, "muted");
     const { view, parameters, snapshot } = csvExport;
     const content = await fetchCsv(view, parameters, snapshot.id, signal);
     signal.throwIfAborted();

@@ -42,7 +42,16 @@ function renderStatus(status) {
       (node) => node.roles.includes("serve") && !node.drained && isRestoring(status, node.node_id),
     )
     .map((node) => node.node_id);
-  if (status.leader_id === null) {
+  const self = status.nodes.find((node) => node.node_id === status.node_id);
+  if (!self || (status.leader_id === null && restoringIds.includes(status.node_id))) {
+    setText(
+      "health",
+      `${status.node_id} is starting, and does not know the cluster's state yet`,
+      "warning",
+    );
+  } else if (!status.lake_available) {
+    setText("health", "The lake is unreachable or refuses writes: nothing can commit", "bad");
+  } else if (status.leader_id === null) {
     setText("health", "No leader: writes wait for a failover", "bad");
   } else if (visibleId === null) {
     setText("health", "A shard has no live replica", "bad");

@@ -46,10 +46,8 @@ export function listenToPickers(navigate, getSnapshot, signal) {
 
   /** @param {Event} event */
   function finishTyping(event) {
-    if (isTypingDate) {
-      isTypingDate = false;
-      handleChange(event);
-    }
+    isTypingDate = false;
+    handleChange(event);
   }
 
   /** @param {Event} event */

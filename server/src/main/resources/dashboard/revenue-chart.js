@@ -88,5 +88,7 @@ export function renderChart(days, rows, currency) {
       },
     },
   };
+  // An update computes the tooltip again only if the pointer is still among the bars.
+  chart.tooltip?.setActiveElements([], { x: 0, y: 0 });
   chart.update();
 }

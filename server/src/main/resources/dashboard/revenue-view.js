@@ -35,7 +35,7 @@ export const revenueView = {
       throw new Error(`seller=${route.seller} is not an integer.`);
     }
     const range = getDayRange(route);
-    const scope = { seller_id: route.seller, "day.gte": range.from, "day.lte": range.to };
+    const scope = { ...selectSeller(route), "day.gte": range.from, "day.lte": range.to };
     const filter = { ...scope, currency: route.currency };
     const ranking = { group_by: "seller_id", order_by: "-net_cents", limit: `${TOP_SELLER_COUNT}` };
     const previousDays = {
@@ -101,6 +101,16 @@ export const revenueView = {
     };
   },
 };
+
+/**
+ * Repeats a seller's filter, because a node without a secret ignores the token.
+ * @param {Route} route
+ * @returns {import("./api.js").QueryParameters}
+ */
+function selectSeller(route) {
+  const [, column, value] = /^([^=]+)=(.*)$/s.exec(getClaims().filter ?? "") ?? [];
+  return column === undefined ? { seller_id: route.seller } : { [column]: value };
+}
 
 /**
  * Returns the selected seller's id or the token's filter, or null for all sellers.

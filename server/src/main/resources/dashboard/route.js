@@ -57,7 +57,7 @@ export function readRoute() {
   const range = listRanges(view, tag).find(([value]) => value === parameters.get("range"))?.[0];
   return {
     view,
-    // The node applies a seller's filter.
+    // A seller's filter is in its token.
     seller: view === "seller" && getClaims().role !== "seller" ? parameters.get("seller") : null,
     currency: parameters.get("currency"),
     tag,

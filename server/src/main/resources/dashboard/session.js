@@ -5,6 +5,7 @@
 
 const TOKEN_KEY = "token";
 const SIGN_OUT_REASON_KEY = "sign-out-reason";
+const PREVIOUS_CALLER_KEY = "previous-caller";
 // Another lake at the same address, such as the next demo, has its own snapshot ids.
 const MIN_SNAPSHOT_KEY = `min-snapshot-${document.body.dataset.lakeKey}`;
 
@@ -35,11 +36,24 @@ export function storeToken(token) {
 }
 
 /**
- * @param {string} reason shown on the sign-in form
+ * @param {string} reason shown on the sign-in form; empty if the caller chose to leave
  */
 export function removeToken(reason) {
+  sessionStorage.setItem(PREVIOUS_CALLER_KEY, reason === "" ? "" : describeCaller());
   sessionStorage.removeItem(TOKEN_KEY);
   sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
+}
+
+/** Returns whether the tab's last caller has left, so that the URL has another caller's choices. */
+export function takeCallerChange() {
+  const previousCaller = sessionStorage.getItem(PREVIOUS_CALLER_KEY);
+  sessionStorage.removeItem(PREVIOUS_CALLER_KEY);
+  return previousCaller !== null && previousCaller !== describeCaller();
+}
+
+function describeCaller() {
+  const { role, filter } = getClaims();
+  return JSON.stringify([role, filter]);
 }
 
 export function takeSignOutReason() {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.JavascriptException;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -24,6 +25,7 @@ import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -109,6 +111,18 @@ final class Browser implements AutoCloseable {
 
   WebElement findElement(String selector) {
     return driver.findElement(By.cssSelector(selector));
+  }
+
+  /** Moves the mouse to a point of an element, as fractions of its width and height. */
+  void moveMouse(String selector, double xFraction, double yFraction) {
+    WebElement element = findElement(selector);
+    Dimension size = element.getSize();
+    new Actions(driver)
+        .moveToElement(
+            element,
+            (int) ((xFraction - 0.5) * size.width),
+            (int) ((yFraction - 0.5) * size.height))
+        .perform();
   }
 
   void selectOption(String selectId, String value) {

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Response;
+import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,7 +15,7 @@ import java.util.function.BiFunction;
 
 /**
  * An HTTP proxy between the browser and one node that can delay, replace or drop the answers of
- * {@code POST /v1/queries}. It authenticates with the token of {@code upstream}.
+ * {@code POST /v1/queries} and of exports. It authenticates with the token of {@code upstream}.
  */
 final class PageProxy implements AutoCloseable {
   /** Maps a request body and the node's answer to the response; null closes the connection. */
@@ -23,8 +24,10 @@ final class PageProxy implements AutoCloseable {
   static final Interceptor PASS_THROUGH = (_, answer) -> answer;
 
   private final HttpServer server;
-  private final ApiClient upstream;
+  private volatile ApiClient upstream;
   private volatile Interceptor interceptor = PASS_THROUGH;
+  private volatile Interceptor exportInterceptor = PASS_THROUGH;
+  private volatile boolean isRetrying = true;
   private volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
 
   PageProxy(ApiClient upstream) throws IOException {
@@ -43,6 +46,16 @@ final class PageProxy implements AutoCloseable {
     this.interceptor = interceptor;
   }
 
+  void setExportInterceptor(Interceptor exportInterceptor) {
+    this.exportInterceptor = exportInterceptor;
+  }
+
+  /** From then on, the browser also gets the node's retryable refusals. */
+  void setUpstream(ApiClient upstream) {
+    isRetrying = false;
+    this.upstream = upstream;
+  }
+
   /** Delays every response of the API until {@link #resumeResponses}. */
   void pauseResponses() {
     resumption = new CompletableFuture<>();
@@ -56,12 +69,18 @@ final class PageProxy implements AutoCloseable {
     try (exchange) {
       String path = exchange.getRequestURI().toString();
       String requestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-      Response response = upstream.sendWithRetries(exchange.getRequestMethod(), path, requestBody);
+      String method = exchange.getRequestMethod();
+      Response response =
+          isRetrying
+              ? upstream.sendWithRetries(method, path, requestBody)
+              : upstream.sendJson(method, path, requestBody, Waiting.DEFAULT_TIMEOUT);
       if (path.startsWith("/v1/")) {
         resumption.join();
       }
       if (path.equals("/v1/queries")) {
         response = interceptor.apply(requestBody, response);
+      } else if (path.contains("format=csv")) {
+        response = exportInterceptor.apply(requestBody, response);
       }
       if (response != null) {
         byte[] body = response.body().getBytes(UTF_8);
