@@ -1,15 +1,20 @@
 package io.snaproll.tool.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.io.Resources;
 import io.snaproll.lake.Lake;
 import io.snaproll.node.process.ListenerSettings;
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.View;
+import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.store.ObjectStore;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -76,12 +81,32 @@ final class ClusterCommand extends BaseCommand {
     }
     Lake lake = Lake.open(store);
     if (schemaFile != null
-        && !LakeSettings.readSchemaFile("--schema", schemaFile)
-            .equals(lake.config().schema().ddl())) {
+        && !isSameSchema(
+            LakeSettings.readSchemaFile("--schema", schemaFile), lake.config().schema())) {
       throw new IllegalArgumentException(
           "--schema %s differs from the schema that lake %s was created with; omit it, and use `snaproll schema`"
               .formatted(schemaFile, lakeDirectory));
     }
     settings.checkMatches(lake, spec.commandLine().getParseResult());
+  }
+
+  /** Release 1 granted every view, so its lakes match a file that only adds those grants. */
+  private static boolean isSameSchema(String ddl, SchemaDefinition stored) {
+    return ddl.equals(stored.ddl())
+        || (listDefinitions(ddl).equals(listDefinitions(stored.ddl()))
+            && listGrantedViews(SchemaDefinition.capture(ddl)).equals(listGrantedViews(stored)));
+  }
+
+  private static List<String> listDefinitions(String ddl) {
+    return Lexer.split(ddl).stream()
+        .filter(statement -> !statement.tokens().getFirst().is("GRANT"))
+        .map(
+            statement ->
+                statement.tokens().stream().map(statement::getSource).collect(joining(" ")))
+        .toList();
+  }
+
+  private static List<String> listGrantedViews(SchemaDefinition definition) {
+    return definition.compile().sellerViews().stream().map(View::name).toList();
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
+import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.store.ObjectStores;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,22 @@ final class CommandLineTest {
                 35));
     runCommand("init", "--lake", directory, "--schema", MARKETPLACE)
         .requireError("already holds a lake");
+  }
+
+  @Test
+  void clusterAcceptsTheExampleForALakeOfRelease1() throws IOException {
+    String ddl = Files.readString(MARKETPLACE).replaceAll("(?m)^GRANT .*$", "");
+    for (int ddlVersion : List.of(1, 2)) {
+      Path root = directory.resolve("version-" + ddlVersion);
+      var schema =
+          new SchemaDefinition(ddl, SchemaDefinition.capture(ddl).zones(), ddlVersion, null);
+      Lake.create(
+          ObjectStores.create(root.resolve("lake").toString()),
+          new LakeConfig("lake", 0, schema, 1, 1, 1, 1_000, 1_000, "UTC", 0));
+      // The schema is checked before the settings, so no node starts.
+      runCommand("cluster", "--dir", root, "--schema", MARKETPLACE, "--shards=2")
+          .requireError(ddlVersion == 1 ? "--shards 2 differs" : "differs from the schema");
+    }
   }
 
   @Test
