@@ -1,5 +1,10 @@
 package io.snaproll.simulation;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.primitives.Longs;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.Json;
 import io.snaproll.common.StoredFormat;
@@ -34,9 +39,18 @@ final class DerivedDataCheck implements Storage.Listener {
   private final Storage storage;
   private final Set<Position> segmentEnds = new HashSet<>();
   private final Map<String, JsonNode> manifests = new HashMap<>();
+  private final List<Machine> machines;
+
+  /** By node, the held snapshots that it knew of at the start of its last collection. */
+  private final Map<String, long[]> knownHeldIdsByNodeId = new HashMap<>();
+
+  /** By checkpoint, those of each node that has requested its deletion. */
+  private final Multimap<String, long[]> knownHeldIdsByKey = ArrayListMultimap.create();
+
   private boolean damaged;
 
-  DerivedDataCheck(Scheduler scheduler, History history, Storage storage) {
+  DerivedDataCheck(Scheduler scheduler, History history, Storage storage, List<Machine> machines) {
+    this.machines = machines;
     this.storage = storage;
     this.scheduler = scheduler;
     this.history = history;
@@ -72,6 +86,32 @@ final class DerivedDataCheck implements Storage.Listener {
     }
   }
 
+  @Override
+  public void onCollectionStarted(String nodeId) {
+    Machine machine =
+        machines.stream()
+            .filter(candidate -> candidate.getNodeId().equals(nodeId))
+            .collect(onlyElement());
+    knownHeldIdsByNodeId.remove(nodeId);
+    if (machine.hasNode()) {
+      knownHeldIdsByNodeId.put(
+          nodeId, machine.getCluster().state().getRetention().listHeldSnapshotIds());
+    }
+  }
+
+  @Override
+  public void onDeleteRequested(String nodeId, String key) {
+    if (key.startsWith("checkpoints/") && knownHeldIdsByNodeId.containsKey(nodeId)) {
+      knownHeldIdsByKey.put(key, knownHeldIdsByNodeId.get(nodeId));
+    }
+  }
+
+  /** An expired snapshot can be tagged after a collection has found its checkpoint unneeded. */
+  private boolean wasTaggedAfterCollectionStart(long snapshotId, String key) {
+    return history.wasRebuilt(snapshotId)
+        && knownHeldIdsByKey.get(key).stream().anyMatch(ids -> !Longs.contains(ids, snapshotId));
+  }
+
   /** A late manifest, whose segments have expired, may go if the intact one after it remains. */
   private void checkCheckpointDeletion(String key) {
     NavigableMap<Long, String> intactKeys = new TreeMap<>();
@@ -86,8 +126,7 @@ final class DerivedDataCheck implements Storage.Listener {
         successor == null ? Long.MAX_VALUE : successor.path("first_snapshot_id").asLong();
     scheduler.check(
         Arrays.stream(history.getState().getRetention().listHeldSnapshotIds())
-            // A collection may have begun before the snapshot was tagged.
-            .filter(id -> !history.wasRebuilt(id))
+            .filter(id -> !wasTaggedAfterCollectionStart(id, key))
             .noneMatch(id -> id > previousId && id <= deletedId && id < coveredId),
         "%s was deleted while a pin or a tag holds one of its snapshots",
         key);

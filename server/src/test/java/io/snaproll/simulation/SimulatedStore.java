@@ -65,6 +65,7 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public void delete(String key) throws IOException {
+    storage.notifyListeners(listener -> listener.onDeleteRequested(process.getName(), key));
     write("delete", key, null, () -> true);
     if (key.startsWith("changelog/")) {
       scheduler.count(Coverage.CHANGE_LOG_EXPIRED);
@@ -92,6 +93,9 @@ final class SimulatedStore implements ObjectStore {
 
   @Override
   public List<String> list(String prefix) throws IOException {
+    if (prefix.equals("checkpoints/") && isCalledFrom("CheckpointGarbage")) {
+      storage.notifyListeners(listener -> listener.onCollectionStarted(process.getName()));
+    }
     return read(prefix, () -> storage.list(prefix));
   }
 

@@ -44,7 +44,7 @@ final class Simulation implements AutoCloseable {
     schemas = new SchemaClients(this);
     faults = new FaultInjector(this);
     history = new History(scheduler, scenario, storage, writes::checkCommit);
-    derivedData = new DerivedDataCheck(scheduler, history, storage);
+    derivedData = new DerivedDataCheck(scheduler, history, storage, machines);
     storage.addListener(history);
     storage.addListener(derivedData);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The lake's objects. A change is visible at once and durable only after {@link #sync}; a delete is
@@ -19,6 +20,12 @@ final class Storage implements ObjectStore {
     void onDurable(String key, byte[] content);
 
     void onDeleted(String key);
+
+    /** The node has just read its state, and lists the checkpoints to find the expired ones. */
+    default void onCollectionStarted(String nodeId) {}
+
+    /** The object may be deleted at any later time. */
+    default void onDeleteRequested(String nodeId, String key) {}
   }
 
   private final Scheduler scheduler;
@@ -36,6 +43,10 @@ final class Storage implements ObjectStore {
 
   void addListener(Listener listener) {
     listeners.add(listener);
+  }
+
+  void notifyListeners(Consumer<Listener> notification) {
+    listeners.forEach(notification);
   }
 
   /** Makes {@code content} visible, or deletes the object if it is null. */
