@@ -72,10 +72,13 @@ public final class Peers {
   /**
    * The last merged snapshot of each key bucket on a node; -1 for a bucket that it lacks. The
    * indexes of {@code lazyBucketIds} are still downloading.
+   *
+   * @param hasIndexFailure whether one of its indexes failed recently, as on a full disk
    */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  public record MergeProgress(long[] snapshotIds, List<Integer> lazyBucketIds) {
-    public static final MergeProgress NONE = new MergeProgress(new long[0], List.of());
+  public record MergeProgress(
+      long[] snapshotIds, List<Integer> lazyBucketIds, boolean hasIndexFailure) {
+    public static final MergeProgress NONE = new MergeProgress(new long[0], List.of(), false);
 
     public long getSnapshotId(int bucketId) {
       return bucketId < snapshotIds.length ? snapshotIds[bucketId] : -1;

@@ -274,7 +274,7 @@ final class BucketReplica {
         && !checkpointing
         && nowMillis >= nextCheckpointMillis) {
       nextCheckpointMillis = computeNextMillis(context.checkpointIntervalMillis());
-      List<Member> owners = MergeContext.listLiveOwners(context.cluster(), bucketId);
+      List<Member> owners = MergeContext.listHealthyOwners(context.cluster(), bucketId);
       // The first checkpoint of a new bucket uploads every run.
       boolean awaitsDownload =
           missingBytes > 0 && context.cluster().lake().getBucketLayout().isPending(bucketId);
@@ -484,6 +484,9 @@ final class BucketReplica {
   }
 
   private void fail(IOException failure) {
+    if (!stopped && !(failure instanceof CorruptDataException)) {
+      context.recordIndexFailure();
+    }
     stop();
     if (!(indexFailure instanceof CorruptDataException)) {
       indexFailure = failure;

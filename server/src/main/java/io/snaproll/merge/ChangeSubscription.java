@@ -214,11 +214,15 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
 
   /**
    * Picks an owner that is replaying those changes, or else the last live one, because the first
-   * one writes the index checkpoints.
+   * one writes the index checkpoints. The choice of a live bucket must not move, or both would
+   * rewind.
    */
   private void requestRegeneration(int bucketId, ChangePosition position, long lastSnapshotId) {
     long snapshotId = position.snapshotId();
-    List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);
+    List<Member> owners =
+        lastSnapshotId == ChangeFeed.END_OF_LOG
+            ? MergeContext.listLiveOwners(cluster, bucketId)
+            : MergeContext.listHealthyOwners(cluster, bucketId);
     for (Member owner : owners) {
       long mergedId = cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId);
       if ((mergedId >= 0 && mergedId < snapshotId) || owner.equals(owners.getLast())) {

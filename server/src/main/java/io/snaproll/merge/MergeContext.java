@@ -8,6 +8,7 @@ import io.snaproll.runtime.FailureLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 
@@ -36,6 +37,7 @@ record MergeContext(
     long checkpointIntervalMillis,
     long maxBucketBytes,
     LongAdder staleEventCount,
+    AtomicLong indexFailureEndMillis,
     FailureLog failureLog) {
   private static final int IO_THREAD_COUNT = 16;
   private static final int READ_THREAD_COUNT = 48;
@@ -43,6 +45,9 @@ record MergeContext(
   private static final int DOWNLOAD_THREAD_COUNT = 8;
   private static final int CHECKPOINT_THREAD_COUNT = 2;
   private static final long MAX_CAUGHT_UP_LAG_MILLIS = 1_000;
+
+  /** Several flush intervals, in which a disk that is still full fails again. */
+  private static final long INDEX_FAILURE_LIFETIME_MILLIS = 60_000;
 
   enum Purpose {
     LIVE,
@@ -80,6 +85,7 @@ record MergeContext(
         checkpointIntervalMillis,
         maxBucketBytes,
         new LongAdder(),
+        new AtomicLong(Long.MIN_VALUE),
         new FailureLog(environment));
   }
 
@@ -100,6 +106,7 @@ record MergeContext(
         checkpointIntervalMillis,
         maxBucketBytes,
         new LongAdder(),
+        indexFailureEndMillis,
         failureLog);
   }
 
@@ -114,6 +121,29 @@ record MergeContext(
       }
     }
     return owners;
+  }
+
+  /**
+   * Like {@link #listLiveOwners}, but without those whose indexes fail or are not open, unless that
+   * is all.
+   */
+  static List<Member> listHealthyOwners(Cluster cluster, int bucketId) {
+    List<Member> owners = listLiveOwners(cluster, bucketId);
+    List<Member> healthyOwners =
+        owners.stream()
+            .filter(owner -> !cluster.peers().getMergeProgress(owner).hasIndexFailure())
+            .filter(owner -> cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId) >= 0)
+            .toList();
+    return healthyOwners.isEmpty() ? owners : healthyOwners;
+  }
+
+  void recordIndexFailure() {
+    indexFailureEndMillis.set(getNowMillis() + INDEX_FAILURE_LIFETIME_MILLIS);
+  }
+
+  boolean hasIndexFailure() {
+    long endMillis = indexFailureEndMillis.get();
+    return endMillis != Long.MIN_VALUE && getNowMillis() < endMillis;
   }
 
   boolean areOwnersRestored(int bucketId) {

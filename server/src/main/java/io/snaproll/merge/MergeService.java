@@ -143,7 +143,10 @@ public final class MergeService implements AutoCloseable {
     pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));
     long[] snapshotIds = buckets.stream().mapToLong(Bucket::getSnapshotId).toArray();
     missingIndexBytes = buckets.stream().mapToLong(Bucket::getMissingBytes).sum();
-    cluster.peers().setMergeProgress(new Peers.MergeProgress(snapshotIds, listLazyBucketIds()));
+    cluster
+        .peers()
+        .setMergeProgress(
+            new Peers.MergeProgress(snapshotIds, listLazyBucketIds(), context.hasIndexFailure()));
     caughtUp = cluster.isActingMember() && buckets.stream().noneMatch(Bucket::isLagging);
     starting &= !caughtUp && cluster.peers().getServeProgress(cluster.self()).snapshotId() < 0;
     regenerator.advance();

@@ -61,7 +61,7 @@ public final class Shard {
 
   /** Creates an empty shard at snapshot 0. */
   public Shard(Schema schema, int shardId) {
-    this(schema, shardId, 0, 0, layout -> Table.createEmpty(layout, 0));
+    this(schema, shardId, 0, 0, layout -> layout.emptyTable().get());
   }
 
   Shard(
@@ -141,7 +141,6 @@ public final class Shard {
   public void updateSchema(Schema latest) {
     if (latest.version() > schema.version()) {
       int firstNewViewId = schema.nextViewId();
-      State current = getState();
       schema = latest;
       tables =
           loadTables(
@@ -149,8 +148,7 @@ public final class Shard {
               layout ->
                   layout.view().id() < firstNewViewId
                       ? findTable(layout.view(), layout.totals())
-                      : Table.createEmpty(layout, 0)
-                          .release(current.oldestSnapshotId, current.heldSnapshotIds));
+                      : layout.emptyTable().get());
     }
   }
 
@@ -216,7 +214,10 @@ public final class Shard {
     @Nullable Table[] released = tables.clone();
     for (int i = 0; i < released.length; i++) {
       Table table = released[i];
-      released[i] = table == null ? null : table.release(oldestId, heldIds, maxCopiedBytes);
+      released[i] =
+          table == null || table.isShared()
+              ? table
+              : table.release(oldestId, heldIds, maxCopiedBytes);
     }
     tables = released;
   }
@@ -271,13 +272,26 @@ public final class Shard {
 
   /** Estimates the heap that all readable snapshots occupy. */
   public long estimateSizeBytes() {
-    return Arrays.stream(tables).filter(Objects::nonNull).mapToLong(Table::estimateSizeBytes).sum();
+    return listTables().stream().mapToLong(Table::estimateSizeBytes).sum();
   }
 
   Table getTable(View view, boolean totals) {
     Table table = findTable(view, totals);
     if (table == null) {
       throw new SnapshotUnavailableException(shardId, view);
+    }
+    return table;
+  }
+
+  /** Like {@link #getTable}, but first replaces a shared table by one of its own. Writer only. */
+  Table getWritableTable(View view, boolean totals) {
+    Table table = getTable(view, totals);
+    if (table.isShared()) {
+      State current = getState();
+      table =
+          Table.createEmpty(table.layout(), 0)
+              .release(current.oldestSnapshotId, current.heldSnapshotIds);
+      replaceTable(table.layout(), table);
     }
     return table;
   }
@@ -302,8 +316,18 @@ public final class Shard {
     state = new State(current.snapshotId + 1, current.oldestSnapshotId, current.heldSnapshotIds);
   }
 
+  /** Omits the tables that have never changed. */
   List<Table> listTables() {
-    return Arrays.stream(tables).filter(Objects::nonNull).toList();
+    return Arrays.stream(tables)
+        .filter(Objects::nonNull)
+        .filter(table -> !table.isShared())
+        .toList();
+  }
+
+  /** Like {@link #listTables()}, but throws unless {@code snapshotId} is readable. */
+  List<Table> listTables(long snapshotId) {
+    var _ = getReadableState(snapshotId);
+    return listTables();
   }
 
   /**

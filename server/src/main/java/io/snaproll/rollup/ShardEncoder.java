@@ -30,7 +30,7 @@ public final class ShardEncoder {
         }
       }
     }
-    return false;
+    return snapshotId < shard.oldestSnapshotId();
   }
 
   /**
@@ -40,7 +40,7 @@ public final class ShardEncoder {
   public static void writeChanges(
       Shard shard, long afterId, long firstReadableId, SegmentWriter writer) throws IOException {
     long lastId = writer.lastSnapshotId();
-    for (Table table : shard.listTables()) {
+    for (Table table : shard.listTables(lastId)) {
       HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, lastId);
       writeTable(
           table.layout(),
@@ -58,7 +58,7 @@ public final class ShardEncoder {
   /** Writes the cells that {@code shard} has at {@code snapshotId}, whatever the writer's. */
   public static void writeCells(Shard shard, long snapshotId, SegmentWriter writer)
       throws IOException {
-    for (Table table : shard.listTables()) {
+    for (Table table : shard.listTables(snapshotId)) {
       HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, snapshotId);
       writeTable(table.layout(), scratch -> mergeLayersAndHeap(reader, scratch), false, writer);
     }

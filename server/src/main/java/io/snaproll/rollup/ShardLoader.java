@@ -74,8 +74,7 @@ public final class ShardLoader {
         firstSnapshotId,
         snapshotId,
         layout ->
-            Table.createOverlay(
-                layout, firstSnapshotId, Segment.findTables(segments, layout.tableId())));
+            mapTable(layout, firstSnapshotId, Segment.findTables(segments, layout.tableId())));
   }
 
   /**
@@ -96,8 +95,7 @@ public final class ShardLoader {
               ? null
               : tryCopyTable(layout, snapshotId, layers, remainingBytes);
       remainingBytes -= copy == null ? 0 : copy.estimateSizeBytes();
-      tablesById.put(
-          layout.tableId(), copy == null ? Table.createOverlay(layout, snapshotId, layers) : copy);
+      tablesById.put(layout.tableId(), copy == null ? mapTable(layout, snapshotId, layers) : copy);
     }
     return new Shard(
         schema, shardId, snapshotId, snapshotId, layout -> tablesById.get(layout.tableId()));
@@ -142,6 +140,12 @@ public final class ShardLoader {
       largestBytes = Math.max(largestBytes, sizeBytes);
     }
     return largestBytes + (totalBytes - largestBytes) / 4;
+  }
+
+  private static Table mapTable(TableLayout layout, long snapshotId, List<SegmentTable> layers) {
+    return layers.isEmpty()
+        ? layout.emptyTable().get()
+        : Table.createOverlay(layout, snapshotId, layers);
   }
 
   private static long estimateTableBytes(TableLayout layout, List<Segment> segments) {

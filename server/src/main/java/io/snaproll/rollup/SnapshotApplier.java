@@ -55,8 +55,11 @@ final class SnapshotApplier {
     if (combinedTotals != null) {
       combinedTotals.startApply();
       for (int viewIndex = 0; viewIndex < views.size(); viewIndex++) {
-        Table table = combinedTotals.findTable(views.get(viewIndex), true);
-        combinedWriters[viewIndex] = table == null ? null : new TableWriter(table);
+        View view = views.get(viewIndex);
+        combinedWriters[viewIndex] =
+            combinedTotals.hasView(view)
+                ? new TableWriter(combinedTotals.getWritableTable(view, true))
+                : null;
       }
     }
     for (Shard shard : shards) {
@@ -88,8 +91,8 @@ final class SnapshotApplier {
       Shard shard, int viewIndex, TableWriter groups, @Nullable TableWriter combined) {
     View view = views.get(viewIndex);
     TableWriter totals = totalWriters[viewIndex];
-    groups.setTable(shard.getTable(view, false));
-    totals.setTable(shard.getTable(view, true));
+    groups.setTable(shard.getWritableTable(view, false));
+    totals.setTable(shard.getWritableTable(view, true));
     changes.passChanges(shard.shardId(), view.id(), groups);
     groups.copyChanges(totals);
     if (combined != null) {

@@ -51,7 +51,8 @@ public final class StagedChanges {
                   computeKey(shard.shardId(), view.id()),
                   _ ->
                       new StagedTable(
-                          new TableWriter(shard.getTable(view, false)), new LongOpenHashSet(1)));
+                          new TableWriter(shard.getWritableTable(view, false)),
+                          new LongOpenHashSet(1)));
           addToTable(table, index, shard.shardId());
         }
       }

@@ -107,6 +107,12 @@ record Table(
         copy.estimateGarbageCount());
   }
 
+  /** Returns whether this is the {@link TableLayout#emptyTable}, which all shards share. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isShared() {
+    return this == layout.emptyTable().get();
+  }
+
   Cells getCells(boolean isExcess) {
     return isExcess ? excess : cells;
   }

@@ -113,10 +113,11 @@ final class TableBase {
               filter.timeRanges(),
               filter.view().timeBucketWidth(),
               Long.MAX_VALUE);
-      if (!slices.isEmpty()) {
-        ByteRange first = slices.getFirst().parts().getFirst().page().getRange();
-        ranges.add(first.extendThrough(slices.getLast().parts().getFirst().page().getRange()));
-      }
+      // The slices are in the order of time, but the pages of months are not.
+      slices.stream()
+          .map(slice -> slice.parts().getFirst().page().getRange())
+          .reduce(ByteRange::extendThrough)
+          .ifPresent(ranges::add);
     }
     return ranges;
   }

@@ -2,11 +2,13 @@ package io.snaproll.rollup;
 
 import static io.snaproll.change.Changes.NULL_TIME;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  * shard dimension.
  *
  * @param seriesDimensions the indexes of the dimensions that identify a series: all but the time
+ * @param emptyTable stands for this table in every shard until its first change, and never changes
  */
 record TableLayout(
     View view,
@@ -22,7 +25,8 @@ record TableLayout(
     int[] seriesDimensions,
     int accumulatorCount,
     long bucketWidth,
-    UnitPartitions units) {
+    UnitPartitions units,
+    Supplier<Table> emptyTable) {
   static final int TABLES_PER_VIEW = 2;
 
   private static final Map<Key, TableLayout> LAYOUTS = new MapMaker().weakValues().makeMap();
@@ -52,7 +56,8 @@ record TableLayout(
         seriesDimensions,
         view.accumulatorCount(),
         view.timeBucketWidth(),
-        new UnitPartitions());
+        new UnitPartitions(),
+        Suppliers.memoize(() -> Table.createEmpty(of(view, totals), 0)));
   }
 
   /** Numbers the tables of a shard, in memory and in segments. */

@@ -3,12 +3,14 @@ package io.snaproll.rollup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.rollup.replica.CheckpointFixture;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -205,6 +207,31 @@ final class ShardTest {
     assertThat(fixture.readRows(TOTAL, snapshotId - 1)).isEqualTo("[[\"USD\",500,49000]]");
     assertThat(fixture.readRows(TOTAL + "&seller_id.gte=0", snapshotId))
         .isEqualTo("[[\"USD\",500,49500]]");
+  }
+
+  @Test
+  void tablesWithoutRowsTakeNoHeap() {
+    StringBuilder ddl = new StringBuilder(RollupFixture.SALES_DDL);
+    for (int i = 0; i < 100; i++) {
+      ddl.append(
+          "CREATE MATERIALIZED VIEW v%d AS SELECT seller_id, COUNT(*) AS sale_count FROM sales WHERE cents = %1$d GROUP BY 1;"
+              .formatted(i));
+    }
+    Schema schema = new RollupFixture(ddl.toString(), 1).schema;
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    RollupFixture views = new RollupFixture(schema, 1_024);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(1_024 * 200 * 100);
+    long heldId = views.commitSnapshot();
+    views.release(views.commitSnapshot(), heldId);
+    views.addRow(7, 0, "USD", 42);
+    long snapshotId = views.commitSnapshot();
+    assertThat(views.readRows("v42", snapshotId)).isEqualTo("[[7,1]]");
+    assertThat(views.readRows("v41", snapshotId)).isEqualTo("[]");
+    assertThat(views.readRows("v42", snapshotId - 1)).isEqualTo("[]");
+    assertThat(views.readRows("v42", heldId)).isEqualTo("[]");
   }
 
   /** Snapshot S has GROUP_COUNT rows of S cents each, in groups that move with S. */

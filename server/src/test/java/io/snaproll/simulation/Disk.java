@@ -24,6 +24,7 @@ final class Disk implements AutoCloseable {
   private final Scheduler scheduler;
   private final Path directory;
   private long freeBytes = Long.MAX_VALUE;
+  private boolean full;
 
   Disk(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -48,6 +49,19 @@ final class Disk implements AutoCloseable {
   /** Sets the free space that the node measures; writes still succeed. */
   void setFreeBytes(long freeBytes) {
     this.freeBytes = freeBytes;
+  }
+
+  boolean isFull() {
+    return full;
+  }
+
+  /** Makes writes of key indexes and of segments fail. */
+  void fillUp() throws IOException {
+    full = true;
+    freeBytes = 0;
+    Path segmentDirectory = Files.createDirectories(directory.resolve("rollups"));
+    MoreFiles.deleteRecursively(segmentDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    Files.createFile(segmentDirectory);
   }
 
   /** Loses any files, which includes the effect of a power loss on names that were not synced. */

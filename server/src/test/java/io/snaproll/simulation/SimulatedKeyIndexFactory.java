@@ -24,10 +24,12 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
 
   private final KeyIndexFactory delegate;
   private final Scheduler scheduler;
+  private final Disk disk;
   private final int diskReadCount;
 
   SimulatedKeyIndexFactory(Scheduler scheduler, Disk disk, Lake lake) {
     this.scheduler = scheduler;
+    this.disk = disk;
     long cacheBytes = scheduler.drawChance(0.2) ? DIRECTORY_CACHE_BYTES : 0;
     delegate = new FileKeyIndexFactory(disk.getDirectory(), lake, cacheBytes, DOWNLOAD_SETTINGS);
     diskReadCount = scheduler.drawChance(0.3) ? 1 : 0;
@@ -35,6 +37,7 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
 
   private SimulatedKeyIndexFactory(SimulatedKeyIndexFactory parent) {
     scheduler = parent.scheduler;
+    disk = parent.disk;
     delegate = parent.delegate.createScratchFactory();
     diskReadCount = parent.diskReadCount;
   }
@@ -46,7 +49,7 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
 
   @Override
   public KeyIndex open(int bucketId) throws IOException {
-    return new DeterministicIndex(delegate.open(bucketId), diskReadCount, scheduler);
+    return new DeterministicIndex(delegate.open(bucketId), diskReadCount, scheduler, disk);
   }
 
   @Override
@@ -59,8 +62,8 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
     delegate.close();
   }
 
-  private record DeterministicIndex(KeyIndex index, int diskReadCount, Scheduler scheduler)
-      implements KeyIndex {
+  private record DeterministicIndex(
+      KeyIndex index, int diskReadCount, Scheduler scheduler, Disk disk) implements KeyIndex {
     @Override
     public int getAll(KeyBatch keys, int firstKeyIndex, byte[][] values) throws IOException {
       if (index.getMissingBytes() > 0) {
@@ -82,6 +85,9 @@ final class SimulatedKeyIndexFactory implements KeyIndexFactory {
 
     @Override
     public void write(long snapshotId, Overlay overlay) throws IOException {
+      if (disk.isFull()) {
+        throw new IOException("No space left on device");
+      }
       index.write(snapshotId, overlay);
     }
 

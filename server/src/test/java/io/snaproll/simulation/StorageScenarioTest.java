@@ -4,13 +4,16 @@ import static io.snaproll.lake.LakeConfig.ALL_REPLICAS;
 import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
+import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.simulation.EventModel.ViewModel;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,6 +56,69 @@ class StorageScenarioTest {
       node.getDisk().setFreeBytes(Long.MAX_VALUE);
       cluster.scheduler.runFor(2 * SECOND);
       assertThat(cluster.commitRequest(node)).isGreaterThan(snapshotId);
+    }
+  }
+
+  @ScriptedTest
+  void nodeWithAFullDiskLeavesCheckpointsAndRebuildsToTheOthers(long seed) throws IOException {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 2, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode((int) (seed % 2));
+      long pastId = cluster.commitRequest(node);
+      cluster.getNode((int) (1 - seed % 2)).getDisk().fillUp();
+      long snapshotId = 0;
+      for (int i = 0; i < 3; i++) {
+        CompletableFuture<Long> commit = new CompletableFuture<>();
+        cluster.simulation.writes.sendDenseRequest(node, 40, commit::complete);
+        snapshotId = cluster.awaitResult(commit);
+        cluster.scheduler.runFor(45 * SECOND);
+      }
+
+      assertThat(countCheckpointedShards(cluster, snapshotId)).isEqualTo(SHARD_COUNT);
+      for (int bucketId = 0; bucketId < 2; bucketId++) {
+        List<String> keys = cluster.simulation.storage.list("index/" + bucketId + "/manifests/");
+        assertThat(keys).map(SnapshotKeys::parse).last(LONG).isGreaterThanOrEqualTo(snapshotId);
+      }
+      long timeMillis = cluster.simulation.history.getSnapshot(pastId).commitTimeMillis();
+      cluster.commitCommand(node, new Command.CreatePastTag("close", pastId, timeMillis));
+      cluster.waitUntil(
+          "the tag is rebuilt", () -> node.getCluster().state().getRebuilds().isEmpty());
+      cluster.readAnswer(node, createRequest(VIEW_NAME, 0, pastId));
+    }
+  }
+
+  /** The reader learns that its changes have expired before it learns the end of the log. */
+  @ScriptedTest
+  void readerThatResumesAfterItsChangesExpiredRewindsNoBucket(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      Machine reader = cluster.addNode(Role.SERVE);
+      reader.slowDownExecutor("apply", 2 * SECOND);
+      cluster.scheduler.runFor(SECOND);
+      for (int i = 0; i < 3; i++) {
+        cluster.commitRequest(node);
+      }
+      cluster.scheduler.runFor(SECOND / 5);
+      reader.pause(200 * SECOND);
+      cluster.partitionFromPeers(reader, 200 * SECOND);
+      // The leader then has no earlier entry to send again.
+      cluster.commitRequest(node);
+      node.crash();
+      node.start();
+      cluster.waitUntil("the node is ready", node::isReady);
+      long snapshotId = 0;
+      for (int i = 0; i < 38; i++) {
+        snapshotId = cluster.commitRequest(node);
+        cluster.scheduler.runFor(5 * SECOND);
+      }
+      reader.slowDownExecutor("apply", 0);
+      reader.stallExecutor("log-poll");
+
+      long mergedId = snapshotId;
+      Cluster process = node.getCluster();
+      cluster.assertInvariant(
+          "the live bucket keeps its position",
+          20 * SECOND,
+          () -> process.peers().getMergeProgress(process.self()).getSnapshotId(0) >= mergedId);
     }
   }
 

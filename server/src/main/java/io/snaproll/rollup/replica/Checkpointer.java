@@ -152,13 +152,21 @@ public final class Checkpointer {
     return shardIds;
   }
 
-  /** Spreads the shards over the nodes that serve them; two writers at once are harmless. */
+  /**
+   * Spreads the shards over the nodes that serve them, and prefers those whose disks have room. Two
+   * writers at once are harmless.
+   */
   private boolean isWriter(int shardId) {
     Membership membership = cluster.state().getMembership();
     List<Member> servers =
         membership.members().stream()
             .filter(member -> cluster.peers().getServeProgress(member).hasShard(shardId))
             .toList();
-    return !servers.isEmpty() && servers.get(shardId % servers.size()).equals(cluster.self());
+    List<Member> serversWithRoom =
+        servers.stream()
+            .filter(member -> cluster.peers().getServeProgress(member).missingDiskBytes() == 0)
+            .toList();
+    List<Member> writers = serversWithRoom.isEmpty() ? servers : serversWithRoom;
+    return !writers.isEmpty() && writers.get(shardId % writers.size()).equals(cluster.self());
   }
 }

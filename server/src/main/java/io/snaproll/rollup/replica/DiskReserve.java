@@ -17,6 +17,8 @@ public final class DiskReserve {
   /** Replaced segments stay for a while beside their successors. */
   private static final int SEGMENT_SHARE_DIVISOR = 2;
 
+  private static final long MIN_RESERVE_BYTES = 1 << 20;
+
   private final LongSupplier freeBytes;
   private final LongSupplier heapBytes;
   private volatile long segmentBytes;
@@ -51,7 +53,9 @@ public final class DiskReserve {
   /** {@code newSegmentBytes} is the size of the newest checkpoints of this node's shards. */
   void measureDisk(long newSegmentBytes) {
     segmentBytes = newSegmentBytes;
-    long reserveBytes = heapBytes.getAsLong() + newSegmentBytes / SEGMENT_SHARE_DIVISOR;
+    long reserveBytes =
+        Math.max(
+            MIN_RESERVE_BYTES, heapBytes.getAsLong() + newSegmentBytes / SEGMENT_SHARE_DIVISOR);
     missingBytes = Math.max(0, reserveBytes - freeBytes.getAsLong());
   }
 

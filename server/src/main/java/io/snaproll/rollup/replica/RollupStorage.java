@@ -1,6 +1,11 @@
 package io.snaproll.rollup.replica;
 
-import java.io.File;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
@@ -13,15 +18,22 @@ import java.util.function.LongSupplier;
  */
 public record RollupStorage(Path directory, long maxHeapBytes, LongSupplier freeDiskBytes) {
   private static final int HEAP_SHARE_DIVISOR = 3;
+  private static final String PROBE_FILE_NAME = "write-probe";
 
   public static RollupStorage create(Path dataDirectory, long heapBytes) {
     Path directory = dataDirectory.resolve("rollups");
     return new RollupStorage(
-        directory, heapBytes / HEAP_SHARE_DIVISOR, () -> measureFreeBytes(directory.toFile()));
+        directory, heapBytes / HEAP_SHARE_DIVISOR, () -> measureFreeBytes(directory));
   }
 
-  private static long measureFreeBytes(File directory) {
-    var _ = directory.mkdirs();
-    return directory.getUsableSpace();
+  /** A disk that is read-only, failing, or out of inodes or quota has no usable space either. */
+  private static long measureFreeBytes(Path directory) {
+    try {
+      Files.createDirectories(directory);
+      Files.write(directory.resolve(PROBE_FILE_NAME), new byte[1], CREATE, WRITE, DELETE_ON_CLOSE);
+      return directory.toFile().getUsableSpace();
+    } catch (IOException e) {
+      return 0;
+    }
   }
 }

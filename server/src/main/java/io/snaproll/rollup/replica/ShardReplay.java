@@ -371,7 +371,15 @@ public final class ShardReplay {
         () -> {
           try {
             catalog.getCheckpoints().listAllShards();
-            executor.execute(() -> resolveGap(gapSnapshotId));
+            // A stale log would hide the later checkpoints, and a live bucket would rewind in vain.
+            cluster
+                .log()
+                .sync(
+                    isCurrent -> {
+                      if (isCurrent) {
+                        executor.execute(() -> resolveGap(gapSnapshotId));
+                      }
+                    });
           } catch (IOException e) {
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
           }

@@ -14,9 +14,9 @@ public final class ByteRange {
     this.end = end;
   }
 
-  /** Returns the range from this one through {@code last}, which is of the same segment. */
-  public ByteRange extendThrough(ByteRange last) {
-    return new ByteRange(file, start, last.end);
+  /** Returns the smallest range that has this one and {@code other}, of the same segment. */
+  public ByteRange extendThrough(ByteRange other) {
+    return new ByteRange(file, Math.min(start, other.start), Math.max(end, other.end));
   }
 
   public long sizeBytes() {

@@ -23,7 +23,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * The {@link Lines} of a segment, mapped from a sparse local file. Every read checks the lines that
  * it returns, so the file needs no sync and no trust. A read never waits for the store: it throws
  * {@link MissingExtentException} for a hole or a corrupt line, and only {@link #loadRange} fetches
- * <em>extents</em>, which are runs of lines.
+ * <em>extents</em>, which are runs of lines. A page that the kernel cannot supply, because the file
+ * was truncated or the disk fails, counts as corrupt. The JVM reports it as an InternalError.
  *
  * <p>An event loop does not wait for the disk either: it gets a {@link PageFaultException} for a
  * line outside the page cache. That check is a system call, so its result is kept until {@link
@@ -81,37 +82,46 @@ final class SegmentFile {
     int index = (int) (offset - line * CONTENT_BYTES) / Long.BYTES;
     long checksum = Lines.computeSeed(keyHash, line);
     long result = 0;
-    for (int i = 0; i < WORD_COUNT; i++) {
-      long word = getWord(line, i);
-      checksum += Lines.mixWord(word, i);
-      result |= word & (((i ^ index) - 1L) >> (Long.SIZE - 1));
+    try {
+      for (int i = 0; i < WORD_COUNT; i++) {
+        long word = getWord(line, i);
+        checksum += Lines.mixWord(word, i);
+        result |= word & (((i ^ index) - 1L) >> (Long.SIZE - 1));
+      }
+      if (matchesChecksum(line, checksum)) {
+        return result;
+      }
+    } catch (InternalError e) {
+      forgetExtents();
     }
-    if (checksum != getWord(line, WORD_COUNT)) {
-      throw reportMissing(line);
-    }
-    return result;
+    throw reportMissing(line);
   }
 
   /** Copies {@code count} words from {@code offset}, a multiple of 8, to {@code words}. */
   void copyWords(long offset, long[] words, int count) {
     long line = offset / CONTENT_BYTES;
     checkResident(line, (offset + (long) count * Long.BYTES - 1) / CONTENT_BYTES);
-    for (int first = (int) (line * CONTENT_BYTES - offset) / Long.BYTES;
-        first < count;
-        first += WORD_COUNT, line++) {
-      long checksum = Lines.computeSeed(keyHash, line);
-      for (int i = 0; i < WORD_COUNT; i++) {
-        long word = getWord(line, i);
-        checksum += Lines.mixWord(word, i);
-        if (first + i >= 0 && first + i < count) {
-          // The mask keeps C2 from hoisting the range check out of the loop. That check fails for
-          // a short array, and the method then deoptimizes on every call.
-          words[(first + i) & Integer.MAX_VALUE] = word;
+    try {
+      for (int first = (int) (line * CONTENT_BYTES - offset) / Long.BYTES;
+          first < count;
+          first += WORD_COUNT, line++) {
+        long checksum = Lines.computeSeed(keyHash, line);
+        for (int i = 0; i < WORD_COUNT; i++) {
+          long word = getWord(line, i);
+          checksum += Lines.mixWord(word, i);
+          if (first + i >= 0 && first + i < count) {
+            // The mask keeps C2 from hoisting the range check out of the loop. That check fails for
+            // a short array, and the method then deoptimizes on every call.
+            words[(first + i) & Integer.MAX_VALUE] = word;
+          }
+        }
+        if (!matchesChecksum(line, checksum)) {
+          throw reportMissing(line);
         }
       }
-      if (checksum != getWord(line, WORD_COUNT)) {
-        throw reportMissing(line);
-      }
+    } catch (InternalError e) {
+      forgetExtents();
+      throw reportMissing(line);
     }
   }
 
@@ -220,10 +230,35 @@ final class SegmentFile {
 
   private boolean isIntact(long line) {
     long checksum = Lines.computeSeed(keyHash, line);
-    for (int i = 0; i < WORD_COUNT; i++) {
-      checksum += Lines.mixWord(getWord(line, i), i);
+    try {
+      for (int i = 0; i < WORD_COUNT; i++) {
+        checksum += Lines.mixWord(getWord(line, i), i);
+      }
+      return matchesChecksum(line, checksum);
+    } catch (InternalError e) {
+      return false;
     }
-    return checksum == getWord(line, WORD_COUNT);
+  }
+
+  /**
+   * Compiled code skips an instruction that faults, and throws only at a later safepoint. Such a
+   * line fails its checksum, and the native call then delivers the error within the caller's try
+   * block. The mix keeps the load out of the compare instruction, which would leave stale flags.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // It is called for its safepoint.
+  private boolean matchesChecksum(long line, long checksum) {
+    if (Lines.mixWord(checksum ^ getWord(line, WORD_COUNT), 0) == 0) {
+      return true;
+    }
+    Thread.yield();
+    return false;
+  }
+
+  /** Makes the next load check every extent, because a fault rarely concerns one alone. */
+  private void forgetExtents() {
+    for (int i = 0; i < loadedFlags.length(); i++) {
+      loadedCount.addAndGet(-loadedFlags.getAndSet(i, 0));
+    }
   }
 
   private MissingExtentException reportMissing(long line) {

@@ -18,14 +18,19 @@ import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardLoader;
+import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.PageFaultException;
 import io.snaproll.store.InterceptedStore;
 import io.snaproll.tool.verify.LakeBuilder;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.Period;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -74,6 +79,16 @@ class ShardCheckpointsTest {
     for (long id : pinnedIds) {
       assertArchivedTotal(id);
     }
+  }
+
+  @Test
+  void emptyShardWritesNoCheckpointOfASnapshotBeforeItsRestore() {
+    long snapshotId = commitAmendments(1);
+    Shard restored =
+        ShardLoader.mapShard(rollups.schema, 0, snapshotId + 1, snapshotId + 1, List.of());
+
+    assertThatThrownBy(() -> fixture.writer.writeChanges(restored, snapshotId, createRetention(0)))
+        .isInstanceOf(SnapshotUnavailableException.class);
   }
 
   @Test
@@ -181,6 +196,58 @@ class ShardCheckpointsTest {
     CheckpointFixture.Traffic traffic = fixture.takeTraffic();
     assertThat(traffic.readBytes()).isLessThan(fullBytes / 6);
     assertThat(traffic.requestCount()).isLessThanOrEqualTo(5);
+  }
+
+  /** Months are no whole number of buckets apart, so their pages are not in the order of time. */
+  @Test
+  void listOfMonthsAtATagFetchesAllItsPages() throws IOException {
+    RollupFixture monthly =
+        new RollupFixture(
+            RollupFixture.SALES_DDL.replace(
+                "seller_id, day, currency, COUNT",
+                "seller_id, date_trunc('month', day) AS month, currency, COUNT"),
+            1);
+    List<LocalDate> months =
+        LocalDate.of(2026, 1, 1).datesUntil(LocalDate.of(2027, 1, 1), Period.ofMonths(1)).toList();
+    for (int seller = 0; seller < 5_000; seller++) {
+      for (LocalDate month : months) {
+        monthly.addRow(seller, month.toEpochDay(), "USD", month.getMonthValue());
+      }
+    }
+    CheckpointFixture lake = new CheckpointFixture(monthly, directory.resolve("monthly"));
+    lake.writeCheckpoints(monthly.commitSnapshot(), 1);
+
+    for (int i = 1; i < months.size(); i++) {
+      lake.replaceDisk();
+      String text =
+          "%s&month=%sT00:00:00&month=%sT00:00:00"
+              .formatted(TOTAL, months.get(i - 1), months.get(i));
+      assertThat(lake.readArchived(text, 1)).isEqualTo("[[\"USD\",10000,%d]]", 5_000 * (2 * i + 1));
+    }
+  }
+
+  /**
+   * The repeats let the compiler take over, whose code reports a fault later than the interpreter.
+   */
+  @Test
+  void truncatedLocalSegmentIsFetchedAgainInsteadOfRead() throws IOException {
+    long id = commitHistory();
+    fixture.writeCheckpoints(id, id);
+    RollupFixture archived = fixture.openArchived(id);
+    SeriesFilter filter = rollups.parser.parse(TOTAL).createSeriesFilter();
+    archived.shards[0].loadPages(filter, id);
+    for (int i = 0; i < 50; i++) {
+      try (FileChannel file =
+          FileChannel.open(MoreFiles.listFiles(fixture.localDirectory).getFirst(), WRITE)) {
+        file.truncate(i % 2 == 0 ? 0 : file.size() / 2);
+      }
+
+      assertThatThrownBy(() -> archived.readRows(TOTAL, id))
+          .isInstanceOf(MissingExtentException.class);
+      archived.shards[0].loadPages(filter, id);
+
+      assertThat(archived.readRows(TOTAL, id)).isEqualTo(totalsBySnapshot.getLast());
+    }
   }
 
   @Test
