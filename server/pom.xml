@@ -79,6 +79,12 @@
       <artifactId>hash4j</artifactId>
     </dependency>
     <dependency>
+      <!-- Reads DDL that release 1 stored, so it stays at that release's version. -->
+      <groupId>com.github.jsqlparser</groupId>
+      <artifactId>jsqlparser</artifactId>
+      <version>5.4</version>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.4.1</version>

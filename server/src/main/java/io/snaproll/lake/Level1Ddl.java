@@ -15,7 +15,8 @@ final class Level1Ddl {
       Pattern.compile("--[^\\r\\n]*|/\\*.*?\\*/|'[^']*'|\"(\\w*)[^\"]*\"|\\uFEFF", Pattern.DOTALL);
   private static final Pattern VIEW_STATEMENT =
       Pattern.compile(
-          ";\\s*(CREATE|DROP)\\s+MATERIALIZED\\s+VIEW\\s+(\\w+)", Pattern.CASE_INSENSITIVE);
+          ";\\p{javaWhitespace}*(CREATE|DROP)\\s+MATERIALIZED\\s+VIEW\\s+(\\w+)",
+          Pattern.CASE_INSENSITIVE);
 
   private Level1Ddl() {}
 

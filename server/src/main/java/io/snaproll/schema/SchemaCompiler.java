@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,8 @@ final class SchemaCompiler {
   }
 
   private Schema compileScript(String ddl) {
-    List<StatementText> statements = Lexer.split(ddl);
+    List<StatementText> statements =
+        isFromRelease1() ? Release1Statements.split(ddl) : Lexer.split(ddl);
     if (origin == Origin.USER) {
       DdlLimits.checkScript(ddl, statements.size());
     }
@@ -121,13 +123,15 @@ final class SchemaCompiler {
       return;
     }
     if (tokens.acceptAll("create", "table")) {
-      tables.add(new TableCompiler(reader).compileTable(tables.size(), zones));
-    } else if (version > 0 && tokens.peek(3).is("add") && tokens.acceptAll("alter", "table")) {
-      Table table = getTable(reader.readName());
-      tokens.expect("add");
-      tokens.expect("column");
-      tables.set(table.id(), new TableCompiler(reader).compileAddedColumn(table));
-    } else if (version > 0 && tokens.acceptAll("drop", "materialized", "view")) {
+      tables.add(compileInGrammar(statement, this::compileTable));
+      return;
+    }
+    if (version > 0 && tokens.peek(3).is("add") && tokens.acceptAll("alter", "table")) {
+      Table table = compileInGrammar(statement, this::compileAddedColumn);
+      tables.set(table.id(), table);
+      return;
+    }
+    if (version > 0 && tokens.acceptAll("drop", "materialized", "view")) {
       views.remove(getView(reader.readName()));
     } else if (tokens.accept("grant")) {
       sellerViews.addAll(parseGrantedViews(reader, "GRANT", "to"));
@@ -143,6 +147,37 @@ final class SchemaCompiler {
     tokens.expectEnd();
   }
 
+  private boolean isFromRelease1() {
+    return ddlVersion == SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION;
+  }
+
+  /** A statement of release 1 is translated only if it is outside the current grammar. */
+  private <T> T compileInGrammar(StatementText statement, Function<DdlReader, T> compiler) {
+    try {
+      return compiler.apply(new DdlReader(statement));
+    } catch (SyntaxException | SchemaException e) {
+      if (!isFromRelease1()) {
+        throw e;
+      }
+      return compiler.apply(new DdlReader(Release1Statements.translate(statement)));
+    }
+  }
+
+  private Table compileTable(DdlReader reader) {
+    reader.tokens.acceptAll("create", "table");
+    return new TableCompiler(reader).compileTable(tables.size(), zones);
+  }
+
+  private Table compileAddedColumn(DdlReader reader) {
+    reader.tokens.acceptAll("alter", "table");
+    Table table = getTable(reader.readName());
+    reader.tokens.expect("add");
+    reader.tokens.expect("column");
+    Table changed = new TableCompiler(reader).compileAddedColumn(table);
+    reader.tokens.expectEnd();
+    return changed;
+  }
+
   private static boolean acceptCreateView(TokenReader tokens) {
     return tokens.acceptAll("create", "materialized", "view");
   }
@@ -153,11 +188,14 @@ final class SchemaCompiler {
     // The text takes less memory than its tokens until the view is needed.
     String sql = statement.toString();
     Supplier<View> compiler =
-        () -> {
-          DdlReader reader = new DdlReader(Lexer.split(sql).getFirst());
-          acceptCreateView(reader.tokens);
-          return ViewCompiler.compile(viewId, reader.readName(), reader, visibleTables, zones);
-        };
+        () ->
+            compileInGrammar(
+                Lexer.split(sql).getFirst(),
+                reader -> {
+                  acceptCreateView(reader.tokens);
+                  return ViewCompiler.compile(
+                      viewId, reader.readName(), reader, visibleTables, zones);
+                });
     DeclaredView view =
         new DeclaredView(
             name,
@@ -165,7 +203,7 @@ final class SchemaCompiler {
                 ? Suppliers.ofInstance(compiler.get())
                 : () -> CompilerThread.runCompiler(compiler));
     views.add(view);
-    if (ddlVersion == SchemaDefinition.IMPLICIT_GRANT_DDL_VERSION) {
+    if (isFromRelease1()) {
       sellerViews.add(view);
     }
   }
