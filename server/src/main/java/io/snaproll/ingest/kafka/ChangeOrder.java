@@ -1,5 +1,7 @@
 package io.snaproll.ingest.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.ArrayList;
@@ -70,6 +72,15 @@ final class ChangeOrder {
 
   boolean isReplaying() {
     return previousRelation == Relation.EARLIER || previousRelation == Relation.PROBABLY_EARLIER;
+  }
+
+  boolean isLatestRun(String runId) {
+    return latest != null && latest.runId.equals(runId);
+  }
+
+  /** Returns whether the run is known to have passed every change that was read. */
+  boolean isCaughtUp(String runId) {
+    return latest == null || (latest.runId.equals(runId) && !isReplaying());
   }
 
   boolean startsTransaction(SourcePosition position) {
@@ -162,6 +173,9 @@ final class ChangeOrder {
     SourcePosition last = latest.position;
     int index = fingerprints.indexOf(change.fingerprint);
     boolean sameFile = position.segment() == last.segment();
+    if (change.fingerprint == latest.fingerprint && position.equals(last)) {
+      return Relation.LATEST;
+    }
     // The events of a compressed transaction share one offset, and each counts its rows from 0.
     if (continuesRun(change, latest)
         && sameFile
@@ -169,8 +183,7 @@ final class ChangeOrder {
             || (position.offset() == last.offset() && (index < 0 || !change.runId.isEmpty())))) {
       return Relation.NEW;
     }
-    if (change.fingerprint == latest.fingerprint
-        && (index == fingerprints.size() - 1 || position.equals(last))) {
+    if (change.fingerprint == latest.fingerprint && index == fingerprints.size() - 1) {
       return Relation.LATEST;
     }
     if (index >= 0) {
@@ -197,8 +210,18 @@ final class ChangeOrder {
   void recordChange(Change change, Relation relation) {
     previousRelation = relation;
     SourcePosition position = change.position;
-    if (relation == Relation.LATEST && position.database() == SourcePosition.Database.MYSQL) {
-      latest = change;
+    if (relation == Relation.LATEST) {
+      // PostgreSQL's repeat may have an out-of-date previous commit; MySQL's, another server's
+      // file.
+      latest =
+          new Change(
+              position.database() == SourcePosition.Database.MYSQL
+                  ? position
+                  : requireNonNull(latest).position,
+              change.operation,
+              change.keyHash,
+              change.fingerprint,
+              change.runId);
     }
     if (relation != Relation.NEW) {
       return;

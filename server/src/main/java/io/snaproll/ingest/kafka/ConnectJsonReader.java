@@ -6,6 +6,7 @@ import io.snaproll.common.Json;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -58,6 +59,18 @@ final class ConnectJsonReader {
     wrapperFields = indexFields(root.path("schema"));
     wrapperPrefix = Arrays.copyOf(json, findPayloadOffset(json));
     return new Message(root.path("payload"), wrapperFields, json);
+  }
+
+  /** Returns a hash of what, apart from its values, decides the bytes of the last key read. */
+  int hashEncoding(Message key) {
+    if (!key.fields().isEmpty() && wrapperPrefix.length > 0) {
+      return Arrays.hashCode(wrapperPrefix);
+    }
+    int hash = 0;
+    for (Map.Entry<String, JsonNode> entry : key.payload().properties()) {
+      hash = Objects.hash(hash, entry.getKey(), entry.getValue().getNodeType().name());
+    }
+    return hash;
   }
 
   /** Returns 0 unless the schema comes first. */

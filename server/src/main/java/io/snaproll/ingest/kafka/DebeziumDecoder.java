@@ -13,11 +13,14 @@ import io.snaproll.ingest.kafka.RowSequencer.TimeBound;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +41,11 @@ final class DebeziumDecoder {
   /** The example connectors set it, because a snapshot's records do not show that setting. */
   private static final String REPLACE_NULL_HEADER = "replace.null.with.default";
 
-  /** Deletes at one position put the versions this little ahead; a new log puts them far ahead. */
-  private static final long MAX_VERSION_LEAD = 1 << 10;
+  /** Marks the create with which a change of the record key ends. */
+  private static final String OLD_KEY_HEADER = "__debezium.oldkey";
+
+  /** The changes of a compressed transaction share a position, so they put versions ahead too. */
+  private static final long MAX_CREATE_VERSION_LEAD = 1 << 10;
 
   /** The events to commit, and the rows that were deferred instead, which need validation too. */
   static final class Output implements ObjLongConsumer<SourceRow> {
@@ -62,9 +68,25 @@ final class DebeziumDecoder {
   private final ConnectJsonReader keyReader = new ConnectJsonReader();
   private final ConnectJsonReader valueReader = new ConnectJsonReader();
   private final int partitionCount;
+  private final CrossPartitionOrder crossPartitionOrder;
+  private final DeferredRows.Limits limits;
 
-  DebeziumDecoder(int partitionCount) {
+  /** {@code topicCount} Debezium topics share the memory for deferred rows. */
+  DebeziumDecoder(int partitionCount, int topicCount, CrossPartitionOrder crossPartitionOrder) {
+    limits = DeferredRows.Limits.computeShare(partitionCount * Math.max(1, topicCount));
     this.partitionCount = partitionCount;
+    this.crossPartitionOrder = crossPartitionOrder;
+  }
+
+  /** Returns a state to update, so that {@code state} is intact if the update throws. */
+  DebeziumState copyState(@Nullable DebeziumState state) {
+    DebeziumState copy = state == null ? new DebeziumState() : state.copy();
+    copy.sequencer.limits = limits;
+    return copy;
+  }
+
+  void checkSource(DebeziumState state) {
+    crossPartitionOrder.checkSource(state);
   }
 
   /**
@@ -105,8 +127,12 @@ final class DebeziumDecoder {
     RowSequencer sequencer = state.sequencer;
     try {
       JsonNode envelope = valueReader.readMessage(record.value()).payload();
-      recordEnvelope(record, envelope, state);
+      recordDelete(record, envelope, state);
       Change change = findChange(record, envelope);
+      if (state.isFenced(readHeader(record, RUN_ID_HEADER), 0) && !isNewChange(change, state)) {
+        return null;
+      }
+      recordEnvelope(record, envelope, state);
       if (change == null) {
         return null;
       }
@@ -122,6 +148,14 @@ final class DebeziumDecoder {
       sequencer.recordUnreadable();
     }
     return null;
+  }
+
+  /** Also true for a change in another log, which stops the partition. */
+  private static boolean isNewChange(@Nullable Change change, DebeziumState state) {
+    return change != null
+        && !change.operation().equals("r")
+        && EnumSet.of(Relation.NEW, Relation.DIVERGED)
+            .contains(state.sequencer.order.classifyChange(change));
   }
 
   /** Returns null if the envelope has no position. */
@@ -147,20 +181,33 @@ final class DebeziumDecoder {
   private void decodeTombstone(
       Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
     byte[] key = record.key();
-    if (Objects.equals(state.deletedKeyHash, hashKey(key))) {
+    String runId = readHeader(record, RUN_ID_HEADER);
+    int keyEncoding = findKeyEncoding(table, key);
+    boolean fenced = state.isFenced(runId, keyEncoding);
+    boolean mayBeResent = state.mayBeResent(record);
+    state.recordTimestamp(record, false);
+    boolean current = !fenced && !mayBeResent && state.sequencer.order.isCaughtUp(runId);
+    // Without a gap, the delete was read, although other records may separate the two.
+    if (Objects.equals(state.deletedKeyHash, hashKey(key))
+        || (!runId.isEmpty() && !current && state.sequencer.isGapless())) {
       return;
     }
     if (key == null) {
       throw new IllegalArgumentException("the tombstone has no key");
     }
-    if (mayChangePartition(table, key)) {
+    if (mayChangePartition(keyEncoding) || (!fenced && state.isOtherEncoding(keyEncoding))) {
       throw createUnorderedStop(table, "compaction has removed the tombstone's delete");
     }
     Message message = keyReader.readMessage(key);
     SourceRow row =
         output.createRow(table, DebeziumRows.convertKey(table, message.payload(), message));
+    if (fenced) {
+      output.accept(row, state.getFencedVersion(runId, keyEncoding));
+      return;
+    }
     state.deletedKeyHash = null;
-    state.sequencer.addRowWithoutPosition(row, hashKey(key), readTimeBound(record), output);
+    state.sequencer.addRowWithoutPosition(
+        row, hashKey(key), readTimeBound(record), mayBeResent, output);
   }
 
   private void decodeEnvelope(
@@ -170,13 +217,27 @@ final class DebeziumDecoder {
       DebeziumState state,
       Output output) {
     String operation = message.payload().path("op").stringValue("");
+    JsonNode source = message.payload().path("source");
+    if (state.source == null && source.isObject()) {
+      state.source =
+          Stream.of("name", "db", "schema", "table")
+              .map(name -> source.path(name).asString(""))
+              .collect(Collectors.joining("."));
+      crossPartitionOrder.checkSource(state);
+    }
+    int keyEncoding = findKeyEncoding(table, record.key());
+    if (state.isFenced(readHeader(record, RUN_ID_HEADER), keyEncoding)
+        && decodeFencedEnvelope(table, record, message, keyEncoding, state, output)) {
+      return;
+    }
+    state.recordKeyEncoding(keyEncoding);
     if (operation.equals("r")) {
-      checkSnapshotStart(table, record, message.payload().path("source"), state);
+      checkSnapshotStart(table, record, source, state);
     }
     recordEnvelope(record, message.payload(), state);
     switch (operation) {
-      case "c", "u", "d" -> decodeChange(table, record, message, state, output);
-      case "r" -> decodeRead(table, record, message, state, output);
+      case "c", "u", "d" -> decodeChange(table, record, message, keyEncoding, state, output);
+      case "r" -> decodeRead(table, record, message, keyEncoding, state, output);
       case "t" ->
           throw new PartitionStoppedException(
               "the source table was truncated, and table " + table + " still has its rows");
@@ -186,14 +247,51 @@ final class DebeziumDecoder {
                   + ValueText.quote(operation)
                   + " is not c, u, d or r; expected a Debezium envelope");
     }
-    ;
+  }
+
+  /**
+   * A fenced run's rows must lose to those of the later runs. Returns false for a record that needs
+   * no such care, such as a change that no other run has sent yet.
+   */
+  private static boolean decodeFencedEnvelope(
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      Message message,
+      int keyEncoding,
+      DebeziumState state,
+      Output output) {
+    String operation = message.payload().path("op").stringValue("");
+    Change change = findChange(record, message.payload());
+    if (operation.equals("r")) {
+      if (change != null && !isIncremental(message)) {
+        state.sequencer.recordSnapshotTime(
+            change.position(),
+            continuesStream(message.payload().path("source"), change.position()));
+      }
+      output.accept(
+          output.createRow(table, DebeziumRows.convertAfterImage(table, message, state)),
+          state.getFencedVersion(readHeader(record, RUN_ID_HEADER), keyEncoding));
+      return true;
+    }
+    if (change == null || !operation.matches("[cud]") || isNewChange(change, state)) {
+      return false;
+    }
+    state.sequencer.addFencedChange(
+        change.position(), () -> convertChange(table, message, state, output), output);
+    return true;
+  }
+
+  private static void recordDelete(
+      ConsumerRecord<byte[], byte[]> record, JsonNode envelope, DebeziumState state) {
+    state.deletedKeyHash =
+        envelope.path("op").stringValue("").equals("d") ? hashKey(record.key()) : null;
   }
 
   private static void recordEnvelope(
       ConsumerRecord<byte[], byte[]> record, JsonNode envelope, DebeziumState state) {
-    state.runId = readHeader(record, RUN_ID_HEADER);
-    state.deletedKeyHash =
-        envelope.path("op").stringValue("").equals("d") ? hashKey(record.key()) : null;
+    state.recordRun(readHeader(record, RUN_ID_HEADER));
+    state.recordTimestamp(record, !envelope.path("op").stringValue("").equals("r"));
+    recordDelete(record, envelope, state);
     // In a change, source.snapshot is itself a NULL with the default "false".
     JsonNode snapshot = envelope.path("source").path("snapshot");
     if (snapshot.isNull() || readHeader(record, REPLACE_NULL_HEADER).equals("false")) {
@@ -216,13 +314,14 @@ final class DebeziumDecoder {
         && !marker.equals("incremental")
         && (runId.isEmpty()
             ? marker.startsWith("first") || diverged
-            : !runId.equals(state.runId))) {
+            : state.isNewRun(runId) && !continuesStream(source, position))) {
       throw new PartitionStoppedException(
           ("a new snapshot begins, and table %s may have rows that the source deleted while the"
                   + " connector was not streaming. A skip applies the snapshot; delete such rows"
                   + " afterwards")
               .formatted(table),
           accepted -> {
+            accepted.recordRun(runId);
             accepted.runId = null;
             Change latest = accepted.sequencer.order.findLatest();
             // GTIDs continue on a server with lower positions.
@@ -233,31 +332,53 @@ final class DebeziumDecoder {
     }
   }
 
+  /** A blocking snapshot keeps fields of the paused stream, which an initial one does not have. */
+  private static boolean continuesStream(JsonNode source, @Nullable SourcePosition position) {
+    return position != null
+        && (position.database() == SourcePosition.Database.POSTGRESQL
+            ? position.segment() > 0
+            : position.hasGtid() || source.path("server_id").longValue(0) > 0);
+  }
+
   private void decodeRead(
       Table table,
       ConsumerRecord<byte[], byte[]> record,
       Message message,
+      int keyEncoding,
       DebeziumState state,
       Output output) {
     RowSequencer sequencer = state.sequencer;
     SourceRow row = output.createRow(table, DebeziumRows.convertAfterImage(table, message, state));
     Change read = findChange(record, message.payload());
-    if (read == null
-        || message
-            .payload()
-            .path("source")
-            .path("snapshot")
-            .stringValue("")
-            .equals("incremental")) {
-      sequencer.addRowWithoutPosition(row, hashKey(record.key()), readTimeBound(record), output);
+    boolean mayBeResent = state.mayBeResent(record);
+    if (read == null || isIncremental(message)) {
+      sequencer.addRowWithoutPosition(
+          row, hashKey(record.key()), readTimeBound(record), mayBeResent, output);
     } else if (sequencer.order.classifySnapshot(read.position()) == Relation.EARLIER) {
-      output.accept(row, sequencer.versions.findVersionBefore(read.position()));
-    } else if (mayChangePartition(table, record.key())) {
+      output.accept(
+          row,
+          sequencer.precedesSnapshotTime(read.position())
+              ? 0
+              : sequencer.versions.findVersionBefore(read.position()));
+    } else if (mayChangePartition(keyEncoding)) {
       // Another partition may have a later change from before the snapshot's position.
       sequencer.addMovableSnapshotRow(row, read, output);
     } else {
-      sequencer.addSnapshotRow(row, read, output);
+      crossPartitionOrder.checkLayout(read.position(), keyEncoding, partitionCount, state);
+      sequencer.recordSnapshotTime(
+          read.position(), continuesStream(message.payload().path("source"), read.position()));
+      if (mayBeResent
+          || sequencer.precedesOtherRun(read)
+          || sequencer.precedesSnapshotTime(read.position())) {
+        sequencer.addRowWithoutPosition(row, read.keyHash(), readTimeBound(record), true, output);
+      } else {
+        sequencer.addSnapshotRow(row, read, output);
+      }
     }
+  }
+
+  private static boolean isIncremental(Message message) {
+    return message.payload().path("source").path("snapshot").stringValue("").equals("incremental");
   }
 
   private static TimeBound readTimeBound(ConsumerRecord<byte[], byte[]> record) {
@@ -268,6 +389,7 @@ final class DebeziumDecoder {
       Table table,
       ConsumerRecord<byte[], byte[]> record,
       Message message,
+      int keyEncoding,
       DebeziumState state,
       Output output) {
     JsonNode envelope = message.payload();
@@ -288,16 +410,20 @@ final class DebeziumDecoder {
                   requireNonNull(sequencer.order.findLatest()).position(), change.position()),
           accepted -> accepted.sequencer.order = new ChangeOrder());
     }
-    if (mayChangePartition(table, record.key())) {
+    if (mayChangePartition(keyEncoding)) {
       sequencer.versions.selectFineScale();
-      checkMove(table, change, relation, envelope, sequencer);
+      checkMove(table, change, relation, envelope, state);
     }
-    boolean displaced = state.keyMoves.recordChange(table, change, envelope);
+    boolean repeated = relation != Relation.NEW;
+    boolean moved = record.headers().lastHeader(OLD_KEY_HEADER) != null;
+    boolean displaced =
+        (repeated ? state.repeatedKeyMoves : state.keyMoves)
+            .recordChange(table, change, message, moved, repeated);
     Supplier<List<SourceRow>> rows =
         () -> displaced ? List.of() : convertChange(table, message, state, output);
     if (relation == Relation.NEW) {
       sequencer.checkFollowsSnapshot(change.position());
-      checkPartitionCount(change.position(), state);
+      crossPartitionOrder.checkLayout(change.position(), keyEncoding, partitionCount, state);
       sequencer.addNewChange(change, rows.get(), output);
     } else {
       sequencer.addRepeatedChange(change, relation, rows, output);
@@ -306,7 +432,8 @@ final class DebeziumDecoder {
 
   /** A change that takes a row out of a partition needs the version of its position. */
   private static void checkMove(
-      Table table, Change change, Relation relation, JsonNode envelope, RowSequencer sequencer) {
+      Table table, Change change, Relation relation, JsonNode envelope, DebeziumState state) {
+    RowSequencer sequencer = state.sequencer;
     SourcePosition position = change.position();
     // Without the old row, Debezium sends no delete to the partition that the row leaves.
     boolean mayHaveMoved = change.operation().equals("u") && !envelope.path("before").isObject();
@@ -322,6 +449,18 @@ final class DebeziumDecoder {
     if (unordered && (mayHaveMoved || change.operation().equals("d"))) {
       throw createUnorderedStop(table, position + " does not order the change");
     }
+    if (relation == Relation.NEW
+        && position.hasGtid()
+        && change.operation().equals("c")
+        && sequencer.versions.computeLead(position) > MAX_CREATE_VERSION_LEAD
+        && !state.acceptsUnorderedCreates) {
+      throw new PartitionStoppedException(
+          ("%s is below the positions before a failover, and the record key is not the primary key"
+               + " of table %s, so the create may lose to a delete in another partition; use that"
+               + " key, or one partition. A skip applies such creates from now on")
+              .formatted(position, table),
+          accepted -> accepted.acceptsUnorderedCreates = true);
+    }
   }
 
   private static List<SourceRow> convertChange(
@@ -330,7 +469,7 @@ final class DebeziumDecoder {
     boolean deleted = envelope.path("op").stringValue("").equals("d");
     List<SourceRow> rows = new ArrayList<>(2);
     if (deleted || DebeziumRows.changesPrimaryKey(table, envelope)) {
-      rows.add(output.createRow(table, DebeziumRows.convertBeforeImage(table, message)));
+      rows.add(output.createRow(table, DebeziumRows.convertBeforeImage(table, message, state)));
     }
     if (!deleted) {
       rows.add(output.createRow(table, DebeziumRows.convertAfterImage(table, message, state)));
@@ -338,33 +477,23 @@ final class DebeziumDecoder {
     return rows;
   }
 
-  private void checkPartitionCount(SourcePosition position, DebeziumState state) {
-    if (state.partitionCount == partitionCount) {
-      return;
-    }
-    state.sequencer.versions.resetGtidRange();
-    if (state.partitionCount != 0
-        && state.partitionCount < partitionCount
-        && state.sequencer.versions.computeLead(position) > MAX_VERSION_LEAD) {
-      throw new PartitionStoppedException(
-          ("the topic grew from %d to %d partitions while versions are ahead of source positions,"
-                  + " so changes of moved keys may be ignored; consume a new snapshot into a new"
-                  + " table. A skip continues with this record")
-              .formatted(state.partitionCount, partitionCount),
-          accepted -> accepted.partitionCount = partitionCount);
-    }
-    state.partitionCount = partitionCount;
+  /** Returns whether the row's partition depends on more than its primary key. */
+  private boolean mayChangePartition(int keyEncoding) {
+    return partitionCount > 1 && keyEncoding == 0;
   }
 
-  /** Returns whether the row's partition depends on more than its primary key. */
-  private boolean mayChangePartition(Table table, byte @Nullable [] key) {
-    if (partitionCount == 1) {
-      return false;
+  /**
+   * Returns 0 unless the record key has only key columns, and selects one of several partitions.
+   */
+  private int findKeyEncoding(Table table, byte @Nullable [] key) {
+    if (partitionCount == 1 || key == null) {
+      return 0;
     }
     try {
-      return key == null || !hasOnlyKeyColumns(table, keyReader.readMessage(key));
+      Message message = keyReader.readMessage(key);
+      return hasOnlyKeyColumns(table, message) ? keyReader.hashEncoding(message) | 1 : 0;
     } catch (JacksonException _) {
-      return true;
+      return 0;
     }
   }
 
@@ -375,8 +504,8 @@ final class DebeziumDecoder {
 
   private static PartitionStoppedException createUnorderedStop(Table table, String cause) {
     return new PartitionStoppedException(
-        ("%s, and the row may also have changed in another partition, because the record key is"
-                + " not the primary key of table %s; use that key, or one partition")
+        ("%s, and the row may also have changed in another partition, because the record key has"
+                + " changed or is not the primary key of table %s; use that key, or one partition")
             .formatted(cause, table));
   }
 

@@ -8,6 +8,8 @@ import io.snaproll.ingest.kafka.DebeziumState.DefaultValues;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -26,6 +28,13 @@ final class DebeziumRows {
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  /** What PostgreSQL has logged of an old row, which depends on the table's REPLICA IDENTITY. */
+  enum OldRow {
+    KEY_ONLY,
+    WHOLE,
+    UNKNOWN
+  }
+
   private DebeziumRows() {}
 
   static ObjectNode convertAfterImage(Table table, Message message, DebeziumState state) {
@@ -43,6 +52,7 @@ final class DebeziumRows {
               : DebeziumValues.convert(
                   table.columns().get(columnIndex), entry.getValue(), message));
     }
+    state.zeroKeyColumns.addAll(listZeroKeyColumns(table, after, message));
     checkColumns(table, after, state);
     checkDefaults(after, message, state);
     return row;
@@ -102,7 +112,7 @@ final class DebeziumRows {
   }
 
   /** Returns the delete of the row in {@code before}. */
-  static ObjectNode convertBeforeImage(Table table, Message message) {
+  static ObjectNode convertBeforeImage(Table table, Message message, DebeziumState state) {
     JsonNode before = message.payload().path("before");
     String placeholderName =
         message.payload().path("source").has("lsn") ? findKeyPlaceholder(table, message) : null;
@@ -113,7 +123,31 @@ final class DebeziumRows {
               .formatted(
                   placeholderName, ValueText.quote(before.path(placeholderName).toString())));
     }
+    List<String> names =
+        message.payload().path("source").has("lsn")
+            ? listZeroKeyColumns(table, before, message)
+            : List.of();
+    if (!state.zeroKeyColumns.containsAll(names)
+        && classifyOldRow(table, message) != OldRow.WHOLE) {
+      throw new PartitionStoppedException(
+          ("key columns %s of the old row are zero or the default, as in no earlier row, so they"
+               + " may be outside the source table's REPLICA IDENTITY, which must cover the primary"
+               + " key. A skip takes such values for real from now on")
+              .formatted(names),
+          accepted -> accepted.zeroKeyColumns.addAll(names));
+    }
     return convertKey(table, before, message);
+  }
+
+  private static List<String> listZeroKeyColumns(Table table, JsonNode image, Message message) {
+    List<String> names = new ArrayList<>(0);
+    for (int columnIndex : table.keyColumnIndexes()) {
+      String name = table.columns().get(columnIndex).name();
+      if (image.hasNonNull(name) && mayBePlaceholder(image.path(name), message.getField(name))) {
+        names.add(name);
+      }
+    }
+    return names;
   }
 
   /** Outside the key, a delete may have placeholders that would fail a CHECK. */
@@ -167,8 +201,7 @@ final class DebeziumRows {
     boolean otherColumnLogged = false;
     for (Map.Entry<String, JsonNode> entry : message.payload().path("before").properties()) {
       JsonNode field = message.getField(entry.getKey());
-      boolean placeholder =
-          isZero(entry.getValue()) || entry.getValue().equals(field.path("default"));
+      boolean placeholder = mayBePlaceholder(entry.getValue(), field);
       if (isKeyColumn(table, entry.getKey())) {
         placeholderName = placeholder ? entry.getKey() : placeholderName;
       } else if (!placeholder) {
@@ -179,6 +212,32 @@ final class DebeziumRows {
       }
     }
     return otherColumnLogged ? placeholderName : null;
+  }
+
+  static OldRow classifyOldRow(Table table, Message message) {
+    boolean hasValue = false;
+    boolean hasPlaceholder = false;
+    for (Map.Entry<String, JsonNode> entry : message.payload().path("before").properties()) {
+      JsonNode field = message.getField(entry.getKey());
+      if (isKeyColumn(table, entry.getKey())) {
+        continue;
+      }
+      if (mayBePlaceholder(entry.getValue(), field)) {
+        hasPlaceholder = true;
+      } else if (isOptional(field)) {
+        return OldRow.WHOLE;
+      } else {
+        hasValue = true;
+      }
+    }
+    if (!hasValue) {
+      return OldRow.KEY_ONLY;
+    }
+    return hasPlaceholder || message.fields().isEmpty() ? OldRow.UNKNOWN : OldRow.WHOLE;
+  }
+
+  private static boolean mayBePlaceholder(JsonNode value, JsonNode field) {
+    return isZero(value) || value.equals(field.path("default"));
   }
 
   private static boolean isZero(JsonNode value) {

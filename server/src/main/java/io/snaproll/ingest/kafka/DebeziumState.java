@@ -3,8 +3,14 @@ package io.snaproll.ingest.kafka;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import io.snaproll.common.Json;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class DebeziumState {
+  private static final int MAX_KEY_ENCODING_COUNT = 4;
+
   /** Whether a value that equals its nullable column's default is that value, and not a NULL. */
   enum DefaultValues {
     AMBIGUOUS,
@@ -23,6 +31,19 @@ final class DebeziumState {
 
   RowSequencer sequencer = new RowSequencer();
   KeyMoves keyMoves = new KeyMoves();
+  KeyMoves repeatedKeyMoves = new KeyMoves();
+
+  /** The connector's name and the source table in the first envelope. */
+  @Nullable String source;
+
+  /** The table's other topics that an operator has accepted. */
+  Set<String> acceptedTopics = new TreeSet<>();
+
+  /** A hash of what decided the partition of the last change; see {@link CrossPartitionOrder}. */
+  @Nullable Integer keyLayout;
+
+  /** The highest version of an earlier layout, if that was ahead of the positions. */
+  long earlierLayoutVersion;
 
   /** The topic's partition count at the last change, or 0. */
   int partitionCount;
@@ -30,16 +51,109 @@ final class DebeziumState {
   /** The hash of the last record's key, if that record was a delete. */
   @Nullable Long deletedKeyHash;
 
-  /** The connector run that wrote the last record: empty if unknown, null without a record. */
+  /** The run of the last record that was not fenced: empty if unknown, null without a record. */
   @Nullable String runId;
+
+  /** The last encodings of the record key, in the order in which the connector used them. */
+  private List<Integer> keyEncodings = new ArrayList<>();
+
+  /** The highest producer timestamp of all records, and of those up to the last change. */
+  private long maxTimestampMillis;
+
+  private long changeTimestampMillis;
 
   DefaultValues defaultValues = DefaultValues.AMBIGUOUS;
 
   /** Exceptions to the rule that a row needs the columns of CREATE TABLE, and no added one. */
   Map<String, Boolean> requiredColumns = new TreeMap<>();
 
+  /** The key columns that a row has had a value in that looks like a placeholder. */
+  Set<String> zeroKeyColumns = new TreeSet<>();
+
+  /**
+   * An operator has accepted the creates of movable rows whose versions are not their positions.
+   */
+  boolean acceptsUnorderedCreates;
+
   DebeziumState copy() {
     return Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(this), DebeziumState.class);
+  }
+
+  void acceptTopic(String topic, long highestVersion) {
+    acceptedTopics.add(topic);
+    sequencer.versions.inheritVersion(highestVersion);
+  }
+
+  void recordLayout(int layout, int newPartitionCount) {
+    if (hasOtherLayout(newPartitionCount)) {
+      sequencer.recordLayoutChange();
+    }
+    sequencer.versions.recordPartitionCount(newPartitionCount);
+    keyLayout = layout;
+    partitionCount = newPartitionCount;
+  }
+
+  /** Requires that {@link #keyLayout} is not the next change's. Format 2 has only the count. */
+  boolean hasOtherLayout(int newPartitionCount) {
+    return keyLayout != null || (partitionCount != 0 && partitionCount != newPartitionCount);
+  }
+
+  /**
+   * Returns whether a record is from before the latest change, unless its position shows otherwise:
+   * a later run has replaced its run, or its key has an encoding that the connector has left.
+   */
+  boolean isFenced(String recordRunId, int keyEncoding) {
+    return (sequencer.runs.isReplaced(recordRunId) && !sequencer.order.isLatestRun(recordRunId))
+        || hasLeftEncoding(keyEncoding);
+  }
+
+  long getFencedVersion(String recordRunId, int keyEncoding) {
+    return hasLeftEncoding(keyEncoding) ? 0 : sequencer.runs.getReplacedVersion(recordRunId);
+  }
+
+  private boolean hasLeftEncoding(int keyEncoding) {
+    return keyEncodings.contains(keyEncoding) && keyEncodings.getLast() != keyEncoding;
+  }
+
+  /** An encoding of 0 does not select the record's partition. */
+  void recordKeyEncoding(int keyEncoding) {
+    if (keyEncoding != 0) {
+      keyEncodings.remove(Integer.valueOf(keyEncoding));
+      keyEncodings.add(keyEncoding);
+    }
+    if (keyEncodings.size() > MAX_KEY_ENCODING_COUNT) {
+      keyEncodings.removeFirst();
+    }
+  }
+
+  boolean isOtherEncoding(int keyEncoding) {
+    return !keyEncodings.isEmpty() && keyEncodings.getLast() != keyEncoding;
+  }
+
+  boolean isNewRun(String recordRunId) {
+    return !recordRunId.equals(runId) && !sequencer.runs.isKnown(recordRunId);
+  }
+
+  void recordRun(String recordRunId) {
+    sequencer.recordRun(recordRunId);
+    runId = recordRunId;
+  }
+
+  /**
+   * Returns whether the record may be a producer's second copy of one before the last change. A
+   * copy has the timestamp of its original, unless the broker has replaced it.
+   */
+  boolean mayBeResent(ConsumerRecord<byte[], byte[]> record) {
+    return sequencer.order.findLatest() != null
+        && (record.timestampType() != TimestampType.CREATE_TIME
+            || record.timestamp() <= changeTimestampMillis);
+  }
+
+  void recordTimestamp(ConsumerRecord<byte[], byte[]> record, boolean isChange) {
+    maxTimestampMillis = Math.max(maxTimestampMillis, record.timestamp());
+    if (isChange) {
+      changeTimestampMillis = maxTimestampMillis;
+    }
   }
 
   /** Compaction may have removed a create and a later delete of the key of the last delete. */

@@ -21,19 +21,40 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class DeferredRows {
-  /** Above this size, rows that have a version are written before the partition's end. */
-  private static final int TARGET_SIZE_CHARS = 16 << 10;
-
-  private static final int MAX_SIZE_CHARS = 256 << 10;
   private static final int ENTRY_OVERHEAD_CHARS = 128;
 
   enum Kind {
+    /** A new change, whose key a snapshot may have at a later state. */
+    NEW,
     /** New, unless the next records show otherwise. */
     PROBABLY_NEW,
     /** A repeat of a change that may be unread. */
     REPEATED,
     /** Almost certainly in the lake already. */
-    PROBABLY_APPLIED
+    PROBABLY_APPLIED,
+    /** In the lake, and kept only so that a replay of its key is deferred. */
+    WRITTEN;
+
+    boolean isApplied() {
+      return this == PROBABLY_APPLIED || this == WRITTEN;
+    }
+  }
+
+  /**
+   * A partition's share of the sizes that a node's cursors may have together.
+   *
+   * @param targetSizeChars above it, rows that have a version are written before the partition's
+   *     end
+   * @param maxReadSizeChars above it, so are rows without a position; a snapshot has any number
+   */
+  record Limits(int targetSizeChars, int maxReadSizeChars, int maxSizeChars) {
+    static Limits computeShare(int shareCount) {
+      int readSizeChars = Math.min(256 << 10, (512 << 10) / shareCount);
+      return new Limits(
+          Math.min(16 << 10, readSizeChars),
+          readSizeChars,
+          Math.min(256 << 10, (4 << 20) / shareCount));
+    }
   }
 
   /**
@@ -60,6 +81,13 @@ final class DeferredRows {
       return ENTRY_OVERHEAD_CHARS + row.prefix().length();
     }
 
+    /** A second, higher version would undo an operator's correction of the row. */
+    void writeRow(long rowVersion, ObjLongConsumer<SourceRow> output) {
+      if (kind != Kind.WRITTEN) {
+        output.accept(row, rowVersion);
+      }
+    }
+
     /** Returns the lowest version that is known to win over the earlier changes of the key. */
     long selectVersion(VersionSequence versions, long laterVersion) {
       return versions.isOrdered(bounds.after) ? Math.min(bounds.after, laterVersion) : laterVersion;
@@ -76,11 +104,30 @@ final class DeferredRows {
     return !entries.isEmpty();
   }
 
+  List<SourceRow> listRows() {
+    return entries.values().stream()
+        .filter(entry -> entry.kind != Kind.WRITTEN)
+        .map(Entry::row)
+        .toList();
+  }
+
   void addRow(SourceRow row, Kind kind, Bounds bounds, @Nullable Long awaitedKeyHash) {
+    Entry previous = entries.get(row.key());
+    // A repeat of a row that still waits is not in the lake either.
+    boolean waits = kind == Kind.PROBABLY_APPLIED && previous != null && !previous.kind.isApplied();
     removeKey(row);
-    Entry entry = new Entry(row, kind, bounds, awaitedKeyHash, null);
+    Entry entry = new Entry(row, waits ? Kind.REPEATED : kind, bounds, awaitedKeyHash, null);
     entries.put(row.key(), entry);
     sizeChars += entry.computeSize();
+  }
+
+  boolean hasRowsWithoutVersion() {
+    return hasRows() && requireNonNull(entries.lastEntry()).getValue().version == null;
+  }
+
+  boolean hasNewChange(SourceRow row) {
+    Entry entry = entries.get(row.key());
+    return entry != null && entry.kind == Kind.NEW;
   }
 
   /** Returns whether a row with the key of {@code row} was deferred. */
@@ -99,6 +146,15 @@ final class DeferredRows {
                 : entry);
   }
 
+  /** Records a new change of another run, so that the replay now has to end with its key. */
+  void awaitKey(long keyHash) {
+    entries.replaceAll(
+        (_, entry) ->
+            entry.awaitedKeyHash == null || entry.version != null
+                ? entry
+                : new Entry(entry.row, entry.kind, entry.bounds, keyHash, null));
+  }
+
   /** Writes the repeats that await the key by their positions, since they were no whole replay. */
   void abandonReplay(long keyHash, ObjLongConsumer<SourceRow> output) {
     writeRows(
@@ -109,7 +165,7 @@ final class DeferredRows {
 
   /** Records that the changes have passed every row. */
   void reserveVersion(LongSupplier versionSupplier) {
-    if (hasRows() && requireNonNull(entries.lastEntry()).getValue().version == null) {
+    if (hasRowsWithoutVersion()) {
       long version = versionSupplier.getAsLong();
       entries.replaceAll(
           (_, entry) ->
@@ -127,7 +183,12 @@ final class DeferredRows {
         long version = versions.assignHighestVersion(entry.row.deleted());
         output.accept(entry.row, entry.selectVersion(versions, version));
         versions.recordUnordered(version);
-        addRow(entry.row, Kind.PROBABLY_APPLIED, entry.bounds, null);
+        // The values must not stay in the cursor, which an erasure does not rewrite.
+        addRow(
+            new SourceRow(entry.row.key(), entry.row.deleted(), ""),
+            Kind.WRITTEN,
+            entry.bounds,
+            null);
       }
     }
   }
@@ -150,19 +211,21 @@ final class DeferredRows {
    * @param forced whether a row without a version wins over all rows so far
    */
   boolean limitSize(
+      int targetSizeChars,
+      int maxSizeChars,
       VersionSequence versions,
       long replayVersion,
       boolean forced,
       ObjLongConsumer<SourceRow> output) {
-    while (sizeChars > TARGET_SIZE_CHARS) {
+    while (sizeChars > targetSizeChars) {
       Entry oldest = entries.values().iterator().next();
       if (oldest.version != null) {
         writeEarly(oldest, versions, oldest.version, output);
       } else if (replayVersion > oldest.bounds.before && versions.isOrdered(replayVersion)) {
         writeEarly(oldest, versions, replayVersion, output);
-      } else if (sizeChars <= MAX_SIZE_CHARS) {
+      } else if (sizeChars <= maxSizeChars) {
         break;
-      } else if (oldest.kind != Kind.PROBABLY_APPLIED) {
+      } else if (!oldest.kind.isApplied()) {
         if (!forced) {
           return false;
         }
@@ -178,13 +241,13 @@ final class DeferredRows {
       Entry entry, VersionSequence versions, long laterVersion, ObjLongConsumer<SourceRow> output) {
     long version = entry.selectVersion(versions, laterVersion);
     versions.recordEarlyWrite(version);
-    output.accept(entry.row, version);
+    entry.writeRow(version, output);
   }
 
   private void writeRows(
       Predicate<Entry> selected, ToLongFunction<Entry> version, ObjLongConsumer<SourceRow> output) {
     for (Entry entry : entries.values().stream().filter(selected).toList()) {
-      output.accept(entry.row, version.applyAsLong(entry));
+      entry.writeRow(version.applyAsLong(entry), output);
       removeKey(entry.row);
     }
   }

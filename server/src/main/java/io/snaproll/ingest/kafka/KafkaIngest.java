@@ -1,6 +1,7 @@
 package io.snaproll.ingest.kafka;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
@@ -27,8 +28,9 @@ import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Consumes Kafka topics into the lake, each record once. Rows commit together with the cursors of
@@ -37,10 +39,19 @@ import org.jspecify.annotations.Nullable;
  * the uncommitted rows are dropped and reading starts again at the cursors.
  *
  * <p>One thread parses the next commit's rows while the last is in flight, and stops polling once
- * they are enough.
+ * they are enough. A node that cannot commit leaves the group, so that others get its partitions.
  */
 public final class KafkaIngest implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaIngest.class);
   private static final long MAX_PENDING_BYTES = 6 << 20;
+  private static final long MIN_PENDING_BYTES = 4 << 10;
+  private static final long STALL_MILLIS = 10_000;
+
+  /** Above the timeout of a commit, so that consecutive timeouts count as one stall. */
+  private static final long MAX_FAILURE_INTERVAL_MILLIS = 30_000;
+
+  private static final Duration MIN_REJOIN_DELAY = Duration.ofSeconds(2);
+  private static final Duration MAX_REJOIN_DELAY = Duration.ofSeconds(30);
   private static final long MIN_COMMIT_INTERVAL_MILLIS = 20;
   private static final long STATISTICS_INTERVAL_MILLIS = 250;
   private static final long PROBE_INTERVAL_MILLIS = 30_000;
@@ -66,7 +77,20 @@ public final class KafkaIngest implements AutoCloseable {
   private final CountDownLatch closeRequested = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
   private final List<RowBatch> pendingBatches = new ArrayList<>();
+  private final BoundedDeserializer keyDeserializer = new BoundedDeserializer();
+  private final BoundedDeserializer valueDeserializer = new BoundedDeserializer();
   private long pendingBytes;
+
+  /** Shrinks while commits are refused for overload, so that none is too large to be admitted. */
+  private long maxPendingBytes = MAX_PENDING_BYTES;
+
+  private Duration rejoinDelay = MIN_REJOIN_DELAY;
+
+  /** When the commit in flight began, and when the first of the consecutive failed ones did. */
+  private @Nullable Long commitStartMillis;
+
+  private @Nullable Long stallStartMillis;
+  private long lastFailureMillis;
   private CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
   private long nextCommitMillis = Long.MIN_VALUE;
   private long nextProbeMillis = Long.MIN_VALUE;
@@ -85,8 +109,7 @@ public final class KafkaIngest implements AutoCloseable {
         settings.buildClientProperties(cluster.lake().config().lakeId(), cluster.self().nodeId());
     String deadLetterTopic = settings.deadLetterTopic();
     try {
-      consumer =
-          new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      consumer = new KafkaConsumer<>(properties, keyDeserializer, valueDeserializer);
       admin = Admin.create(properties);
       deadLetters =
           deadLetterTopic == null ? null : new DeadLetters(properties, deadLetterTopic, statistics);
@@ -103,16 +126,12 @@ public final class KafkaIngest implements AutoCloseable {
   }
 
   private void consumeUntilClosed(BooleanSupplier ready) {
-    while (!ready.getAsBoolean() && closeRequested.getCount() > 0) {
-      var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, RETRY_INTERVAL);
-    }
-    consumer.subscribe(settings.sourcesByTopic().keySet(), new RebalanceListener());
     while (closeRequested.getCount() > 0) {
-      try {
-        consumeOnce();
-      } catch (KafkaException | RequestException e) {
-        reportFailure(e);
-        rewind();
+      if (ready.getAsBoolean()) {
+        consumeUntilStalled();
+        var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, rejoinDelay);
+        rejoinDelay = Comparators.min(rejoinDelay.multipliedBy(2), MAX_REJOIN_DELAY);
+      } else {
         var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, RETRY_INTERVAL);
       }
     }
@@ -124,13 +143,69 @@ public final class KafkaIngest implements AutoCloseable {
     closed.countDown();
   }
 
+  private void consumeUntilStalled() {
+    consumer.subscribe(settings.sourcesByTopic().keySet(), new RebalanceListener());
+    stallStartMillis = null;
+    while (closeRequested.getCount() > 0) {
+      try {
+        consumeOnce();
+        continue;
+      } catch (KafkaException e) {
+        reportFailure(e);
+        rewind();
+      } catch (RequestException e) {
+        boolean stalled = recordRefusal(e);
+        rewind();
+        // Overload is the whole cluster's, so another node would not do better.
+        if (stalled && e.code() != ErrorCode.OVERLOADED) {
+          leaveGroup(e);
+          return;
+        }
+      }
+      var _ = Uninterruptibles.awaitUninterruptibly(closeRequested, RETRY_INTERVAL);
+    }
+  }
+
+  /** Returns whether no commit has succeeded for {@link #STALL_MILLIS}. */
+  private boolean recordRefusal(RequestException refusal) {
+    long nowMillis = environment.monotonicMillis();
+    if (stallStartMillis == null || nowMillis - lastFailureMillis > MAX_FAILURE_INTERVAL_MILLIS) {
+      stallStartMillis = commitStartMillis == null ? nowMillis : commitStartMillis;
+    }
+    lastFailureMillis = nowMillis;
+    boolean stalled = nowMillis - stallStartMillis >= STALL_MILLIS;
+    if (refusal.code() == ErrorCode.OVERLOADED) {
+      maxPendingBytes = Math.max(MIN_PENDING_BYTES, maxPendingBytes / 2);
+    }
+    // Brief backpressure and the loss of a partition to another node are no failures.
+    if (stalled
+        || (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.OVERLOADED)) {
+      reportFailure(refusal);
+    }
+    return stalled;
+  }
+
+  private void leaveGroup(RequestException refusal) {
+    LOG.atWarn()
+        .addKeyValue("error", refusal.detail())
+        .log("Leaving the Kafka consumer group, because this node cannot commit");
+    try {
+      consumer.unsubscribe();
+    } catch (KafkaException e) {
+      reportFailure(e);
+    }
+    partitions.updateStatistics(statistics);
+  }
+
   private void consumeOnce() {
     long nowMillis = environment.monotonicMillis();
-    if (pendingBytes >= MAX_PENDING_BYTES || (commit.isDone() && nowMillis >= nextCommitMillis)) {
+    if (pendingBytes >= maxPendingBytes || (commit.isDone() && nowMillis >= nextCommitMillis)) {
       awaitCommit();
       partitions.openReaders();
       startCommit();
     }
+    keyDeserializer.startPoll(maxPendingBytes / 2);
+    valueDeserializer.startPoll(maxPendingBytes / 2);
     partitions.poll(
         pendingBatches.isEmpty() ? IDLE_POLL_TIMEOUT : BUSY_POLL_TIMEOUT, this::addBatch);
     if (nowMillis >= nextStatisticsMillis) {
@@ -168,7 +243,8 @@ public final class KafkaIngest implements AutoCloseable {
       throw new RequestException(conflict.code(), conflict.detail());
     }
     commit = sink.apply(List.copyOf(pendingBatches), updates);
-    nextCommitMillis = environment.monotonicMillis() + MIN_COMMIT_INTERVAL_MILLIS;
+    commitStartMillis = environment.monotonicMillis();
+    nextCommitMillis = commitStartMillis + MIN_COMMIT_INTERVAL_MILLIS;
     pendingBatches.clear();
     pendingBytes = 0;
   }
@@ -179,24 +255,27 @@ public final class KafkaIngest implements AutoCloseable {
     } catch (CompletionException e) {
       throw RequestException.from(e);
     }
+    if (commitStartMillis != null) {
+      commitStartMillis = null;
+      stallStartMillis = null;
+      rejoinDelay = MIN_REJOIN_DELAY;
+      maxPendingBytes = Math.min(MAX_PENDING_BYTES, maxPendingBytes + maxPendingBytes / 4);
+    }
   }
 
   /** Waits for the commit in flight, so that the next reader of its partitions starts after it. */
   private void rewind() {
     commit.exceptionally(_ -> null).join();
     commit = CompletableFuture.completedFuture(null);
+    commitStartMillis = null;
     pendingBatches.clear();
     pendingBytes = 0;
     partitions.closeReaders();
   }
 
-  /** Backpressure and the loss of a partition to another node are no failures. */
   private void reportFailure(RuntimeException failure) {
-    if (!(failure instanceof RequestException refusal)
-        || (refusal.code() != ErrorCode.CONFLICT && refusal.code() != ErrorCode.OVERLOADED)) {
-      statistics.failureCount.incrementAndGet();
-      failureLog.report("ingest from Kafka", new IOException(failure.getMessage(), failure));
-    }
+    statistics.failureCount.incrementAndGet();
+    failureLog.report("ingest from Kafka", new IOException(failure.getMessage(), failure));
   }
 
   /** Leaves the consumer group, so that other nodes take over at once. */
@@ -210,6 +289,7 @@ public final class KafkaIngest implements AutoCloseable {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
       rewind();
+      partitions.removeRevoked(revoked);
     }
 
     @Override

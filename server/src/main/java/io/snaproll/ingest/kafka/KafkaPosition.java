@@ -3,8 +3,13 @@ package io.snaproll.ingest.kafka;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -16,7 +21,15 @@ import tools.jackson.databind.node.ObjectNode;
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public final class KafkaPosition {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+
+  record RecordDigest(long offset, long hash) {
+    static RecordDigest compute(ConsumerRecord<byte[], byte[]> record) {
+      Hasher hasher = Hashing.farmHashFingerprint64().newHasher().putLong(record.timestamp());
+      Stream.of(record.key(), record.value()).filter(Objects::nonNull).forEach(hasher::putBytes);
+      return new RecordDigest(record.offset(), hasher.hash().asLong());
+    }
+  }
 
   /** Tells a recreated topic from the one that {@link #offset} belongs to. */
   String topicId = "";
@@ -26,6 +39,9 @@ public final class KafkaPosition {
 
   /** Of the record before {@link #offset}; it reveals a truncation (KIP-320). */
   @Nullable Integer leaderEpoch;
+
+  /** Reveals a broker that was restored from a backup, which uses its leader epochs again. */
+  @Nullable RecordDigest lastRecord;
 
   /** The partition has lost records that were read, and may have others from this offset on. */
   @Nullable Long divergentOffset;
@@ -37,7 +53,11 @@ public final class KafkaPosition {
   @Nullable DebeziumState debezium;
 
   public static String formatCursorName(String table, String topic, long partition) {
-    return "kafka/" + table + "/" + topic + "/" + partition;
+    return formatCursorPrefix(table) + topic + "/" + partition;
+  }
+
+  static String formatCursorPrefix(String table) {
+    return "kafka/" + table + "/";
   }
 
   static KafkaPosition createInitial(String topicId, long offset) {
@@ -75,6 +95,11 @@ public final class KafkaPosition {
 
   public void requestSkip() {
     skipRequested = true;
+  }
+
+  void advancePast(ConsumerRecord<byte[], byte[]> record) {
+    advance(record.offset() + 1, record.leaderEpoch().orElse(null));
+    lastRecord = RecordDigest.compute(record);
   }
 
   void advance(long nextOffset, @Nullable Integer nextLeaderEpoch) {

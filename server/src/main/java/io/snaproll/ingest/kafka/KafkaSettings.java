@@ -29,6 +29,7 @@ public record KafkaSettings(
   private static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(
           "max.poll.records", "5000",
+          "fetch.max.bytes", "16777216",
           "receive.buffer.bytes", "-1",
           "max.block.ms", "5000",
           "linger.ms", "0");
@@ -49,6 +50,10 @@ public record KafkaSettings(
       throw new IllegalArgumentException(
           "--kafka-dead-letter-topic " + deadLetterTopic + " is also consumed");
     }
+  }
+
+  int countDebeziumTopics() {
+    return (int) sourcesByTopic.values().stream().filter(Source::debezium).count();
   }
 
   /** Returns the properties of the consumer, the producer and the admin client alike. */

@@ -3,31 +3,53 @@ package io.snaproll.ingest.kafka;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import io.snaproll.ingest.kafka.ChangeOrder.Change;
+import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
+import io.snaproll.ingest.kafka.DebeziumRows.OldRow;
 import io.snaproll.schema.Table;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
- * The rows whose primary key the current PostgreSQL transaction has changed. A DEFERRABLE key lets
- * a row move to a key before that key's row leaves it, and the delete of the leaving row must not
- * remove the one that arrived. The consumer's thread owns it. The field names are part of the lake
- * format.
+ * The rows that have arrived at a primary key in the current PostgreSQL transaction. A DEFERRABLE
+ * key lets a row arrive before that key's row leaves it, and the delete of the leaving row must not
+ * remove the one that arrived. Both records have that key, so they are in one partition. The
+ * consumer's thread owns it. The field names are part of the lake format.
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class KeyMoves {
   private static final int MAX_MOVE_COUNT = 64;
 
-  /** The hash of each moved row's other columns, by the hash of its new key. */
+  private record Range(long min, long max) {}
+
+  /** The hash of each arrived row's other columns, by the hash of its key. */
   private Map<Long, Long> valueHashes = new LinkedHashMap<>();
 
+  /** Those whose delete had the same values, which shows that deletes have the whole old row. */
+  private Set<Long> matchedKeyHashes = new TreeSet<>();
+
+  /** Of each key column in all arrived rows, the forgotten ones included. */
+  private List<Range> keyRanges = new ArrayList<>();
+
   private String transaction = "";
+  private boolean hasMoves;
   private long forgottenMoveCount;
   private long deleteLsn;
   private long deleteValueHash;
 
-  /** Returns whether {@code change} deletes a row whose key another row has taken. */
-  boolean recordChange(Table table, Change change, JsonNode envelope) {
+  /**
+   * Returns whether {@code change} is of a row whose key another row has taken.
+   *
+   * @param moved whether a header shows that the change is the create of a key change
+   * @param repeated whether the change was checked before, so that it must not stop the partition
+   */
+  boolean recordChange(
+      Table table, Change change, Message message, boolean moved, boolean repeated) {
     SourcePosition position = change.position();
     if (position.database() != SourcePosition.Database.POSTGRESQL) {
       return false;
@@ -35,33 +57,126 @@ final class KeyMoves {
     if (!position.transaction().equals(transaction) || position.offset() < deleteLsn) {
       transaction = position.transaction();
       valueHashes.clear();
+      matchedKeyHashes.clear();
+      keyRanges.clear();
+      hasMoves = false;
       forgottenMoveCount = 0;
       deleteLsn = 0;
     }
-    Long movedValueHash = valueHashes.remove(change.keyHash());
+    JsonNode after = message.payload().path("after");
+    // Several rows may share a record key.
+    long keyHash =
+        DebeziumRows.hashImage(
+            0,
+            after.isObject() ? after : message.payload().path("before"),
+            name -> DebeziumRows.isKeyColumn(table, name));
+    if (change.operation().equals("c")) {
+      boolean matched =
+          position.offset() == deleteLsn && hashValues(table, after) == deleteValueHash;
+      hasMoves |= moved || matched;
+      // Without a schema, a default in an old row cannot be told from a logged value.
+      if (moved || matched || (!transaction.isEmpty() && !message.fields().isEmpty())) {
+        addArrival(table, keyHash, after, matched);
+      }
+      return false;
+    }
+    boolean displaced = isDisplaced(table, change, keyHash, message, repeated);
     if (change.operation().equals("d")) {
       deleteLsn = position.offset();
-      deleteValueHash = hashValues(table, envelope.path("before"));
-      boolean displaced = movedValueHash != null && movedValueHash != deleteValueHash;
-      if (displaced && forgottenMoveCount > 0) {
-        throw new PartitionStoppedException(
-            ("transaction %s exchanges over %d values of a DEFERRABLE primary key, so rows of table"
-                    + " %s may be lost. A skip continues; take a snapshot afterwards")
-                .formatted(transaction, MAX_MOVE_COUNT, table),
-            accepted -> accepted.keyMoves.forgottenMoveCount = Long.MIN_VALUE);
-      }
-      return displaced;
+      deleteValueHash = hashValues(table, message.payload().path("before"));
+      valueHashes.remove(keyHash);
+      matchedKeyHashes.remove(keyHash);
+    } else if (!displaced) {
+      valueHashes.computeIfPresent(keyHash, (_, _) -> hashValues(table, after));
+      matchedKeyHashes.remove(keyHash);
     }
-    // Equal values show that a delete has the whole old row, as under REPLICA IDENTITY FULL.
-    if (position.offset() == deleteLsn
-        && hashValues(table, envelope.path("after")) == deleteValueHash) {
-      valueHashes.put(change.keyHash(), deleteValueHash);
-      if (valueHashes.size() > MAX_MOVE_COUNT) {
-        valueHashes.remove(valueHashes.keySet().iterator().next());
-        forgottenMoveCount++;
-      }
+    return displaced;
+  }
+
+  private void addArrival(Table table, long keyHash, JsonNode after, boolean matched) {
+    valueHashes.put(keyHash, hashValues(table, after));
+    if (matched) {
+      matchedKeyHashes.add(keyHash);
     }
-    return false;
+    for (int i = 0; i < table.keyColumnIndexes().size(); i++) {
+      long ordinal = computeOrdinal(table, i, after);
+      if (i == keyRanges.size()) {
+        keyRanges.add(new Range(ordinal, ordinal));
+      }
+      Range range = keyRanges.get(i);
+      keyRanges.set(i, new Range(Math.min(range.min, ordinal), Math.max(range.max, ordinal)));
+    }
+    if (valueHashes.size() > MAX_MOVE_COUNT) {
+      Long oldest = valueHashes.keySet().iterator().next();
+      valueHashes.remove(oldest);
+      matchedKeyHashes.remove(oldest);
+      forgottenMoveCount++;
+    }
+  }
+
+  private boolean isDisplaced(
+      Table table, Change change, long keyHash, Message message, boolean repeated) {
+    JsonNode before = message.payload().path("before");
+    Long valueHash = valueHashes.get(keyHash);
+    boolean deleted = change.operation().equals("d");
+    if (valueHash == null) {
+      if (!repeated
+          && deleted
+          && hasMoves
+          && forgottenMoveCount > 0
+          && isInKeyRanges(table, before)
+          && (!matchedKeyHashes.isEmpty()
+              || DebeziumRows.classifyOldRow(table, message) != OldRow.KEY_ONLY)) {
+        throw createOverflowStop(table);
+      }
+      return false;
+    }
+    if (!before.isObject() || valueHash == hashValues(table, before)) {
+      return false;
+    }
+    OldRow oldRow =
+        matchedKeyHashes.contains(keyHash)
+            ? OldRow.WHOLE
+            : DebeziumRows.classifyOldRow(table, message);
+    if (oldRow == OldRow.KEY_ONLY || (oldRow == OldRow.UNKNOWN && !hasMoves)) {
+      return false;
+    }
+    if (!repeated && forgottenMoveCount > 0) {
+      throw createOverflowStop(table);
+    }
+    if (!repeated && (oldRow == OldRow.UNKNOWN || !hasMoves)) {
+      throw new PartitionStoppedException(
+          ("the old row differs from the row that transaction %s gave its key, so table %s may have"
+                  + " a DEFERRABLE primary key that two rows share. A skip drops the change, which"
+                  + " is right in that case")
+              .formatted(transaction, table));
+    }
+    return true;
+  }
+
+  private PartitionStoppedException createOverflowStop(Table table) {
+    return new PartitionStoppedException(
+        ("transaction %s may exchange over %d values of a DEFERRABLE primary key, so rows of table"
+                + " %s may be lost. A skip continues; if the key is DEFERRABLE, take a snapshot"
+                + " afterwards")
+            .formatted(transaction, MAX_MOVE_COUNT, table),
+        accepted -> accepted.keyMoves.forgottenMoveCount = Long.MIN_VALUE);
+  }
+
+  private boolean isInKeyRanges(Table table, JsonNode image) {
+    return IntStream.range(0, keyRanges.size())
+        .allMatch(
+            i -> {
+              long ordinal = computeOrdinal(table, i, image);
+              return ordinal >= keyRanges.get(i).min && ordinal <= keyRanges.get(i).max;
+            });
+  }
+
+  private static long computeOrdinal(Table table, int keyIndex, JsonNode image) {
+    JsonNode value = image.path(table.columns().get(table.keyColumnIndexes().get(keyIndex)).name());
+    return value.isIntegralNumber() && value.canConvertToLong()
+        ? value.longValue()
+        : value.toString().hashCode();
   }
 
   private static long hashValues(Table table, JsonNode image) {

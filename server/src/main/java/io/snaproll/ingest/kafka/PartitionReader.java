@@ -3,8 +3,10 @@ package io.snaproll.ingest.kafka;
 import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
+import io.snaproll.ingest.kafka.KafkaPosition.RecordDigest;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
+import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.RowBatch;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +42,20 @@ final class PartitionReader {
   private final KafkaSettings.Source source;
   private final @Nullable DeadLetters deadLetters;
   private final DebeziumDecoder debezium;
+  private final Supplier<Schema> currentSchema;
   private final KafkaPosition position;
 
   /** The cursor's position once the commit in flight has succeeded. */
   private @Nullable String submittedPosition;
 
+  private int checkedSchemaVersion = -1;
+
+  /** {@code currentSchema} returns a schema with every change from before the last poll. */
   PartitionReader(
       String cursorName,
       KafkaSettings.Source source,
-      int partitionCount,
+      DebeziumDecoder debezium,
+      Supplier<Schema> currentSchema,
       @Nullable DeadLetters deadLetters,
       @Nullable String committedPosition,
       KafkaPosition position) {
@@ -56,21 +64,85 @@ final class PartitionReader {
     this.deadLetters = deadLetters;
     this.submittedPosition = committedPosition;
     this.position = position;
-    debezium = new DebeziumDecoder(partitionCount);
+    this.debezium = debezium;
+    this.currentSchema = currentSchema;
   }
 
   KafkaPosition getPosition() {
     return position;
   }
 
-  /** Returns where to fetch from, which is before the position if that lacks the change order. */
+  /** Returns where to fetch from: before the position, to check it or to recover the order. */
   OffsetAndMetadata findFetchStart(LongSupplier firstOffset) {
+    if (position.lastRecord != null) {
+      return new OffsetAndMetadata(
+          position.lastRecord.offset(), Optional.ofNullable(position.leaderEpoch), "");
+    }
     DebeziumState state = position.debezium;
     if (state != null && state.runId == null && position.leaderEpoch == null) {
       long start = Math.max(firstOffset.getAsLong(), position.offset - RECOVERY_OFFSET_COUNT);
       return new OffsetAndMetadata(Math.min(start, position.offset));
     }
     return new OffsetAndMetadata(position.offset, Optional.ofNullable(position.leaderEpoch), "");
+  }
+
+  /**
+   * Returns the offset from which the partition may have other records than were read, or null. The
+   * last record that was read may be absent, because retention or compaction has removed it.
+   */
+  @Nullable Long findDivergentOffset(
+      List<ConsumerRecord<byte[], byte[]>> records, LongSupplier firstOffset) {
+    RecordDigest last = position.lastRecord;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (last == null || record.offset() >= position.offset) {
+        break;
+      }
+      if (record.offset() >= last.offset() && !RecordDigest.compute(record).equals(last)) {
+        return firstOffset.getAsLong();
+      }
+    }
+    return null;
+  }
+
+  /** Throws {@link PartitionStoppedException} for a cause that no record has. */
+  void checkState(Schema schema) {
+    if (position.debezium == null) {
+      return;
+    }
+    Runnable check =
+        () -> {
+          updateState(debezium::checkSource);
+          checkDeferredRows(schema);
+        };
+    try {
+      check.run();
+    } catch (PartitionStoppedException e) {
+      Consumer<DebeziumState> acceptance = e.findAcceptance();
+      if (acceptance == null) {
+        throw e;
+      }
+      consumeSkip(String.valueOf(e.getMessage()), position.offset);
+      updateState(acceptance);
+      check.run();
+    }
+  }
+
+  /** A view that was created after a row was deferred may overflow for it. */
+  private void checkDeferredRows(Schema schema) {
+    if (position.debezium == null || schema.version() == checkedSchemaVersion) {
+      return;
+    }
+    for (SourceRow row : position.debezium.sequencer.listDeferredRows()) {
+      try {
+        parseRows(List.of(row.encodeEvent(1)), schema, findTable(schema), source.options());
+      } catch (IllegalArgumentException e) {
+        throw new PartitionStoppedException(
+            "a row that waits for its order is invalid in the new schema: %s. A skip drops it"
+                .formatted(e.getMessage()),
+            accepted -> accepted.sequencer.removeDeferredRow(row));
+      }
+    }
+    checkedSchemaVersion = schema.version();
   }
 
   boolean hasProgress() {
@@ -111,6 +183,7 @@ final class PartitionReader {
     consumeSkip(reason, nextOffset);
     position.topicId = topicId;
     position.advance(nextOffset, null);
+    position.lastRecord = null;
     updateState(
         state -> {
           state.sequencer.recordLoss();
@@ -134,25 +207,38 @@ final class PartitionReader {
   /** Throws {@link PartitionStoppedException} with the position at the record that stops it. */
   void readRecords(
       List<ConsumerRecord<byte[], byte[]>> records, Schema schema, Consumer<RowBatch> output) {
-    Table table = findTable(schema);
     List<ConsumerRecord<byte[], byte[]>> unread = new ArrayList<>(records.size());
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.offset() < position.offset) {
-        decodeRows(schema, output, (state, rows) -> debezium.observeRecord(record, state, rows));
-      } else {
+      if (record.offset() >= position.offset) {
         unread.add(record);
+      } else if (position.lastRecord == null) {
+        decodeRows(schema, output, (state, rows) -> debezium.observeRecord(record, state, rows));
       }
     }
-    if (unread.isEmpty()) {
+    // Only the current schema shows that a field is no column, or that a record is invalid.
+    ParseOptions strictOptions = new ParseOptions(source.options().valueFormat(), false);
+    if (unread.isEmpty() || tryParseRecords(unread, schema, strictOptions, output)) {
       return;
     }
-    try {
-      parseRecords(unread, schema, table, output);
-    } catch (IllegalArgumentException | PartitionStoppedException _) {
+    Schema current = currentSchema.get();
+    if (!tryParseRecords(unread, current, source.options(), output)) {
       for (ConsumerRecord<byte[], byte[]> record : unread) {
         passGap(record.offset(), record.leaderEpoch().orElse(null));
-        readOrSkipRecord(record, schema, table, output);
+        readOrSkipRecord(record, current, findTable(current), output);
       }
+    }
+  }
+
+  private boolean tryParseRecords(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      Schema schema,
+      ParseOptions options,
+      Consumer<RowBatch> output) {
+    try {
+      parseRecords(records, schema, findTable(schema), options, output);
+      return true;
+    } catch (IllegalArgumentException | PartitionStoppedException _) {
+      return false;
     }
   }
 
@@ -181,7 +267,7 @@ final class PartitionReader {
       Table table,
       Consumer<RowBatch> output) {
     try {
-      parseRecords(List.of(record), schema, table, output);
+      parseRecords(List.of(record), schema, table, source.options(), output);
     } catch (IllegalArgumentException e) {
       String reason = String.valueOf(e.getMessage());
       if (deadLetters == null) {
@@ -195,14 +281,13 @@ final class PartitionReader {
   private void passRecord(
       ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
     decodeRows(schema, output, (state, rows) -> debezium.passRecord(record, state, rows));
-    position.advance(record.offset() + 1, record.leaderEpoch().orElse(null));
+    position.advancePast(record);
   }
 
   /** Has no effect on plain JSON, or if {@code update} throws. */
   private void updateState(Consumer<DebeziumState> update) {
     if (source.debezium()) {
-      DebeziumState state =
-          position.debezium == null ? new DebeziumState() : position.debezium.copy();
+      DebeziumState state = debezium.copyState(position.debezium);
       update.accept(state);
       position.debezium = state;
     }
@@ -213,6 +298,7 @@ final class PartitionReader {
       List<ConsumerRecord<byte[], byte[]>> records,
       Schema schema,
       Table table,
+      ParseOptions options,
       Consumer<RowBatch> output) {
     if (source.debezium()) {
       decodeRows(schema, output, (state, rows) -> decodeRecords(records, table, state, rows));
@@ -220,9 +306,10 @@ final class PartitionReader {
       throw new IllegalArgumentException(
           "a tombstone has no version; a delete is a row with \"_deleted\": true");
     } else {
-      parseRows(Lists.transform(records, ConsumerRecord::value), schema, table).forEach(output);
+      parseRows(Lists.transform(records, ConsumerRecord::value), schema, table, options)
+          .forEach(output);
     }
-    position.advance(records.getLast().offset() + 1, records.getLast().leaderEpoch().orElse(null));
+    position.advancePast(records.getLast());
   }
 
   private void decodeRecords(
@@ -240,14 +327,18 @@ final class PartitionReader {
   /** Like {@link #updateState}, for a step that may release rows. */
   private void decodeRows(
       Schema schema, Consumer<RowBatch> output, BiConsumer<DebeziumState, Output> step) {
+    checkDeferredRows(schema);
     updateState(
         state -> {
           Output rows = new Output();
           step.accept(state, rows);
           Table table = findTable(schema);
           parseRows(
-              rows.deferredRows.stream().map(row -> row.encodeEvent(1)).toList(), schema, table);
-          parseRows(rows.events, schema, table).forEach(output);
+              rows.deferredRows.stream().map(row -> row.encodeEvent(1)).toList(),
+              schema,
+              table,
+              source.options());
+          parseRows(rows.events, schema, table, source.options()).forEach(output);
         });
   }
 
@@ -260,14 +351,15 @@ final class PartitionReader {
                     "table " + source.table() + " is not one of " + schema.tables()));
   }
 
-  private List<RowBatch> parseRows(List<byte[]> rows, Schema schema, Table table) {
+  private List<RowBatch> parseRows(
+      List<byte[]> rows, Schema schema, Table table, ParseOptions options) {
     if (rows.isEmpty()) {
       return List.of();
     }
     List<RowBatch> batches;
     try {
       batches =
-          new EventParser(schema, WorkLimits.NONE, source.options())
+          new EventParser(schema, WorkLimits.NONE, options)
               .parse(new ByteArrayInputStream(joinLines(rows)), EventFormat.JSON_LINES, table);
     } catch (RequestException e) {
       throw new IllegalArgumentException(describeRowError(e), e);

@@ -2,10 +2,13 @@ package io.snaproll.ingest.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MoreCollectors;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.Json;
+import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -13,19 +16,23 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,19 +54,33 @@ final class Partitions {
 
   record Topic(String id, int partitionCount) {}
 
-  private record Stop(long offset, String reason, long retryMillis) {}
+  /** With {@code ofState}, no record is its cause, and opening the partition checks for it. */
+  private record Stop(long offset, String reason, long retryMillis, boolean ofState) {}
 
   private final Cluster cluster;
   private final KafkaSettings settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
   private final @Nullable DeadLetters deadLetters;
+
+  /** With {@code group.protocol=consumer}, the consumer's own set changes on another thread. */
+  private final Set<TopicPartition> assigned = new HashSet<>();
+
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
   private final Map<TopicPartition, Long> idleDeadlinesMillis = new HashMap<>();
 
   /** Each topic as it was when its first current reader was opened. */
   private final Map<String, Topic> topicsByName = new HashMap<>();
+
+  /** The next offset that the consumer returns, which may be before a reader's position. */
+  private final Map<TopicPartition, Long> fetchOffsets = new HashMap<>();
+
+  private final Metric connectionCountMetric;
+  private Object connectionCount = 0;
+  private boolean schemaCurrent;
+  private int checkedSchemaVersion;
+  private long nextStateCheckMillis = Long.MIN_VALUE;
 
   Partitions(
       Cluster cluster,
@@ -72,36 +93,66 @@ final class Partitions {
     this.consumer = consumer;
     this.admin = admin;
     this.deadLetters = deadLetters;
+    connectionCountMetric =
+        consumer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("connection-creation-total"))
+            .collect(MoreCollectors.onlyElement());
   }
 
   /** Forgets all progress, so that each partition starts again at its cursor. */
   void closeReaders() {
     readers.clear();
     idleDeadlinesMillis.clear();
+    fetchOffsets.clear();
     topicsByName.clear();
-    consumer.pause(consumer.assignment());
+    consumer.pause(assigned);
   }
 
   /** Keeps new partitions from being fetched before they are opened. */
   void pauseAssigned(Collection<TopicPartition> partitions) {
+    assigned.addAll(partitions);
     consumer.pause(partitions);
     partitions.forEach(partition -> consumer.seek(partition, 0));
+  }
+
+  /** Requires that the readers are closed. */
+  void removeRevoked(Collection<TopicPartition> partitions) {
+    assigned.removeAll(partitions);
   }
 
   /** Opens new partitions and retries stopped ones. No commit may be in flight. */
   void openReaders() {
     long nowMillis = cluster.environment().monotonicMillis();
-    stops.keySet().retainAll(consumer.assignment());
-    for (TopicPartition partition : consumer.assignment()) {
+    stops.keySet().retainAll(assigned);
+    boolean checksStates = nowMillis >= nextStateCheckMillis;
+    if (checksStates) {
+      nextStateCheckMillis = nowMillis + RETRY_INTERVAL_MILLIS;
+    }
+    for (TopicPartition partition : assigned) {
       Stop stop = stops.get(partition);
       PartitionReader reader = readers.get(partition);
       if (reader == null) {
         openReader(partition);
       } else if (stop != null && !reader.hasProgress() && nowMillis >= stop.retryMillis) {
-        stops.put(partition, new Stop(stop.offset, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS));
+        stops.put(
+            partition,
+            new Stop(stop.offset, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS, stop.ofState));
         openReader(partition);
+      } else if (stop == null && checksStates) {
+        checkState(partition, cluster.lake().schema());
       }
     }
+  }
+
+  /** Two topics of a table may have begun at once, each before the other's first commit. */
+  private void checkState(TopicPartition partition, Schema schema) {
+    advance(
+        partition,
+        true,
+        reader -> {
+          reader.checkState(schema);
+          stops.computeIfPresent(partition, (_, stop) -> stop.ofState ? null : stop);
+        });
   }
 
   private void openReader(TopicPartition partition) {
@@ -114,10 +165,19 @@ final class Partitions {
         stored == null
             ? KafkaPosition.createInitial(topic.id, fetchFirstOffset(partition))
             : KafkaPosition.decode(stored);
+    DebeziumDecoder debezium =
+        new DebeziumDecoder(
+            topic.partitionCount,
+            settings.countDebeziumTopics(),
+            new CrossPartitionOrder(
+                source.table(),
+                partition.topic(),
+                partition.partition(),
+                prefix -> cluster.state().findCursorPositions(prefix)));
     readers.put(
         partition,
         new PartitionReader(
-            cursorName, source, topic.partitionCount, deadLetters, stored, position));
+            cursorName, source, debezium, this::fetchCurrentSchema, deadLetters, stored, position));
     advance(
         partition,
         reader -> {
@@ -128,20 +188,34 @@ final class Partitions {
                 topic.id,
                 fetchFirstOffset(partition));
           }
-          OffsetAndMetadata start = reader.findFetchStart(() -> fetchFirstOffset(partition));
-          // A fetch from before the position does not notice that the partition ends before it.
-          if (position.divergentOffset == null
-              && start.offset() < position.offset
-              && fetchEndOffset(partition) < position.offset) {
-            position.divergentOffset = fetchFirstOffset(partition);
-          }
           if (position.divergentOffset == null) {
-            consumer.seek(partition, start);
+            seek(partition, reader.findFetchStart(() -> fetchFirstOffset(partition)));
           } else {
             handleTruncation(partition, reader, position.divergentOffset);
           }
           consumer.resume(Set.of(partition));
         });
+    if (!consumer.paused().contains(partition)) {
+      checkState(partition, cluster.lake().schema());
+    }
+  }
+
+  private void seek(TopicPartition partition, OffsetAndMetadata offset) {
+    consumer.seek(partition, offset);
+    fetchOffsets.put(partition, offset.offset());
+  }
+
+  private Schema fetchCurrentSchema() {
+    if (!schemaCurrent) {
+      CompletableFuture<Boolean> sync = new CompletableFuture<>();
+      cluster.log().sync(sync::complete);
+      if (!sync.join()) {
+        throw RequestException.unavailable(
+            "cannot read the current schema, because the lake is unreachable");
+      }
+      schemaCurrent = true;
+    }
+    return cluster.lake().schema();
   }
 
   /** Fetches records for up to {@code timeout}, and hands their rows to {@code output}. */
@@ -153,37 +227,80 @@ final class Partitions {
       e.partitions().forEach(partition -> handleMissingOffset(partition, e));
       return;
     }
-    for (TopicPartition partition : records.partitions()) {
-      advance(
-          partition,
-          reader ->
-              reader.readRecords(records.records(partition), cluster.lake().schema(), output));
+    schemaCurrent = false;
+    // A new connection may lead to a broker that was restored, so each last record is read again.
+    Object previousConnectionCount = connectionCount;
+    connectionCount = connectionCountMetric.metricValue();
+    boolean reconnected = !connectionCount.equals(previousConnectionCount);
+    Schema schema = cluster.lake().schema();
+    if (schema.version() != checkedSchemaVersion) {
+      checkedSchemaVersion = schema.version();
+      Sets.difference(readers.keySet(), consumer.paused())
+          .forEach(partition -> checkState(partition, schema));
     }
     Set<TopicPartition> paused = consumer.paused();
-    Schema schema = cluster.lake().schema();
-    long nowMillis = cluster.environment().monotonicMillis();
     for (TopicPartition partition : readers.keySet()) {
       if (paused.contains(partition)) {
         continue;
       }
-      OffsetAndMetadata next = records.nextOffsets().get(partition);
-      if (next != null) {
-        idleDeadlinesMillis.remove(partition);
-        advance(
-            partition, reader -> reader.passGap(next.offset(), next.leaderEpoch().orElse(null)));
-        advanceAtEnd(partition, reader -> reader.recordPartitionEnd(schema, output));
-      } else if (nowMillis
-          >= idleDeadlinesMillis.computeIfAbsent(partition, _ -> nowMillis + IDLE_MILLIS)) {
-        idleDeadlinesMillis.remove(partition);
-        advanceAtEnd(partition, reader -> reader.recordIdle(schema, output));
+      advance(
+          partition,
+          reader -> {
+            if (reconnected && reader.getPosition().lastRecord != null) {
+              seek(partition, reader.findFetchStart(() -> fetchFirstOffset(partition)));
+            } else {
+              readPartition(partition, reader, records, schema, output);
+            }
+          });
+    }
+  }
+
+  private void readPartition(
+      TopicPartition partition,
+      PartitionReader reader,
+      ConsumerRecords<byte[], byte[]> polled,
+      Schema schema,
+      Consumer<RowBatch> output) {
+    List<ConsumerRecord<byte[], byte[]>> records = polled.records(partition);
+    OffsetAndMetadata next = polled.nextOffsets().get(partition);
+    if (next != null) {
+      fetchOffsets.put(partition, next.offset());
+    }
+    Long divergentOffset = reader.findDivergentOffset(records, () -> fetchFirstOffset(partition));
+    if (divergentOffset == null && endsBeforePosition(partition, reader)) {
+      divergentOffset = fetchFirstOffset(partition);
+    }
+    if (divergentOffset != null) {
+      handleTruncation(partition, reader, divergentOffset);
+      return;
+    }
+    reader.readRecords(records, schema, output);
+    long nowMillis = cluster.environment().monotonicMillis();
+    if (next != null) {
+      idleDeadlinesMillis.remove(partition);
+      reader.passGap(next.offset(), next.leaderEpoch().orElse(null));
+      if (isAtEnd(partition)) {
+        reader.recordPartitionEnd(cluster.lake().schema(), output);
+      }
+    } else if (nowMillis
+        >= idleDeadlinesMillis.computeIfAbsent(partition, _ -> nowMillis + IDLE_MILLIS)) {
+      idleDeadlinesMillis.remove(partition);
+      if (isAtEnd(partition)) {
+        reader.recordIdle(schema, output);
       }
     }
   }
 
-  private void advanceAtEnd(TopicPartition partition, Consumer<PartitionReader> step) {
-    if (consumer.currentLag(partition).orElse(-1) == 0) {
-      advance(partition, step);
-    }
+  /** A fetch from before the position does not notice that. A new leader's lag may be too low. */
+  private boolean endsBeforePosition(TopicPartition partition, PartitionReader reader) {
+    long offset = reader.getPosition().offset;
+    return fetchOffsets.getOrDefault(partition, offset) < offset
+        && isAtEnd(partition)
+        && fetchEndOffset(partition) < offset;
+  }
+
+  private boolean isAtEnd(TopicPartition partition) {
+    return consumer.currentLag(partition).orElse(-1) == 0;
   }
 
   private void handleMissingOffset(TopicPartition partition, OffsetOutOfRangeException failure) {
@@ -191,7 +308,7 @@ final class Partitions {
     long firstOffset = fetchFirstOffset(partition);
     checkTopics();
     // Drops the leader epoch, whose validation would fail every poll, even while paused.
-    consumer.seek(partition, firstOffset);
+    seek(partition, new OffsetAndMetadata(firstOffset));
     advance(
         partition,
         reader -> {
@@ -204,7 +321,8 @@ final class Partitions {
           } else if (reader.getPosition().offset < firstOffset) {
             reader.passGap(offset, null);
             reader.skipOrStop(
-                "the broker has deleted offsets %d to %d".formatted(offset, firstOffset - 1),
+                "the broker has deleted offsets %d to %d"
+                    .formatted(reader.getPosition().offset, firstOffset - 1),
                 reader.getPosition().topicId,
                 firstOffset);
           }
@@ -221,11 +339,15 @@ final class Partitions {
             .formatted(position.offset, divergentOffset),
         position.topicId,
         divergentOffset);
-    consumer.seek(partition, divergentOffset);
+    seek(partition, new OffsetAndMetadata(divergentOffset));
+  }
+
+  private void advance(TopicPartition partition, Consumer<PartitionReader> step) {
+    advance(partition, false, step);
   }
 
   /** Runs {@code step}, and records whether it has stopped the partition or passed its stop. */
-  private void advance(TopicPartition partition, Consumer<PartitionReader> step) {
+  private void advance(TopicPartition partition, boolean ofState, Consumer<PartitionReader> step) {
     PartitionReader reader = readers.get(partition);
     if (reader == null) {
       return;
@@ -247,7 +369,8 @@ final class Partitions {
           new Stop(
               position.offset,
               reason,
-              cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS));
+              cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS,
+              ofState));
       if (previous == null
           || previous.offset != position.offset
           || !previous.reason.equals(reason)) {
@@ -288,8 +411,8 @@ final class Partitions {
   }
 
   void updateStatistics(KafkaStatistics statistics) {
-    statistics.assignedPartitionCount.set(consumer.assignment().size());
-    statistics.stoppedPartitionCount.set(stops.size());
+    statistics.assignedPartitionCount.set(assigned.size());
+    statistics.stoppedPartitionCount.set(Sets.intersection(stops.keySet(), assigned).size());
     statistics.lagOffsetCount.set(
         readers.keySet().stream()
             .filter(partition -> !stops.containsKey(partition))

@@ -8,6 +8,7 @@ import io.snaproll.ingest.kafka.ChangeOrder.Change;
 import io.snaproll.ingest.kafka.ChangeOrder.Relation;
 import io.snaproll.ingest.kafka.DeferredRows.Bounds;
 import io.snaproll.ingest.kafka.DeferredRows.Kind;
+import io.snaproll.ingest.kafka.DeferredRows.Limits;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -24,6 +25,9 @@ final class RowSequencer {
   /** A transaction has its commit time before a snapshot can see it. */
   private static final long COMMIT_DURATION_MICROS = 1_000_000;
 
+  /** PostgreSQL reports the start of a snapshot's transaction, which precedes its first read. */
+  private static final long SNAPSHOT_START_MICROS = 250_000;
+
   /** A row without a usable position precedes its run's next change, and all of a later time. */
   record TimeBound(String runId, long timeMicros) {
     boolean mayFollow(Change change) {
@@ -34,6 +38,7 @@ final class RowSequencer {
 
   ChangeOrder order = new ChangeOrder();
   VersionSequence versions = new VersionSequence();
+  ConnectorRuns runs = new ConnectorRuns();
   private DeferredRows deferred = new DeferredRows();
 
   /** Whether offsets are missing before the latest change, since all keys were last current. */
@@ -59,8 +64,26 @@ final class RowSequencer {
   /** A snapshot of movable rows, which would lose to the changes that are still to be streamed. */
   private @Nullable SourcePosition unorderedSnapshot;
 
+  /** A blocking snapshot may hold the changes up to this time, whatever their positions; or 0. */
+  private long snapshotTimeMicros;
+
+  /** Depends on the node's options, so it is not stored. */
+  transient Limits limits = Limits.computeShare(1);
+
   boolean hasDeferredRows() {
     return deferred.hasRows();
+  }
+
+  List<SourceRow> listDeferredRows() {
+    return deferred.listRows();
+  }
+
+  void removeDeferredRow(SourceRow row) {
+    deferred.removeKey(row);
+  }
+
+  void recordRun(String runId) {
+    runs.recordRun(runId, versions.findPastVersion(order.isCaughtUp(runs.getNewestRunId())));
   }
 
   /** Records that the partition lacks some offsets before the next record. */
@@ -91,6 +114,17 @@ final class RowSequencer {
     lastPassedVersion = Long.MAX_VALUE;
   }
 
+  /** The deferred rows must lose to the changes that their keys get in another partition. */
+  void recordLayoutChange() {
+    deferred.reserveVersion(
+        () -> Math.max(versions.assignHighestVersion(false), versions.assignHighestVersion(true)));
+  }
+
+  /** Returns whether every record so far was read, and written unless it was a repeat. */
+  boolean isGapless() {
+    return !gapBeforeLatest && !order.hasGapAfterLatest();
+  }
+
   boolean mayBeUnread(SourcePosition position) {
     return gapBeforeLatest
         || (lostVersion > 0 && versions.findVersionBefore(position) < lostVersion);
@@ -99,29 +133,45 @@ final class RowSequencer {
   void addNewChange(Change change, List<SourceRow> rows, ObjLongConsumer<SourceRow> output) {
     SourcePosition position = change.position();
     Change latest = order.findLatest();
-    if (latest != null && order.isReplaying() && !order.hasGapAfterLatest()) {
-      deferred.abandonReplay(latest.keyHash(), output);
+    runs.recordNewChange(change.runId(), position.timeMicros());
+    // A replaced run that is ahead shows nothing about the rows that the newest run has sent.
+    boolean replaced = runs.isReplaced(change.runId());
+    if (replaced) {
+      deferred.awaitKey(change.keyHash());
+    } else {
+      if (latest != null && order.isReplaying() && !order.hasGapAfterLatest()) {
+        deferred.abandonReplay(latest.keyHash(), output);
+      }
+      deferred.recordKey(change.keyHash());
     }
-    deferred.recordKey(change.keyHash());
     SourcePosition snapshot = versions.findSnapshotPosition();
     boolean mayPrecedeRows = timeBound != null && timeBound.mayFollow(change);
-    boolean behind = mayPrecedeRows || (snapshot != null && precedesSnapshot(position, snapshot));
+    boolean precedesPosition = snapshot != null && precedesSnapshot(position, snapshot);
+    boolean precedesTime =
+        !precedesPosition
+            && position.timeMicros() > 0
+            && position.timeMicros() <= snapshotTimeMicros;
+    boolean behind = mayPrecedeRows || precedesPosition || precedesTime;
     if (behind) {
       versions.recordChangeBeforeSnapshot();
     } else {
       versions.passSnapshot();
       timeBound = null;
+      snapshotTimeMicros = 0;
     }
     long version = versions.advanceTo(position, order.startsTransaction(position));
-    if (!behind) {
-      deferred.reserveVersion(() -> versions.reserveVersion(version - 1));
+    if (!behind && !replaced) {
+      // Changes in the gap may be repeated; otherwise the rows directly follow the latest change.
+      long minVersion = order.hasGapAfterLatest() && !versions.hasFineScale() ? version - 1 : 0;
+      deferred.reserveVersion(() -> versions.reserveVersion(minVersion));
     }
     for (SourceRow row : rows) {
-      if (deferred.removeKey(row) && mayPrecedeRows) {
-        deferred.addRow(row, Kind.PROBABLY_NEW, Bounds.UNKNOWN, null);
+      long rowVersion = versions.assignVersion(version, row.deleted());
+      if ((deferred.removeKey(row) && mayPrecedeRows) || precedesTime) {
+        deferred.addRow(row, Kind.NEW, Bounds.UNKNOWN, null);
         continue;
       }
-      output.accept(row, versions.assignVersion(version, row.deleted()));
+      output.accept(row, rowVersion);
       if (behind && snapshot != null) {
         boolean mayBeMissing =
             mayPrecedeRows
@@ -146,6 +196,7 @@ final class RowSequencer {
   private boolean precedesSnapshot(SourcePosition position, SourcePosition snapshot) {
     Change latest = order.findLatest();
     return position.segment() > 0
+        && !snapshot.hasGtid()
         && position.computeVersion() < snapshot.computeVersion()
         && position.timeMicros() <= computeMaxTimeMicros(snapshot)
         && (latest == null || snapshot.timeMicros() > 0 || !position.isBefore(latest.position()));
@@ -201,8 +252,11 @@ final class RowSequencer {
     long versionAfter =
         mayBeStale || relation != Relation.EARLIER ? 0 : versions.findVersionAfter(position);
     for (SourceRow row : rows.get()) {
+      if (kind == null && isGapless() && deferred.hasNewChange(row)) {
+        continue;
+      }
       long lateVersion = versions.findLateVersion(position, row.deleted());
-      if (deferred.removeKey(row) || kind != null) {
+      if (kind != null || deferred.removeKey(row)) {
         deferred.addRow(
             row,
             kind == null ? Kind.REPEATED : kind,
@@ -215,17 +269,70 @@ final class RowSequencer {
     limitDeferredRows(mayBeStale ? 0 : versions.findVersionBefore(position), output);
   }
 
-  /** Adds a tombstone without its delete, or a read of an incremental snapshot. */
+  /**
+   * Adds a repeated change of a fenced run, which may end before it has repeated the later ones.
+   */
+  void addFencedChange(
+      SourcePosition position, Supplier<List<SourceRow>> rows, ObjLongConsumer<SourceRow> output) {
+    if (mayBeUnread(position)) {
+      rows.get()
+          .forEach(row -> output.accept(row, versions.findLateVersion(position, row.deleted())));
+    }
+  }
+
+  /**
+   * Adds a tombstone without its delete, or a read. It is its key's state after the previous change
+   * of its run, so it is current only if that was the latest change.
+   */
   void addRowWithoutPosition(
-      SourceRow row, long keyHash, TimeBound bound, ObjLongConsumer<SourceRow> output) {
+      SourceRow row,
+      long keyHash,
+      TimeBound bound,
+      boolean mayBeResent,
+      ObjLongConsumer<SourceRow> output) {
     deferred.recordKey(keyHash);
     if (order.hasGapAfterLatest() || timeBound != null) {
       order.recordUnknownPosition();
       extendTimeBound(bound);
-      deferred.addRow(row, Kind.PROBABLY_NEW, Bounds.UNKNOWN, null);
-      limitDeferredRows(0, output);
-    } else {
+    } else if (!mayBeResent && snapshotTimeMicros == 0 && order.isCaughtUp(bound.runId)) {
       addCurrentRow(row, output);
+      return;
+    }
+    if (isGapless() && deferred.hasNewChange(row)) {
+      return;
+    }
+    deferred.addRow(row, Kind.PROBABLY_NEW, Bounds.UNKNOWN, null);
+    limitDeferredRows(
+        order.isReplaying() ? limits.maxSizeChars() : limits.maxReadSizeChars(), 0, true, output);
+  }
+
+  /** Returns whether a snapshot from a later time than {@code read} was applied. */
+  boolean precedesSnapshotTime(SourcePosition read) {
+    return read.timeMicros() > 0
+        && computeMaxTimeMicros(read) + SNAPSHOT_START_MICROS < snapshotTimeMicros;
+  }
+
+  /** Returns whether another run has sent a change from after the snapshot of {@code read}. */
+  boolean precedesOtherRun(Change read) {
+    Change latest = order.findLatest();
+    return latest != null
+        && !latest.runId().equals(read.runId())
+        && read.position().timeMicros() > 0
+        && latest.position().timeMicros() > computeMaxTimeMicros(read.position());
+  }
+
+  /**
+   * Records a snapshot's read. A blocking snapshot has the position of the paused stream, but shows
+   * the table at its own time.
+   */
+  void recordSnapshotTime(SourcePosition read, boolean continuesStream) {
+    SourcePosition previous = versions.findSnapshotPosition();
+    boolean mayBeBlocking = continuesStream || order.findLatest() != null;
+    if (mayBeBlocking && read.timeMicros() > 0) {
+      snapshotTimeMicros =
+          Math.max(snapshotTimeMicros, computeMaxTimeMicros(read) + SNAPSHOT_START_MICROS);
+    } else if (previous != null && previous.computeVersion() > read.computeVersion()) {
+      snapshotTimeMicros = 0;
     }
   }
 
@@ -282,12 +389,23 @@ final class RowSequencer {
   /** Records that the connector has sent nothing for a while, so its last rows are current. */
   void recordIdle(ObjLongConsumer<SourceRow> output) {
     recordPartitionEnd(output);
-    boolean caughtUp = !order.isReplaying() && versions.findSnapshotPosition() == null;
+    SourcePosition snapshot = versions.findSnapshotPosition();
+    Change latest = order.findLatest();
+    boolean caughtUp =
+        !order.isReplaying()
+            && (snapshot == null
+                || (latest != null && !precedesSnapshot(latest.position(), snapshot)));
     deferred.writeProvisionally(
-        kind -> kind == Kind.PROBABLY_NEW || (caughtUp && kind == Kind.REPEATED), versions, output);
+        kind -> !kind.isApplied() && (caughtUp || kind != Kind.REPEATED), versions, output);
   }
 
   private void limitDeferredRows(long replayVersion, ObjLongConsumer<SourceRow> output) {
+    limitDeferredRows(
+        limits.maxSizeChars(), replayVersion, replayAccepted || !order.isReplaying(), output);
+  }
+
+  private void limitDeferredRows(
+      int maxSizeChars, long replayVersion, boolean forced, ObjLongConsumer<SourceRow> output) {
     ObjLongConsumer<SourceRow> earlyOutput =
         (row, version) -> {
           // A replay may still have to correct the row.
@@ -295,7 +413,7 @@ final class RowSequencer {
           output.accept(row, version);
         };
     if (!deferred.limitSize(
-        versions, replayVersion, replayAccepted || !order.isReplaying(), earlyOutput)) {
+        limits.targetSizeChars(), maxSizeChars, versions, replayVersion, forced, earlyOutput)) {
       throw new PartitionStoppedException(
           "the connector repeats changes whose first records may have been removed, and too many"
               + " of them are in one transaction or from before a failover to be ordered. A skip"

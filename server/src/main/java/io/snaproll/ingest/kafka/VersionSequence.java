@@ -18,6 +18,12 @@ final class VersionSequence {
   /** Leaves versions for the changes before a snapshot that another server has taken. */
   private static final long MIN_GTID_SNAPSHOT_DISTANCE = VERSIONS_PER_GTID << 20;
 
+  /**
+   * The version of GTID number 0 in a topic of several partitions, so that they agree on a
+   * transaction's version. It is above the positions of the first million binlog files.
+   */
+  private static final long SHARED_GTID_BASE_VERSION = 1L << 60;
+
   /** Every WAL record and binlog event is longer. */
   private static final long MIN_EVENT_BYTES = 18;
 
@@ -40,7 +46,7 @@ final class VersionSequence {
 
   private long nextDeleteVersion;
 
-  /** The highest version that release 1 has assigned, by another rule. */
+  /** The highest version that release 1 or another partition has assigned, by another rule. */
   private long inheritedVersion;
 
   /** The version of the snapshot that preceded all changes. */
@@ -50,12 +56,17 @@ final class VersionSequence {
   private long unorderedVersion;
 
   private long earlyVersion;
+  private boolean sharesGtidBase;
   private @Nullable GtidRange gtids;
   private @Nullable Snapshot snapshot;
 
   void inheritVersion(long highestVersion) {
-    inheritedVersion = highestVersion;
+    inheritedVersion = Math.max(inheritedVersion, highestVersion);
     raiseVersions(highestVersion + 1);
+  }
+
+  boolean hasFineScale() {
+    return scale == Scale.FINE;
   }
 
   void selectFineScale() {
@@ -67,32 +78,58 @@ final class VersionSequence {
     return nextVersion - computePositionVersion(position);
   }
 
-  /** Makes the next version at least that of its position, which other partitions share. */
-  void resetGtidRange() {
-    gtids = null;
+  long getHighestVersion() {
+    return Math.max(nextVersion, snapshot == null ? 0 : snapshot.version);
+  }
+
+  /** Returns a version that loses to all later rows, and to all changes unless {@code caughtUp}. */
+  long findPastVersion(boolean caughtUp) {
+    return Math.max(initialVersion, caughtUp ? nextVersion - 1 : 0);
+  }
+
+  void recordPartitionCount(int partitionCount) {
+    if (partitionCount > 1 && !sharesGtidBase) {
+      sharesGtidBase = true;
+      gtids = null;
+    }
+  }
+
+  /** Returns the version that every partition gives to a new change, unless it is ahead of that. */
+  long computeSharedVersion(SourcePosition position) {
+    return sharesGtidBase && scale == Scale.PLAIN && position.hasGtid()
+        ? Math.addExact(SHARED_GTID_BASE_VERSION, computeGtidOffset(position))
+        : computePositionVersion(position);
+  }
+
+  private static long computeGtidOffset(SourcePosition position) {
+    return Math.multiplyExact(position.parseTransactionNumber(), VERSIONS_PER_GTID);
   }
 
   /** Returns the lowest version for a new change. */
   long advanceTo(SourcePosition position, boolean startsTransaction) {
-    long version = computePositionVersion(position);
-    if (scale == Scale.PLAIN && position.hasGtid()) {
-      String origin = position.parseGtidOrigin();
-      long number = position.parseTransactionNumber();
-      long offset = Math.multiplyExact(number, VERSIONS_PER_GTID);
-      long baseVersion = Math.max(nextVersion + 1, snapshot == null ? version : 0) - offset;
-      if (gtids == null || !gtids.origin.equals(origin)) {
-        gtids = new GtidRange(origin, startsTransaction ? number : number + 1, number, baseVersion);
-      } else if (number < gtids.lastNumber) {
-        long firstNumber = Math.max(gtids.firstNumber, gtids.lastNumber + 1);
-        gtids = new GtidRange(origin, firstNumber, number, baseVersion);
-      } else {
-        gtids = new GtidRange(origin, gtids.firstNumber, number, gtids.baseVersion);
-      }
-      version = Math.addExact(gtids.baseVersion, offset);
-    } else {
-      resetGtidRange();
+    long version = computeSharedVersion(position);
+    if (scale != Scale.PLAIN || !position.hasGtid()) {
+      gtids = null;
+      // Also below the earlier positions, a transaction wins over an operator's delete of its row.
+      return startsTransaction && version < nextVersion && scale == Scale.PLAIN
+          ? nextVersion + 2
+          : version;
     }
-    return version;
+    String origin = position.parseGtidOrigin();
+    long number = position.parseTransactionNumber();
+    long offset = computeGtidOffset(position);
+    long baseVersion = Math.max(nextVersion + 1, snapshot == null ? version : 0) - offset;
+    if (gtids == null
+        || !gtids.origin.equals(origin)
+        || (baseVersion == SHARED_GTID_BASE_VERSION && baseVersion != gtids.baseVersion)) {
+      gtids = new GtidRange(origin, startsTransaction ? number : number + 1, number, baseVersion);
+    } else if (number < gtids.lastNumber) {
+      long firstNumber = Math.max(gtids.firstNumber, gtids.lastNumber + 1);
+      gtids = new GtidRange(origin, firstNumber, number, baseVersion);
+    } else {
+      gtids = new GtidRange(origin, gtids.firstNumber, number, gtids.baseVersion);
+    }
+    return Math.addExact(gtids.baseVersion, offset);
   }
 
   /** Records that the rows of a new change have their versions. */
@@ -128,8 +165,13 @@ final class VersionSequence {
 
   /** {@code latest} is the position of the partition's latest change. */
   long assignSnapshotVersion(SourcePosition position, @Nullable SourcePosition latest) {
-    long distance = latest == null ? 0 : position.computeVersion() - latest.computeVersion();
-    distance = Math.max(distance, gtids == null ? 0 : MIN_GTID_SNAPSHOT_DISTANCE);
+    // A snapshot with a GTID has the position of the paused stream, which no new change precedes.
+    long distance =
+        latest == null || position.hasGtid()
+            ? 0
+            : Math.max(
+                position.computeVersion() - latest.computeVersion(),
+                gtids == null ? 0 : MIN_GTID_SNAPSHOT_DISTANCE);
     long version = Math.max(position.computeVersion(), Math.addExact(nextVersion, distance));
     snapshot =
         new Snapshot(position, snapshot == null ? version : Math.max(version, snapshot.version));
@@ -154,7 +196,7 @@ final class VersionSequence {
     if (snapshot != null) {
       raiseVersions(snapshot.version + 1);
       snapshot = null;
-      resetGtidRange();
+      gtids = null;
     }
   }
 

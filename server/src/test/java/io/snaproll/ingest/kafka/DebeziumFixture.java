@@ -29,13 +29,16 @@ abstract class DebeziumFixture {
           CREATE MATERIALIZED VIEW c AS SELECT cents, COUNT(*) AS n FROM t GROUP BY 1;
           """);
 
+  static final String RUN_ID_HEADER = "__debezium.context.runId";
+
   record Row(long version, boolean deleted, String cents) {}
 
   final Map<Long, Row> rowsById = new TreeMap<>();
-  final Map<Integer, String> cursorsByPartition = new HashMap<>();
+  final Map<String, String> cursorsByName = new HashMap<>();
   final Map<String, String> headers = new HashMap<>();
   Schema schema = DEFINITION.compile();
   String keyFormat = "{'id':%d}";
+  String topicName = "topic";
   int partitionCount = 1;
   int partition;
   int gapOffsetCount;
@@ -101,40 +104,55 @@ abstract class DebeziumFixture {
     headers.forEach((name, text) -> record.headers().add(name, text.getBytes(UTF_8)));
     PartitionReader reader = createReader(position);
     reader.readRecords(List.of(record), schema, this::mergeRows);
-    cursorsByPartition.put(partition, reader.takeUpdate().position());
+    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
+    recordTimeMillis++;
   }
 
   void recordPartitionEnd() {
     PartitionReader reader = createReader(decodeCursor());
     reader.recordPartitionEnd(schema, this::mergeRows);
-    cursorsByPartition.put(partition, reader.takeUpdate().position());
+    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
   }
 
   void passGap() {
     PartitionReader reader = createReader(decodeCursor());
     reader.passGap(reader.getPosition().offset + gapOffsetCount, null);
     gapOffsetCount = 0;
-    cursorsByPartition.put(partition, reader.takeUpdate().position());
+    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
+  }
+
+  void checkState() {
+    PartitionReader reader = createReader(decodeCursor());
+    reader.checkState(schema);
+    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
   }
 
   void recordIdle() {
     PartitionReader reader = createReader(decodeCursor());
     reader.recordIdle(schema, this::mergeRows);
-    cursorsByPartition.put(partition, reader.takeUpdate().position());
+    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
   }
 
   private PartitionReader createReader(KafkaPosition position) {
     return new PartitionReader(
         "cursor",
         new KafkaSettings.Source("t", true, ParseOptions.DEFAULT),
-        partitionCount,
+        new DebeziumDecoder(
+            partitionCount,
+            1,
+            new CrossPartitionOrder("t", topicName, partition, _ -> cursorsByName)),
+        () -> schema,
         null,
         null,
         position);
   }
 
   KafkaPosition decodeCursor() {
-    return KafkaPosition.decode(cursorsByPartition.getOrDefault(partition, "{}"));
+    return KafkaPosition.decode(cursorsByName.getOrDefault(getCursorName(), "{}"));
+  }
+
+  String getCursorName() {
+    return KafkaPosition.formatCursorName("t", topicName, partition);
   }
 
   private void mergeRows(RowBatch batch) {
@@ -173,7 +191,7 @@ abstract class DebeziumFixture {
     assertStop(reason, read);
     KafkaPosition position = decodeCursor();
     position.requestSkip();
-    cursorsByPartition.put(partition, position.encode());
+    cursorsByName.put(getCursorName(), position.encode());
     read.run();
   }
 

@@ -2,6 +2,7 @@ package io.snaproll.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -41,6 +43,7 @@ final class DebeziumModelTest extends DebeziumFixture {
   private final List<String> trace = new ArrayList<>();
   private SplittableRandom random = new SplittableRandom(0);
   private boolean stallsInReplays;
+  private boolean checksEachStep = true;
 
   /** For each key, the least number of changes that explains its states so far. */
   private int[] visibleChangeCounts = {};
@@ -56,14 +59,22 @@ final class DebeziumModelTest extends DebeziumFixture {
   @EnumSource
   void everyKeyReachesItsLastStateThroughStalledReplays(Source source) {
     stallsInReplays = true;
+    checksEachStep = false;
     runSeeds(source);
+  }
+
+  @Test
+  @ExpectedFailure("to be less than or equal to")
+  void noKeyReturnsToAnEarlierStateThroughStalledReplays() {
+    stallsInReplays = true;
+    List.of(Source.values()).forEach(this::runSeeds);
   }
 
   private void runSeeds(Source source) {
     for (int seed = 0; seed < Integer.getInteger("debezium.seeds", 300); seed++) {
       random = new SplittableRandom(seed);
       rowsById.clear();
-      cursorsByPartition.clear();
+      cursorsByName.clear();
       changes.clear();
       trace.clear();
       trace.add("seed=" + seed);
@@ -207,7 +218,7 @@ final class DebeziumModelTest extends DebeziumFixture {
       throw new AssertionError(String.join("\n", trace), e);
     }
     trace.add("  -> " + formatRows());
-    for (int id = 1; id <= KEY_COUNT && !stallsInReplays; id++) {
+    for (int id = 1; id <= KEY_COUNT && checksEachStep; id++) {
       while (!computeState(id, visibleChangeCounts[id]).equals(readState(id))) {
         assertThat(++visibleChangeCounts[id])
             .as(() -> String.join("\n", trace))

@@ -43,7 +43,7 @@ final class DebeziumOrderTest extends DebeziumFixture {
     for (int gapLength : new int[] {0, 2}) {
       for (int tombstoneIndex = 0; tombstoneIndex < 3; tombstoneIndex++) {
         rowsById.clear();
-        cursorsByPartition.clear();
+        cursorsByName.clear();
         readChange("c", 2, 200, formatPosition(shape, 1));
         List<Runnable> reads = new ArrayList<>();
         reads.add(() -> readChange("c", 3, 300, formatPosition(shape, 2)));

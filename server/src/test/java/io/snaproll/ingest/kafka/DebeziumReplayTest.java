@@ -3,6 +3,7 @@ package io.snaproll.ingest.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,7 +28,17 @@ final class DebeziumReplayTest extends DebeziumFixture {
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "mysql", "mysql with GTIDs"})
   void equalsTheSourceAfterRandomReplaysFailoversAndCompactions(String source) {
-    for (int seed = 0; seed < 2 * Integer.getInteger("debezium.seeds", 300); seed++) {
+    runSeeds(source, 0, 2 * Integer.getInteger("debezium.seeds", 300));
+  }
+
+  @Test
+  @ExpectedFailure("to be subset of")
+  void noRepeatRevertsARowAfterAFailoverWithoutRunIds() {
+    runSeeds("mysql with GTIDs", 600, 6_000);
+  }
+
+  private void runSeeds(String source, int firstSeed, int endSeed) {
+    for (int seed = firstSeed; seed < endSeed; seed++) {
       Random random = new Random(seed / 2);
       List<Integer> ids = random.ints(12, 1, 5).boxed().toList();
       BitSet deletes = BitSet.valueOf(new long[] {random.nextLong()});
@@ -67,7 +79,7 @@ final class DebeziumReplayTest extends DebeziumFixture {
                     : List.of());
       }
       rowsById.clear();
-      cursorsByPartition.clear();
+      cursorsByName.clear();
       // With an odd seed, the topic grows while it is read.
       long lastOffset = seed % 2 == 0 ? topic.lastKey() : 0;
       while (!topic.isEmpty()) {
@@ -100,7 +112,7 @@ final class DebeziumReplayTest extends DebeziumFixture {
   private List<Entry> findRepeatsThatRevertRows(Iterable<Entry> entries, int gapLength) {
     List<Entry> repeats = new ArrayList<>();
     rowsById.clear();
-    cursorsByPartition.clear();
+    cursorsByName.clear();
     int maxChangeIndex = -1;
     Map<Integer, Integer> sourceRows = new TreeMap<>();
     for (Entry entry : entries) {

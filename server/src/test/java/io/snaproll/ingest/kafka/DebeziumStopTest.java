@@ -73,9 +73,9 @@ final class DebeziumStopTest extends DebeziumFixture {
 
   @Test
   void stopsAtNewPartitionsIfVersionsAreAheadOfPositions() {
-    readChange("c", 1, 10, formatBinlog("a:1", 6, 100, 1));
+    readChange("c", 1, 10, formatBinlog("a:101", 6, 100, 1));
     partitionCount = 2;
-    readChange("u", 1, 11, formatBinlog("a:2", 6, 200, 2));
+    readChange("u", 1, 11, formatBinlog("a:102", 6, 200, 2));
     readChange("u", 1, 12, formatBinlog("b:1", 1, 100, 3));
     partitionCount = 3;
     assertStopAndSkip(
@@ -145,7 +145,7 @@ final class DebeziumStopTest extends DebeziumFixture {
       assertStopAndSkip("", () -> readRecord(1, value));
     }
     assertRows("");
-    assertThatThrownBy(() -> KafkaPosition.decode("{\"format\":3}"))
-        .hasMessageContaining("format=3");
+    assertThatThrownBy(() -> KafkaPosition.decode("{\"format\":4}"))
+        .hasMessageContaining("format=4");
   }
 }

@@ -15,6 +15,7 @@ import io.snaproll.schema.ValueText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -99,11 +100,31 @@ final class PartitionReaderTest {
     }
   }
 
+  @Test
+  void skipsOnlyTheFieldsThatTheCurrentSchemaLacks() {
+    Schema current =
+        SchemaDefinition.capture(SCHEMA, "ALTER TABLE t ADD COLUMN fee BIGINT;")
+            .compileChange(SCHEMA);
+    ParseOptions options = new ParseOptions(ParseOptions.DEFAULT.valueFormat(), true);
+    byte[] row = encode("{\"v\":1,\"id\":1,\"price\":1,\"fee\":250,\"other\":7}");
+
+    createReader(new KafkaSettings.Source("t", false, options), current)
+        .readRecords(
+            List.of(new ConsumerRecord<>("topic", 0, 0, null, row)), SCHEMA, this::addRows);
+
+    assertThat(rows).containsExactly("1 1.00 250");
+  }
+
   private static PartitionReader createReader(boolean debezium) {
+    return createReader(new KafkaSettings.Source("t", debezium, ParseOptions.DEFAULT), SCHEMA);
+  }
+
+  private static PartitionReader createReader(KafkaSettings.Source source, Schema currentSchema) {
     return new PartitionReader(
         "cursor",
-        new KafkaSettings.Source("t", debezium, ParseOptions.DEFAULT),
-        1,
+        source,
+        new DebeziumDecoder(1, 1, new CrossPartitionOrder("t", "topic", 0, _ -> Map.of())),
+        () -> currentSchema,
         null,
         null,
         KafkaPosition.createInitial("id", 0));

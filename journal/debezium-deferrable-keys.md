@@ -1,0 +1,20 @@
+# Debezium: DEFERRABLE keys and replica identities
+
+Found by independent model testers, on real PostgreSQL.
+
+| case | cause | fix |
+| --- | --- | --- |
+| 8 of 20 exchanged rows lost on three partitions | A move was recognized by its delete and create, which are in different partitions. | The create's header `__debezium.oldkey` marks it. The arriving and the leaving row share a key, and so a partition. |
+| `SET id = id + 100` lost 100 of 200 rows without a stop | The stop needed a displaced key among the last 64. | The cursor keeps the range of all arrived keys. A delete in it stops once one was forgotten. Moves to unused ranges pass. |
+| An insert onto a key whose row is deleted later in the transaction (by reading) | Only moves were recorded. | Inserts are too. A differing old row stops the partition, since a column change can cause it as well. |
+| A delete was dropped under `message.key.columns` | Rows were identified by the record key, which several share. | By the primary key. |
+| Under `REPLICA IDENTITY USING INDEX`, deletes went to key 0 | A zero key counted as a placeholder only beside another logged column. | It also stops if no row of the partition has had such a value in that column. |
+
+`DebeziumKeyTest` has each. The shift now ends in a stop, with the rows that had moved.
+
+## What no record shows
+
+- A row that moves to a key and on, or is deleted there, gives a create and a delete with equal values. So does a row that displaces an equal row, or passes through an occupied key.
+  Only the key's earlier state tells them apart, and the consumer has no state by key. Stopping would halt the common exchange through a temporary key.
+- Under `REPLICA IDENTITY USING INDEX`, an update of the primary key alone is one `u` with the new key and no old row, like any other update.
+  `replica.identity.autoset.values` would prevent it, but alters the user's tables, so the examples do not set it.

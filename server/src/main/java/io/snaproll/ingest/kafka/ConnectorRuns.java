@@ -1,0 +1,83 @@
+package io.snaproll.ingest.kafka;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the connector runs that have written to a partition. Kafka Connect does not fence a paused
+ * worker, so a run may still send records after another has replaced it. The consumer's thread owns
+ * it. The field names are part of the lake format.
+ */
+@JsonAutoDetect(fieldVisibility = Visibility.ANY)
+final class ConnectorRuns {
+  private static final int MAX_RUN_COUNT = 8;
+
+  /** A run that is alone in sending new changes for this long was not replaced, whatever its id. */
+  private static final long MAX_OVERLAP_MICROS = 60_000_000;
+
+  /** Debezium's run ids are of UUID version 7, whose text sorts by the run's start time. */
+  private static final Pattern TIME_ORDERED_ID =
+      Pattern.compile("[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[0-9a-f]{4}-[0-9a-f]{12}");
+
+  private String newestRunId = "";
+
+  /** For each replaced run, a version that loses to all rows since; the most recent run is last. */
+  private Map<String, Long> versionsByRunId = new LinkedHashMap<>();
+
+  /** The time of the first new change of a replaced run since the newest run's last record. */
+  private @Nullable Long overlapStartMicros;
+
+  String getNewestRunId() {
+    return newestRunId;
+  }
+
+  boolean isReplaced(String runId) {
+    if (runId.isEmpty() || newestRunId.isEmpty() || runId.equals(newestRunId)) {
+      return false;
+    }
+    boolean timeOrdered =
+        TIME_ORDERED_ID.matcher(runId).matches() && TIME_ORDERED_ID.matcher(newestRunId).matches();
+    return timeOrdered ? runId.compareTo(newestRunId) < 0 : versionsByRunId.containsKey(runId);
+  }
+
+  boolean isKnown(String runId) {
+    return runId.equals(newestRunId) || versionsByRunId.containsKey(runId);
+  }
+
+  /** Returns the version for the rows that a run sends after it was replaced. */
+  long getReplacedVersion(String runId) {
+    return versionsByRunId.getOrDefault(runId, 0L);
+  }
+
+  /** {@code version} is for the later rows of the newest run, if {@code runId} replaces it. */
+  void recordRun(String runId, long version) {
+    if (isReplaced(runId)) {
+      return;
+    }
+    overlapStartMicros = null;
+    if (!newestRunId.isEmpty() && !newestRunId.equals(runId)) {
+      versionsByRunId.remove(newestRunId);
+      versionsByRunId.put(newestRunId, version);
+      if (versionsByRunId.size() > MAX_RUN_COUNT) {
+        versionsByRunId.remove(versionsByRunId.keySet().iterator().next());
+      }
+    }
+    newestRunId = runId;
+  }
+
+  void recordNewChange(String runId, long timeMicros) {
+    if (!isReplaced(runId)) {
+      return;
+    }
+    if (overlapStartMicros == null) {
+      overlapStartMicros = timeMicros;
+    } else if (timeMicros - overlapStartMicros > MAX_OVERLAP_MICROS) {
+      overlapStartMicros = null;
+      newestRunId = runId;
+    }
+  }
+}

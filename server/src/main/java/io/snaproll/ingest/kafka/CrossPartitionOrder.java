@@ -1,0 +1,155 @@
+package io.snaproll.ingest.kafka;
+
+import io.snaproll.ingest.kafka.ChangeOrder.Change;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Stops a partition whose versions may be lower than those that its keys got in another partition
+ * of the table. A key stays in one partition while the <i>key layout</i> is the same: the topic,
+ * its partition count and the encoding of the record key. Across layouts only positions order its
+ * changes, and the positions of two source tables have no order. The consumer's thread owns it.
+ */
+final class CrossPartitionOrder {
+  /** Deletes at one position put the versions this little ahead; a new log puts them far ahead. */
+  private static final long MAX_VERSION_LEAD = 1 << 10;
+
+  private static final long MAX_GTID_VERSION_LEAD = 64;
+
+  /** Leaves versions for the changes in the earlier layout that other partitions have not read. */
+  private static final long LAYOUT_VERSION_DISTANCE = 1L << 41;
+
+  private record Cursor(String topic, DebeziumState state) {}
+
+  private final String table;
+  private final String topic;
+  private final String cursorName;
+  private final Function<String, Map<String, String>> positionsByPrefix;
+
+  /** {@code positionsByPrefix} returns the committed cursors whose names have a prefix. */
+  CrossPartitionOrder(
+      String table,
+      String topic,
+      int partition,
+      Function<String, Map<String, String>> positionsByPrefix) {
+    this.table = table;
+    this.topic = topic;
+    this.positionsByPrefix = positionsByPrefix;
+    cursorName = KafkaPosition.formatCursorName(table, topic, partition);
+  }
+
+  /** Stops if another topic feeds the table from another source table, and no skip accepted it. */
+  void checkSource(DebeziumState state) {
+    if (state.source == null) {
+      return;
+    }
+    List<Cursor> others = loadCursors(name -> !name.equals(topic));
+    for (Cursor other : others) {
+      if (state.source.equals(other.state.source) || isAccepted(state, other.topic, others)) {
+        continue;
+      }
+      long version =
+          others.stream()
+              .filter(cursor -> cursor.topic.equals(other.topic))
+              .mapToLong(cursor -> cursor.state.sequencer.versions.getHighestVersion())
+              .max()
+              .orElseThrow();
+      if (loadCursors(topic::equals).stream()
+          .noneMatch(cursor -> cursor.state.acceptedTopics.contains(other.topic))) {
+        throw new PartitionStoppedException(
+            ("table %s also has rows from topic %s, and the changes of two source tables cannot be"
+                    + " ordered; give each a table of its own. A skip continues above that topic's"
+                    + " versions, which is right only if it has ended or shares no key with %s")
+                .formatted(table, other.topic, topic),
+            accepted -> accepted.acceptTopic(other.topic, version));
+      }
+      state.acceptTopic(other.topic, version);
+    }
+  }
+
+  private boolean isAccepted(DebeziumState state, String otherTopic, List<Cursor> cursors) {
+    return state.acceptedTopics.contains(otherTopic)
+        || cursors.stream()
+            .anyMatch(
+                cursor ->
+                    cursor.topic.equals(otherTopic) && cursor.state.acceptedTopics.contains(topic));
+  }
+
+  /**
+   * Stops at the first new change in a layout if the versions of earlier layouts are ahead of it.
+   */
+  void checkLayout(
+      SourcePosition position, int keyEncoding, int partitionCount, DebeziumState state) {
+    int layout = Objects.hash(topic, partitionCount, keyEncoding);
+    if (Objects.equals(state.keyLayout, layout)) {
+      return;
+    }
+    VersionSequence versions = state.sequencer.versions;
+    long version =
+        Math.max(
+            state.hasOtherLayout(partitionCount) ? versions.getHighestVersion() : 0,
+            findEarlierVersion(position, layout, state));
+    versions.recordPartitionCount(partitionCount);
+    if (version - versions.computeSharedVersion(position)
+        > (position.hasGtid() ? MAX_GTID_VERSION_LEAD : MAX_VERSION_LEAD)) {
+      throw new PartitionStoppedException(
+          ("%s while versions are ahead of source positions, so changes of keys that moved between"
+                  + " partitions would be ignored. A skip continues above those versions; send it"
+                  + " once the other partitions have read their earlier records")
+              .formatted(
+                  state.partitionCount != 0 && state.partitionCount < partitionCount
+                      ? "the topic grew from %d to %d partitions"
+                          .formatted(state.partitionCount, partitionCount)
+                      : "the record key's type, the topic or its partition count changed"),
+          accepted -> {
+            accepted.recordLayout(layout, partitionCount);
+            accepted.earlierLayoutVersion = version;
+            accepted.sequencer.versions.inheritVersion(version + LAYOUT_VERSION_DISTANCE);
+          });
+    }
+    state.recordLayout(layout, partitionCount);
+  }
+
+  /** Returns the highest version that other partitions assigned before {@code layout}. */
+  private long findEarlierVersion(SourcePosition position, int layout, DebeziumState state) {
+    List<Cursor> cursors = loadCursors(_ -> true);
+    long version = 0;
+    for (Cursor other : cursors) {
+      Integer otherLayout = other.state.keyLayout;
+      Change latest = other.state.sequencer.order.findLatest();
+      if (Objects.equals(otherLayout, layout)) {
+        version = Math.max(version, other.state.earlierLayoutVersion);
+      } else if ((other.topic.equals(topic)
+              ? otherLayout != null
+              : !isAccepted(state, other.topic, cursors))
+          && (latest == null || latest.position().timeMicros() <= position.timeMicros())) {
+        version = Math.max(version, other.state.sequencer.versions.getHighestVersion());
+      }
+    }
+    return version;
+  }
+
+  /** Returns the table's other cursors that have assigned a version. */
+  private List<Cursor> loadCursors(Predicate<String> topics) {
+    String prefix = KafkaPosition.formatCursorPrefix(table);
+    List<Cursor> cursors = new ArrayList<>();
+    positionsByPrefix
+        .apply(prefix)
+        .forEach(
+            (name, position) -> {
+              String otherTopic = name.substring(prefix.length(), name.lastIndexOf('/'));
+              DebeziumState state =
+                  name.equals(cursorName) || !topics.test(otherTopic)
+                      ? null
+                      : KafkaPosition.decode(position).debezium;
+              if (state != null && state.sequencer.versions.getHighestVersion() > 0) {
+                cursors.add(new Cursor(otherTopic, state));
+              }
+            });
+    return cursors;
+  }
+}

@@ -1,0 +1,157 @@
+package io.snaproll.ingest.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Keys that move between rows, partitions and topics. */
+final class DebeziumKeyTest extends DebeziumFixture {
+  private static final String WIDENED_KEY =
+      "{'schema':{'fields':[{'field':'id','type':'int64'}]},'payload':{'id':%d}}";
+
+  @Test
+  void ordersAKeyThatItsNewTypeMovesToAnotherPartition() {
+    partitionCount = 2;
+    readChange("c", 2, 20, formatBinlog("a:1", 6, 100, 1));
+    partition = 1;
+    readChange("c", 1, 10, formatBinlog("a:2", 6, 900_000, 2));
+    keyFormat = WIDENED_KEY;
+    partition = 0;
+    readChange("u", 1, 11, formatBinlog("a:4", 6, 901_000, 4));
+    assertRows("1=11 2=20");
+  }
+
+  @Test
+  void stopsAtANewKeyTypeIfAnotherPartitionIsAheadAfterAFailover() {
+    partitionCount = 2;
+    readChange("c", 1, 10, formatBinlog("a:100", 6, 100, 1));
+    keyFormat = WIDENED_KEY;
+    partition = 1;
+    assertStopAndSkip(
+        "the record key's type", () -> readChange("u", 1, 11, formatBinlog("b:2", 1, 100, 2)));
+    assertRows("1=11");
+  }
+
+  @Test
+  void stopsAtATombstoneWhoseDeleteHadANewKeyType() {
+    partitionCount = 2;
+    readChange("c", 2, 20, formatWal(1, 50, 100));
+    keyFormat = WIDENED_KEY;
+    gapOffsetCount = 1;
+    assertStop("the record key has changed", () -> readRecord(1, null));
+  }
+
+  @Test
+  void stopsAtASecondSourceTableUntilOneOfItsPartitionsIsSkipped() {
+    readChange("c", 1, 10, formatWal(1, 9000, 9100) + ",'name':'old'");
+    readChange("c", 2, 20, formatWal(2, 9200, 9300) + ",'name':'old'");
+    topicName = "new";
+    partitionCount = 2;
+    assertStopAndSkip(
+        "also has rows from topic topic",
+        () -> readChange("u", 1, 11, formatWal(3, 50, 100) + ",'name':'new'"));
+    partition = 1;
+    readChange("d", 2, 0, formatWal(4, 150, 200) + ",'name':'new'");
+    assertRows("1=11");
+    topicName = "topic";
+    partition = 0;
+    checkState();
+  }
+
+  @Test
+  void stopsTwoSourceTablesThatBeganAtOnce() {
+    readChange("c", 1, 10, formatWal(1, 50, 100) + ",'table':'orders'");
+    String name = getCursorName();
+    String uncommitted = cursorsByName.remove(name);
+    topicName = "archive";
+    readChange("c", 2, 20, formatWal(2, 150, 200) + ",'table':'archive'");
+    cursorsByName.put(name, uncommitted);
+    assertStopAndSkip("also has rows from topic topic", this::checkState);
+  }
+
+  @Test
+  void stopsAtANewTopicOfTheSameTableWithLowerPositions() {
+    readChange("c", 1, 10, formatWal(1, 9000, 9100));
+    topicName = "new";
+    assertStopAndSkip("versions are ahead", () -> readChange("u", 1, 11, formatWal(2, 50, 100)));
+    assertRows("1=11");
+  }
+
+  @Test
+  void stopsAtACreateOfAMovableRowAfterAFailoverToLowerPositions() {
+    keyFormat = "{'seller':%d}";
+    partitionCount = 2;
+    readChange("c", 1, 10, formatBinlog("a:1", 6, 100, 1));
+    assertStopAndSkip(
+        "before a failover", () -> readChange("c", 2, 20, formatBinlog("b:1", 1, 100, 2)));
+    readChange("c", 3, 30, formatBinlog("b:2", 1, 200, 3));
+    assertRows("1=10 2=20 3=30");
+  }
+
+  @Test
+  void keepsRowsThatExchangeADeferrableKeyAcrossPartitions() {
+    partitionCount = 2;
+    readWithSchema("c", 1, 10, formatWal(1, 50, 100));
+    readWithSchema("c", 2, 20, formatWal(1, 50, 200));
+    moveRow(1, 2, 10, 300);
+    moveRow(2, 1, 20, 400);
+    assertRows("1=20 2=10");
+  }
+
+  @Test
+  void stopsAtAShiftOfDeferrableKeysByMoreThanItRemembers() {
+    for (int id = 1; id <= 100; id++) {
+      moveRow(id, id + 100, id, 1000 + id);
+    }
+    assertStop("DEFERRABLE", () -> moveRow(101, 201, 101, 1101));
+  }
+
+  @Test
+  void appliesManyMovesToUnusedKeys() {
+    for (int id = 1; id <= 100; id++) {
+      moveRow(id, id + 1000, id, 1000 + id);
+    }
+    assertThat(rowsById.values()).filteredOn(row -> !row.deleted()).hasSize(100);
+  }
+
+  @Test
+  void stopsAtTheDeleteOfARowWhoseKeyAnInsertHasTaken() {
+    readWithSchema("c", 1, 10, formatWal(1, 50, 100));
+    readWithSchema("c", 1, 11, formatWal(2, 150, 200));
+    assertStopAndSkip("DEFERRABLE", () -> readWithSchema("d", 1, 10, formatWal(2, 150, 300)));
+    readRecord(1, null);
+    assertRows("1=11");
+  }
+
+  @Test
+  void appliesTheDeleteOfAnotherRowWithTheRecordKeyOfAMovedOne() {
+    keyFormat = "{'seller':2}";
+    readChange("c", 5, 50, formatWal(1, 50, 100));
+    moveRow(1, 2, 10, 300);
+    readWithSchema("d", 5, 50, formatWal(2, 250, 400));
+    assertRows("2=10");
+  }
+
+  @Test
+  void stopsAtTheDeleteOfAZeroKeyThatNoRowHasHad() {
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    assertStopAndSkip("REPLICA IDENTITY", () -> readChange("d", 0, 0, formatWal(2, 150, 200)));
+    readChange("d", 0, 0, formatWal(3, 250, 300));
+  }
+
+  private void moveRow(int oldId, int newId, int cents, long lsn) {
+    readWithSchema("d", oldId, cents, formatWal(2, 250, lsn));
+    readRecord(oldId, null);
+    headers.put("__debezium.oldkey", keyFormat.formatted(oldId));
+    readWithSchema("c", newId, cents, formatWal(2, 250, lsn));
+    headers.clear();
+  }
+
+  private void readWithSchema(String operation, int id, int cents, String source) {
+    partition = id % partitionCount;
+    readRecord(
+        id,
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'cents'}]}]},'payload':%s}"
+            .formatted(formatChange(operation, id, cents, source)));
+  }
+}
