@@ -8,9 +8,9 @@ package io.snaproll.client;
 public final class CommitUnknownException extends SnaprollException {
   private final String idempotencyKey;
 
-  CommitUnknownException(String idempotencyKey, SnaprollException cause) {
+  CommitUnknownException(String idempotencyKey, Exception cause) {
     super(
-        cause.code(),
+        cause instanceof SnaprollException refusal ? refusal.code() : "unavailable",
         "the outcome of the write with idempotency key %s is unknown: %s"
             .formatted(idempotencyKey, cause.getMessage()),
         cause);

@@ -11,8 +11,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,6 +32,7 @@ import tools.jackson.databind.JsonNode;
 final class Nodes {
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1_000;
+  private static final Pattern HEADER_VALUE = Pattern.compile("([!-~]([\t -~]*[!-~])?)?");
   private static final Pattern MISSING_ROLE = Pattern.compile("node \\S+ lacks the \\w+ role");
 
   /** A write has an {@code idempotencyKey}; any other request is safe to repeat without one. */
@@ -57,17 +60,32 @@ final class Nodes {
     preferredIndex = ThreadLocalRandom.current().nextInt(settings.urls().size());
   }
 
+  /** Returns the {@link System#nanoTime} at which the retries of a call that starts now end. */
+  long computeDeadlineNanos() {
+    return System.nanoTime() + settings.retryTimeout().toNanos();
+  }
+
+  Duration getAttemptTimeout() {
+    return settings.attemptTimeout();
+  }
+
+  byte[] send(Request request) {
+    return send(request, computeDeadlineNanos());
+  }
+
   /** Returns the body of a 2xx response. A request with {@code queries} may go to their owner. */
-  byte[] send(Request request, Query... queries) {
+  byte[] send(Request request, long deadlineNanos, Query... queries) {
     int firstIndex =
         routing == null ? preferredIndex : routing.chooseUrlIndex(queries).orElse(preferredIndex);
-    Call call = new Call(request, firstIndex);
+    Call call = new Call(request, firstIndex, deadlineNanos);
     try {
       return call.run();
-    } catch (SnaprollException e) {
-      throw request.idempotencyKey() != null && call.mayHaveEffect
-          ? new CommitUnknownException(request.idempotencyKey(), e)
-          : e;
+    } catch (Exception e) {
+      // A token supplier in another JVM language can throw a checked exception.
+      if (request.idempotencyKey() != null && call.mayHaveEffect) {
+        throw new CommitUnknownException(request.idempotencyKey(), e);
+      }
+      throw e;
     }
   }
 
@@ -75,12 +93,13 @@ final class Nodes {
   private final class Call {
     private final Request request;
     private int firstIndex;
-    private final long deadlineNanos = System.nanoTime() + settings.retryTimeout().toNanos();
+    private final long deadlineNanos;
     private long attemptTimeoutNanos = settings.attemptTimeout().toNanos();
     private boolean hasTimedOut;
     private boolean mayHaveEffect;
 
-    Call(Request request, int firstIndex) {
+    Call(Request request, int firstIndex, long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
       this.firstIndex = firstIndex;
       this.request = request;
     }
@@ -96,12 +115,15 @@ final class Nodes {
             if (!isTransient(e) || isPastDeadline()) {
               throw e;
             }
+            Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+            if (isPastDeadline()) {
+              throw e;
+            }
           }
           if (hasTimedOut) {
             attemptTimeoutNanos *= 2;
             hasTimedOut = false;
           }
-          Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
           firstIndex = preferredIndex;
         }
       } catch (InterruptedException e) {
@@ -172,10 +194,20 @@ final class Nodes {
         builder.header("Authorization", "Bearer " + token);
       }
       if (request.idempotencyKey() != null) {
-        builder.header("Idempotency-Key", request.idempotencyKey());
+        builder.header("Idempotency-Key", encodeKey(request.idempotencyKey()));
       }
       return builder.build();
     }
+  }
+
+  /** HttpClient would trim a key, or replace its characters, and so make two keys equal. */
+  private static String encodeKey(String idempotencyKey) {
+    if (HEADER_VALUE.matcher(idempotencyKey).matches()) {
+      return idempotencyKey;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(idempotencyKey.length() * Character.BYTES);
+    bytes.asCharBuffer().put(idempotencyKey);
+    return UUID.nameUUIDFromBytes(bytes.array()).toString();
   }
 
   private static boolean isTransient(SnaprollException failure) {

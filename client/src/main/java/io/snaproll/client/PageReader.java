@@ -21,13 +21,19 @@ final class PageReader {
 
   private PageReader() {}
 
-  /** {@code selectorName} is the field that chooses the snapshot. */
   static Answer readPage(Nodes nodes, String selectorName, Object selector, Query[] queries) {
+    return readPage(nodes, selectorName, selector, queries, nodes.computeDeadlineNanos());
+  }
+
+  /** {@code selectorName} is the field that chooses the snapshot. */
+  static Answer readPage(
+      Nodes nodes, String selectorName, Object selector, Query[] queries, long deadlineNanos) {
     List<String> queryTexts = Arrays.stream(queries).map(Query::toString).toList();
     byte[] body =
         nodes.send(
             Nodes.Request.ofJson(
                 "POST", "/v1/queries", Map.of(selectorName, selector, "queries", queryTexts)),
+            deadlineNanos,
             queries);
     PageBody page = Json.MAPPER.readValue(body, PageBody.class);
     return new Answer(

@@ -12,6 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +108,10 @@ public final class Query {
   }
 
   private static String formatParameter(String name, Object value) {
+    if (value instanceof Collection || value instanceof Optional || value.getClass().isArray()) {
+      throw new IllegalArgumentException(
+          name + " needs a single value, but got a " + value.getClass().getTypeName());
+    }
     // The toString of a time omits zero seconds, and that of a BigDecimal may have an exponent.
     String valueText =
         switch (value) {
@@ -120,6 +125,9 @@ public final class Query {
   }
 
   private static String encode(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("text=" + text + " has an unpaired surrogate");
+    }
     return URLEncoder.encode(text, UTF_8);
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.SequenceWriter;
 
 /**
@@ -29,7 +30,7 @@ public final class SnaprollClient {
   private final Nodes writeNodes;
   private final Duration pinLifetime;
   private final AtomicLong sessionToken = new AtomicLong();
-  private final AtomicLong newestAnsweredId = new AtomicLong();
+  private final AnswerOrder answerOrder = new AnswerOrder();
 
   private SnaprollClient(Nodes readNodes, Nodes writeNodes, Duration pinLifetime) {
     this.readNodes = readNodes;
@@ -80,15 +81,16 @@ public final class SnaprollClient {
 
   /** Answers all of {@code queries} at one snapshot. */
   public Answer query(Query... queries) {
-    while (true) {
-      Answer answer = PageReader.readPage(readNodes, "min_snapshot", sessionToken.get(), queries);
-      sessionToken.accumulateAndGet(answer.snapshotId(), Math::max);
-      // Another thread may have returned a newer answer while this one was in flight.
-      if (newestAnsweredId.accumulateAndGet(answer.snapshotId(), Math::max)
-          == answer.snapshotId()) {
-        return answer;
-      }
-    }
+    long deadlineNanos = readNodes.computeDeadlineNanos();
+    return answerOrder.readInOrder(
+        () -> {
+          Answer answer =
+              PageReader.readPage(
+                  readNodes, "min_snapshot", sessionToken.get(), queries, deadlineNanos);
+          sessionToken.accumulateAndGet(answer.snapshotId(), Math::max);
+          return answer;
+        },
+        deadlineNanos + readNodes.getAttemptTimeout().toNanos());
   }
 
   /** Answers {@code queries} at the snapshot of a tag, such as {@code daily-2027-01-06}. */
@@ -117,9 +119,17 @@ public final class SnaprollClient {
     }
     byte[] body =
         writeNodes.send(new Nodes.Request("POST", path, lines.toByteArray(), idempotencyKey));
-    Commit commit = Json.MAPPER.readValue(body, Commit.class);
-    sessionToken.accumulateAndGet(commit.snapshotId(), Math::max);
-    return commit;
+    try {
+      Commit commit =
+          Json.MAPPER
+              .readerFor(Commit.class)
+              .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+              .readValue(body);
+      sessionToken.accumulateAndGet(commit.snapshotId(), Math::max);
+      return commit;
+    } catch (RuntimeException e) {
+      throw new CommitUnknownException(idempotencyKey, e);
+    }
   }
 
   /** The settings of a client. */

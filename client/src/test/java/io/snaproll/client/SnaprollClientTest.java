@@ -12,11 +12,15 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Date;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -101,6 +105,45 @@ class SnaprollClientTest {
     assertThat(row.getBigDecimal("net_cents")).isEqualTo(new BigDecimal("18446744073709551614"));
     assertThatThrownBy(() -> row.getLong("net_cents")).isInstanceOf(ArithmeticException.class);
     assertThat(answer.results().get(1).rows()).isEmpty();
+  }
+
+  @Test
+  void keepsTheMicrosecondsOfAJdbcTimestamp() {
+    String time = "2027-01-05T10:00:00.123901Z";
+    Map<String, Object> row = new HashMap<>();
+    Map<?, ?> order = Json.MAPPER.convertValue(new Order("jdbc", 10, 1), Map.class);
+    order.forEach((name, value) -> row.put(name.toString(), value));
+    row.put("order_time", Timestamp.from(Instant.parse(time)));
+    long snapshotId = configureClient().build().write("orders", List.of(row)).snapshotId();
+    String path = "/v1/tables/orders/rows?order_id=jdbc&min_snapshot=" + snapshotId;
+    assertThat(cluster.getClient(0).sendWithRetries("GET", path, "").body()).contains(time);
+    assertThat(Json.MAPPER.writeValueAsString(Date.valueOf("2027-01-05")))
+        .isEqualTo("\"2027-01-05\"");
+  }
+
+  @Test
+  void distinguishesIdempotencyKeysThatAHeaderCannotHold() {
+    SnaprollClient client = configureClient().build();
+    List<Order> rows = List.of(new Order("keys", 11, 1));
+    List<String> keys =
+        List.of(
+            "é1", "è1", "?1", " ?1", "?1 ", "東1", "\uD8001", "\uD8011", "a\nb", "é".repeat(1_024));
+    List<Commit> commits = keys.stream().map(key -> client.write("orders", rows, key)).toList();
+    assertThat(commits).doesNotHaveDuplicates();
+    assertThat(keys).map(key -> client.write("orders", rows, key)).isEqualTo(commits);
+  }
+
+  @Test
+  void refusesValuesThatItCannotSendExactly() {
+    SnaprollClient client = configureClient().build();
+    for (String text : List.of("a\uD800", "\uD800a", "\uDC00\uD800", "\uD800\uD800")) {
+      assertThatThrownBy(() -> client.write("orders", List.of(new Order(text, 12, 1))))
+          .isNotInstanceOf(CommitUnknownException.class);
+      assertThatThrownBy(() -> Query.from("v").where("d", text)).hasMessageContaining("surrogate");
+    }
+    for (Object value : List.of(List.of("a"), new String[] {"a"}, Optional.of("a"))) {
+      assertThatThrownBy(() -> Query.from("v").where("d", value)).hasMessageContaining("single");
+    }
   }
 
   @Test
