@@ -36,13 +36,13 @@ An installed build comes first. So that a fresh clone works, Linux x86-64 has a 
 `postgres_fdw` back to the node would stream, but it sends any built-in function to the remote side and does not check conditions again. So each view is
 a `file_fdw` table, whose file exists for one statement. The node parses none of the SQL:
 
-- `EXPLAIN` gives each scan's conditions with folded constants. Those that the tile planner understands go to the shards, and PostgreSQL checks all again.
+- Conditions go to the shards [where the statement proves that safe](sql-pushdown-from-explain.md), and PostgreSQL checks all again.
 - `debug_print_parse` gives the resolved tree, from which the node learns the columns, whether sums suffice, and where amounts meet. The plan was
   the first idea for this, but it does not map a subquery's column names to its outputs. The tree's format fixes the major version.
 
 A dimension that only `WHERE` reads is summed over too: the file holds one value that satisfies its conditions.
 
-The check of units guards against mistakes, and is no security boundary: an amount that passes through an array or a whole row is not followed.
+The [check of units](sql-mixed-units.md) guards against mistakes, and is no security boundary.
 
 ## Speed
 

@@ -1,7 +1,7 @@
 package io.snaproll.sql;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import io.snaproll.query.coordinate.Answer;
@@ -13,6 +13,7 @@ import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
+import io.snaproll.schema.syntax.Operator;
 import io.snaproll.sql.engine.ColumnCondition;
 import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.engine.EngineCatalog;
@@ -26,8 +27,10 @@ import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -115,14 +118,7 @@ final class EngineExecution {
       }
       // The newest view chooses the snapshot, since it may not exist at one that the others have.
       scans.sort(Comparator.comparingInt(scan -> -scan.view().id()));
-      UnitChecker.check(
-          tree,
-          objects,
-          scans.stream()
-              .filter(scan -> scan.hasSingleUnit(frame))
-              .map(ViewScan::view)
-              .collect(toSet()),
-          planning);
+      UnitChecker.check(tree, objects, findSingleValues(conditions), planning);
       return new EnginePlan(
           prepared.isCopy()
               ? new EngineConnection.Binding(
@@ -133,6 +129,32 @@ final class EngineExecution {
               : binding,
           scans);
     }
+  }
+
+  /** Returns the conditions that admit at most one value, each with its text. */
+  private Map<QueryTree, String> findSingleValues(Map<QueryTree, ColumnCondition> conditions) {
+    Map<QueryTree, String> valuesByCondition = new HashMap<>();
+    conditions.forEach(
+        (node, condition) -> {
+          String text = requireNonNullElse(condition.value(), "");
+          if (condition.operator() == Operator.IN || condition.operator() == Operator.IS_NULL) {
+            valuesByCondition.put(node, text);
+          } else if (condition.operator() == Operator.EQUALS_ANY) {
+            context.reserve(SqlMemory.estimateDecodedBytes(text.length()));
+            Object array =
+                text.isEmpty()
+                    ? List.of()
+                    : new ParameterType(SqlType.TEXT, true).parseOrEncode(text);
+            if (array instanceof List<?> elements) {
+              List<?> values = elements.stream().filter(Objects::nonNull).distinct().toList();
+              if (values.size() <= 1) {
+                valuesByCondition.put(
+                    node, values.isEmpty() ? "" : Values.format(SqlType.TEXT, values.getFirst()));
+              }
+            }
+          }
+        });
+    return valuesByCondition;
   }
 
   /** Returns the first answer, whose snapshot the others have too. */

@@ -4,7 +4,6 @@ import io.snaproll.query.execute.ResultRows;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.QueryBuilder;
 import io.snaproll.query.plan.ShapeSpec;
-import io.snaproll.schema.View;
 import io.snaproll.sql.error.SqlState;
 import java.util.List;
 
@@ -39,16 +38,12 @@ record Pushdown(
     int unitIndex = relation.view().unitDimensionIndex();
     return unitIndex < 0
         || shape.groupBy().contains(unitIndex)
-        || hasSingleUnit(relation.view(), conditions, frame);
-  }
-
-  static boolean hasSingleUnit(View view, List<DimensionCondition> conditions, Frame frame) {
-    return conditions.stream()
-        .anyMatch(
-            condition ->
-                condition.dimensionIndex() == view.unitDimensionIndex()
-                    && condition.listsValues()
-                    && condition.hasAtMostOneValue(frame));
+        || conditions.stream()
+            .anyMatch(
+                condition ->
+                    condition.dimensionIndex() == unitIndex
+                        && condition.listsValues()
+                        && condition.hasAtMostOneValue(frame));
   }
 
   /** Returns the tile's groups. Without GROUP BY there is one, even of no rows. */

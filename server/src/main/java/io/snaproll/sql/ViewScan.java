@@ -65,11 +65,6 @@ final class ViewScan {
     return relation.view();
   }
 
-  boolean hasSingleUnit(Frame frame) {
-    return conditionsByScan.stream()
-        .allMatch(conditions -> Pushdown.hasSingleUnit(view(), conditions, frame));
-  }
-
   /** Returns the export of the rows. Each of {@code builders} applies the caller's filter. */
   Query buildQuery(Supplier<QueryBuilder> builders, Frame frame, ReadOptions options) {
     List<Integer> dimensions =

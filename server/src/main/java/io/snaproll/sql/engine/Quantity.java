@@ -2,6 +2,8 @@ package io.snaproll.sql.engine;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -10,40 +12,83 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@link UnitChecker} knows about an expression. Immutable.
  *
- * @param amounts the units of the amounts from which it is computed
+ * @param amounts the units of the amounts of which it is a product or a quotient
  * @param mentions the units whose value it depends on
  * @param value the unit that it is equal to, if it is a unit column or a constant
  */
 record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
   static final Quantity NONE = new Quantity(Set.of(), Set.of(), null);
 
-  /** The unit column of one reference to a view, or with an empty {@code columnName}, one value. */
-  record Unit(String columnName, Object identity) {
-    /** The unit of an amount that an expression has converted. */
-    static final Unit CONVERTED = new Unit("", "converted");
-
-    static Unit createVariable(String columnName) {
-      return new Unit(columnName, new Object());
-    }
-
-    boolean isConstant() {
-      return columnName.isEmpty();
-    }
-  }
-
   static Quantity ofUnit(Unit unit) {
-    return new Quantity(Set.of(), unit.isConstant() ? Set.of() : Set.of(unit), unit);
+    return new Quantity(Set.of(), Set.of(unit), unit);
   }
 
   static Quantity ofAmount(Unit unit) {
     return new Quantity(Set.of(unit), Set.of(), null);
   }
 
+  /** Returns the quantity of a product. */
   static Quantity combine(List<Quantity> operands) {
     return new Quantity(
         operands.stream().flatMap(operand -> operand.amounts.stream()).collect(toSet()),
         operands.stream().flatMap(operand -> operand.mentions.stream()).collect(toSet()),
         null);
+  }
+
+  /** Returns the quantity of a value that is any one of the operands, or holds them all. */
+  static Quantity unite(List<Quantity> operands) {
+    Quantity all = combine(operands);
+    Set<Unit> common = Set.of();
+    for (Quantity operand : operands) {
+      common = findCommonUnits(common, operand.amounts);
+      if (common == null) {
+        return all.withAmounts(Set.of(Unit.createMixed(all.getColumnName())));
+      }
+    }
+    return all.withAmounts(common);
+  }
+
+  /** Returns the units of a sum, or null if those of its terms may differ. */
+  static @Nullable Set<Unit> findCommonUnits(Set<Unit> left, Set<Unit> right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      return left.isEmpty() ? right : left;
+    }
+    Set<Unit> leftUnits = Sets.difference(left, Set.of(Unit.CONVERTED));
+    Set<Unit> rightUnits = Sets.difference(right, Set.of(Unit.CONVERTED));
+    if (leftUnits.isEmpty() || rightUnits.isEmpty()) {
+      // A conversion's target is unknown, so it may be any one unit.
+      Set<Unit> units = leftUnits.isEmpty() ? right : left;
+      return units.stream().allMatch(Unit::isUniform) ? units : null;
+    }
+    Set<Unit> common = new HashSet<>();
+    for (Unit unit : Sets.union(leftUnits, rightUnits)) {
+      Unit ancestor = findAncestor(unit, leftUnits);
+      ancestor = ancestor == null ? null : findAncestor(ancestor, rightUnits);
+      if (ancestor == null) {
+        return null;
+      }
+      common.add(ancestor);
+    }
+    return common;
+  }
+
+  private static @Nullable Unit findAncestor(Unit unit, Set<Unit> others) {
+    for (Unit other : others) {
+      Unit ancestor = unit.findCommonAncestor(other);
+      if (ancestor != null) {
+        return ancestor;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the name of a unit column of the amounts, for a message. */
+  String getColumnName() {
+    return amounts.stream()
+        .map(Unit::columnName)
+        .filter(name -> !name.isEmpty())
+        .min(String::compareTo)
+        .orElse("the unit");
   }
 
   Quantity mapUnits(UnaryOperator<Unit> mapper) {
@@ -53,7 +98,31 @@ record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
         value == null ? null : mapper.apply(value));
   }
 
+  Quantity withAmounts(Set<Unit> units) {
+    return new Quantity(units, mentions, null);
+  }
+
+  Quantity withValue(@Nullable Unit unit) {
+    return new Quantity(amounts, mentions, unit);
+  }
+
+  Quantity withMentions(Set<Unit> units) {
+    return new Quantity(amounts, Set.copyOf(Sets.union(mentions, units)), value);
+  }
+
   Quantity removeAmounts() {
-    return new Quantity(Set.of(), mentions, null);
+    return withAmounts(Set.of());
+  }
+
+  Quantity removeMentions() {
+    return new Quantity(amounts, Set.of(), null);
+  }
+
+  /** Takes each amount whose unit the expression depends on to be converted. */
+  Quantity convertAmounts() {
+    return withAmounts(
+        amounts.stream()
+            .map(unit -> findAncestor(unit, mentions) == null ? unit : Unit.CONVERTED)
+            .collect(toSet()));
   }
 }

@@ -2,6 +2,9 @@ package io.snaproll.sql.engine;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
@@ -43,6 +46,8 @@ public final class QueryTree {
           "aggtype",
           "wintype",
           "vartype");
+  private static final List<String> LOCATION_FIELDS =
+      List.of("location", "list_start", "list_end", "stmt_location", "stmt_len");
   private static final int LEFT_JOIN = 1;
   private static final int FULL_JOIN = 2;
   private static final int RIGHT_JOIN = 3;
@@ -173,6 +178,46 @@ public final class QueryTree {
       case FULL_JOIN -> false;
       default -> true;
     };
+  }
+
+  /** Returns whether this join can fill the columns of a relation with NULL. */
+  boolean nullsInput(int relationNumber) {
+    return isFullJoin()
+        ? containsRelation(relationNumber)
+        : isOuterJoin() && filtersInput(relationNumber);
+  }
+
+  boolean isOuterJoin() {
+    return getInt("jointype") >= LEFT_JOIN;
+  }
+
+  boolean isFullJoin() {
+    return getInt("jointype") == FULL_JOIN;
+  }
+
+  /** Returns equal hashes for expressions that differ only in their position in the SQL. */
+  HashCode hashStructure() {
+    List<QueryTree> locations = LOCATION_FIELDS.stream().filter(this::has).map(this::get).toList();
+    Hasher hasher = Hashing.murmur3_128().newHasher().putUnencodedChars(tag);
+    children.stream()
+        .filter(child -> !locations.contains(child))
+        .forEach(child -> hasher.putBytes(child.hashStructure().asBytes()));
+    return hasher.hash();
+  }
+
+  /** Returns the VARs that refer to this level or an enclosing one, with their distance from it. */
+  Map<QueryTree, Integer> findFreeColumns() {
+    Map<QueryTree, Integer> levelsByColumn = new HashMap<>();
+    collectFreeColumns(0, levelsByColumn);
+    return levelsByColumn;
+  }
+
+  private void collectFreeColumns(int depth, Map<QueryTree, Integer> levelsByColumn) {
+    if (is("VAR") && getInt("varlevelsup") >= depth) {
+      levelsByColumn.put(this, getInt("varlevelsup") - depth);
+    }
+    children.forEach(
+        child -> child.collectFreeColumns(is("QUERY") ? depth + 1 : depth, levelsByColumn));
   }
 
   /** Returns whether this input of a join is the relation, or joins it. */

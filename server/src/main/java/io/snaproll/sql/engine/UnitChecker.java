@@ -1,54 +1,54 @@
 package io.snaproll.sql.engine;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.View;
-import io.snaproll.sql.engine.Quantity.Unit;
+import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a statement that aggregates or adds amounts of different units. It follows each amount
- * through joins, subqueries and unions. Amounts may meet if their unit is a grouping key or is
- * filtered to one value, or in an expression that depends on the unit, such as a CASE or a joined
- * rate. Counts have no unit. One thread uses it.
+ * Refuses a statement that aggregates or adds amounts, unless they are known to have one unit: it
+ * is a grouping key, is joined or is filtered to one value, or an expression that depends on it has
+ * converted them, such as a CASE or a joined rate. A node that it does not know passes on all the
+ * amounts of its operands. Counts have no unit. One thread uses it.
  */
 public final class UnitChecker {
-  private static final int NUMERIC_OID = 1_700;
   private static final Set<Integer> FLOAT_OIDS = Set.of(700, 701);
-  private static final Set<Integer> NUMBER_OIDS = Set.of(20, 21, 23, 700, 701, 790, NUMERIC_OID);
+
+  /** The integers, floats, money, interval and numeric. */
+  private static final Set<Integer> NUMBER_OIDS = Set.of(20, 21, 23, 700, 701, 790, 1_186, 1_700);
+
   private static final int BOOLEAN_OID = 16;
   private static final int COUNT_OID = 2_147;
-  private static final Set<Integer> EQUALITY_OIDS =
-      Set.of(15, 91, 94, 96, 98, 410, 416, 532, 533, 1_093, 1_320, 1_752, 1_862, 1_868, 2_060);
+  private static final Set<String> PRODUCT_OPERATORS = Set.of("*", "/");
   private static final int IMPLICIT_CAST_FORMAT = 2;
   private static final int SCALAR_SUBLINK_TYPE = 4;
-  private static final Map<Integer, String> NULLABLE_SIDES_BY_JOIN_TYPE =
-      Map.of(1, "rarg", 3, "larg");
+  private static final int ARRAY_SUBLINK_TYPE = 6;
 
   private final EngineCatalog catalog;
-  private final Set<View> singleUnitViews;
+  private final UnitEqualities equalities;
   private final WorkLimits limits;
   private final boolean namesFloatType;
 
   private UnitChecker(
-      QueryTree statement, EngineCatalog catalog, Set<View> singleUnitViews, WorkLimits limits) {
+      QueryTree statement,
+      EngineCatalog catalog,
+      Map<QueryTree, String> singleValuesByCondition,
+      WorkLimits limits) {
     this.catalog = catalog;
-    this.singleUnitViews = singleUnitViews;
     this.limits = limits;
+    equalities = new UnitEqualities(catalog, singleValuesByCondition, this::evaluate);
     namesFloatType =
         statement.findAll("PARAM").stream()
                 .anyMatch(node -> FLOAT_OIDS.contains(node.getInt("paramtype")))
@@ -59,147 +59,119 @@ public final class UnitChecker {
                             && FLOAT_OIDS.contains(node.getInt("funcresulttype")));
   }
 
-  /** The rows that are read of each of {@code singleUnitViews} have at most one unit. */
+  /** {@code singleValuesByCondition} has each conjunct that admits one value of its column. */
   public static void check(
-      QueryTree statement, EngineCatalog catalog, Set<View> singleUnitViews, WorkLimits limits) {
-    new UnitChecker(statement, catalog, singleUnitViews, limits).checkQuery(statement, null);
+      QueryTree statement,
+      EngineCatalog catalog,
+      Map<QueryTree, String> singleValuesByCondition,
+      WorkLimits limits) {
+    new UnitChecker(statement, catalog, singleValuesByCondition, limits)
+        .checkQuery(statement, null);
   }
 
   /** Returns the query's columns. */
   private List<Quantity> checkQuery(QueryTree query, @Nullable UnitScope parent) {
+    limits.checkActivePeriodically();
     UnitScope scope = new UnitScope(query, parent);
-    for (QueryTree table : query.getList("cteList")) {
-      scope.commonTables.put(table.get("ctename").tag(), checkQuery(table.get("ctequery"), scope));
-    }
+    query.getList("cteList").forEach(table -> addCommonTable(table, scope));
     query.getList("rtable").forEach(relation -> scope.addRelation(listColumns(relation, scope)));
-    if (query.has("setOperations")) {
-      return mergeBranches(scope.relations);
+    for (String clause : List.of("limitCount", "limitOffset", "windowClause")) {
+      evaluate(query.get(clause), scope);
     }
-    addJoinConditions(query.get("jointree"), scope);
+    if (query.has("setOperations")) {
+      return UnitUnion.merge(scope.relations, scope);
+    }
+    List<QueryTree> joins = new ArrayList<>(query.get("jointree").listJoins());
+    joins.add(query.get("jointree"));
+    joins.forEach(join -> equalities.addCondition(join.get("quals"), join, scope));
+    joins.forEach(join -> evaluate(join.get("quals"), scope));
     evaluate(query.get("havingQual"), scope);
     return evaluateAll(query.getList("targetList"), scope);
   }
 
-  private List<Quantity> listColumns(QueryTree relation, UnitScope scope) {
-    List<Quantity> columns =
-        new ArrayList<>(
-            Collections.nCopies(relation.get("eref").getList("colnames").size(), Quantity.NONE));
-    View view = catalog.findView(relation);
-    if (relation.has("subquery")) {
-      return checkQuery(relation.get("subquery"), scope).subList(0, columns.size());
-    } else if (relation.has("ctename")) {
-      List<Quantity> known =
-          scope
-              .getAncestor(relation.getInt("ctelevelsup"))
-              .commonTables
-              .getOrDefault(relation.get("ctename").tag(), columns);
-      Collections.copy(columns, known);
-    } else if (view != null && view.unitDimensionIndex() >= 0) {
-      Unit unit =
-          singleUnitViews.contains(view)
-              ? Unit.CONVERTED
-              : Unit.createVariable(view.dimensions().get(view.unitDimensionIndex()).name());
-      columns.set(view.unitDimensionIndex(), Quantity.ofUnit(unit));
-      for (int i = 0; i < view.measures().size(); i++) {
-        if (!view.formula().aggregates().get(i).countsRows()) {
-          columns.set(view.dimensions().size() + i, Quantity.ofAmount(unit));
-        }
+  /** Each pass over a recursive query carries amounts into at least one more column. */
+  private void addCommonTable(QueryTree table, UnitScope scope) {
+    String name = table.get("ctename").tag();
+    List<List<Integer>> patterns = new ArrayList<>();
+    do {
+      List<Quantity> columns = checkQuery(table.get("ctequery"), scope);
+      scope.commonTables.put(name, columns);
+      List<Integer> pattern = describeUnits(columns);
+      if (patterns.contains(pattern)) {
+        return;
       }
+      patterns.add(pattern);
+    } while (table.get("cterecursive").is("true"));
+  }
+
+  /** Returns equal lists for columns that differ only in the identities of their variables. */
+  private static List<Integer> describeUnits(List<Quantity> columns) {
+    Map<Object, Integer> numbersByIdentity = new HashMap<>();
+    List<Integer> pattern = new ArrayList<>();
+    for (Quantity column : columns) {
+      pattern.add(-1 - column.amounts().size());
+      Stream.concat(column.amounts().stream(), Stream.ofNullable(column.value()))
+          .map(Unit::getRoot)
+          .forEach(
+              unit -> {
+                numbersByIdentity.putIfAbsent(unit.identity(), numbersByIdentity.size());
+                pattern.add(numbersByIdentity.get(unit.identity()));
+                pattern.add(unit.kind().name().hashCode());
+              });
     }
+    return pattern;
+  }
+
+  private List<Quantity> listColumns(QueryTree relation, UnitScope scope) {
+    List<Quantity> known = listKnownColumns(relation, scope);
+    int columnCount = relation.get("eref").getList("colnames").size();
+    List<Quantity> columns = new ArrayList<>(known.subList(0, Math.min(columnCount, known.size())));
+    // SEARCH and CYCLE append columns that hold earlier rows.
+    Quantity rest =
+        relation.has("ctename") ? mixAmounts(Quantity.combine(known), scope) : Quantity.NONE;
+    columns.addAll(Collections.nCopies(columnCount - columns.size(), rest));
     return columns;
   }
 
-  /** An amount of a union has the unit of a column that holds its unit in every branch. */
-  private static List<Quantity> mergeBranches(List<List<Quantity>> branches) {
-    int columnCount = branches.getFirst().size();
-    List<Quantity> merged = new ArrayList<>(Collections.nCopies(columnCount, Quantity.NONE));
-    for (int i = 0; i < columnCount; i++) {
-      int column = i;
-      Set<Unit> units =
-          Quantity.combine(Lists.transform(branches, branch -> branch.get(column))).amounts();
-      if (units.isEmpty()) {
-        continue;
-      }
-      Unit unit =
-          units.stream()
-              .filter(other -> !other.isConstant())
-              .findAny()
-              .map(other -> Unit.createVariable(other.columnName()))
-              .orElse(Unit.CONVERTED);
-      for (int j = 0; j < columnCount; j++) {
-        int candidate = j;
-        if (branches.stream()
-                .allMatch(
-                    branch ->
-                        branch.get(column).amounts().stream()
-                            .allMatch(
-                                amount ->
-                                    amount.isConstant()
-                                        || amount.equals(branch.get(candidate).value())))
-            && !unit.isConstant()) {
-          unit = requireNonNullElse(merged.get(candidate).value(), unit);
-          merged.set(candidate, Quantity.ofUnit(unit));
-        }
-      }
-      merged.set(column, Quantity.ofAmount(unit));
-    }
-    return merged;
-  }
-
-  /** The condition of an outer join says nothing about the rows of its preserved side. */
-  private void addJoinConditions(QueryTree join, UnitScope scope) {
-    List<QueryTree> inputs =
-        join.is("JOINEXPR")
-            ? List.of(join.get("larg"), join.get("rarg"))
-            : join.getList("fromlist");
-    inputs.forEach(input -> addJoinConditions(input, scope));
-    String side = NULLABLE_SIDES_BY_JOIN_TYPE.get(join.getInt("jointype"));
-    addCondition(
-        join.get("quals"),
-        scope,
-        number ->
-            side == null
-                || join.get(side).findAll("RANGETBLREF").stream()
-                    .anyMatch(input -> input.getInt("rtindex") == number));
-    evaluate(join.get("quals"), scope);
-  }
-
-  private void addCondition(QueryTree condition, UnitScope scope, IntPredicate acceptsRelation) {
-    if (condition.is("BOOLEXPR") && condition.get("boolop").is("and")) {
-      condition.getList("args").forEach(part -> addCondition(part, scope, acceptsRelation));
-    } else if (condition.is("OPEXPR") && EQUALITY_OIDS.contains(condition.getInt("opno"))) {
-      List<QueryTree> sides = condition.getList("args");
-      addEquality(sides.getLast(), sides.getFirst(), scope, acceptsRelation);
-      addEquality(sides.getFirst(), sides.getLast(), scope, acceptsRelation);
-    }
-  }
-
-  private void addEquality(
-      QueryTree left, QueryTree right, UnitScope scope, IntPredicate acceptsRelation) {
-    Unit unit = left.findAll("QUERY").isEmpty() ? evaluate(left, scope).value() : null;
-    if (unit == null || unit.isConstant()) {
-      return;
-    }
-    List<QueryTree> columns = right.findAll("VAR");
-    Unit other =
-        columns.isEmpty() || right.is("SUBLINK") ? Unit.CONVERTED : evaluate(right, scope).value();
-    if (other != null) {
-      scope.tryReplace(unit, other, acceptsRelation);
-    } else if (columns.size() == 1
-        && right.findAll("QUERY").isEmpty()
-        && columns.getFirst().getInt("varlevelsup") == 0) {
-      // A relation that is joined on the unit, such as one of rates, depends on it.
-      scope
-          .relations
-          .get(columns.getFirst().getInt("varno") - 1)
-          .replaceAll(column -> Quantity.combine(List.of(column, Quantity.ofUnit(unit))));
-      if (right.is("VAR")) {
-        scope
-            .relations
-            .get(right.getInt("varno") - 1)
-            .set(right.getInt("varattno") - 1, Quantity.ofUnit(unit));
+  private List<Quantity> listKnownColumns(QueryTree relation, UnitScope scope) {
+    List<Quantity> columns = new ArrayList<>();
+    View view = catalog.findView(relation);
+    if (relation.has("subquery")) {
+      return checkQuery(relation.get("subquery"), scope);
+    } else if (relation.has("ctename")) {
+      // The first pass over a recursive query knows nothing yet.
+      return scope
+          .getAncestor(relation.getInt("ctelevelsup"))
+          .commonTables
+          .getOrDefault(relation.get("ctename").tag(), List.of());
+    } else if (relation.has("values_lists")) {
+      return UnitUnion.merge(
+          relation.getList("values_lists").stream()
+              .map(row -> evaluateAll(row.children(), scope))
+              .toList(),
+          scope);
+    } else if (relation.has("tablefunc")) {
+      return Collections.nCopies(
+          relation.get("eref").getList("colnames").size(),
+          evaluate(relation.get("tablefunc"), scope));
+    } else if (view != null && view.unitDimensionIndex() >= 0) {
+      Unit unit = Unit.createVariable(view.dimensions().get(view.unitDimensionIndex()).name());
+      columns.addAll(Collections.nCopies(view.dimensions().size(), Quantity.NONE));
+      columns.set(view.unitDimensionIndex(), Quantity.ofUnit(unit));
+      for (int i = 0; i < view.measures().size(); i++) {
+        columns.add(
+            view.formula().aggregates().get(i).countsRows()
+                ? Quantity.NONE
+                : Quantity.ofAmount(unit));
       }
     }
+    for (QueryTree function : relation.getList("functions")) {
+      columns.addAll(
+          Collections.nCopies(
+              function.getInt("funccolcount"),
+              evaluate(function.get("funcexpr"), scope).withValue(null)));
+    }
+    return columns;
   }
 
   private List<Quantity> evaluateAll(List<QueryTree> nodes, UnitScope scope) {
@@ -216,85 +188,165 @@ public final class UnitChecker {
       case "VAR" ->
           evaluateColumn(node, scope.getAncestor(node.getInt("varlevelsup")))
               .mapUnits(scope::resolve);
+      case "CONST" -> Quantity.NONE.withValue(UnitEqualities.findLiteralUnit(node));
       case "TARGETENTRY" -> evaluate(node.get("expr"), scope);
       case "RELABELTYPE" -> evaluate(node.get("arg"), scope);
-      case "SUBLINK" -> {
-        evaluate(node.get("testexpr"), scope);
-        List<Quantity> columns = checkQuery(node.get("subselect"), scope);
-        yield node.getInt("subLinkType") == SCALAR_SUBLINK_TYPE
-            ? columns.getFirst()
-            : Quantity.NONE;
-      }
-      case "AGGREF" -> evaluateAggregate(node, "aggfnoid", "aggtype", scope);
-      case "WINDOWFUNC" -> evaluateAggregate(node, "winfnoid", "wintype", scope);
-      case "BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR" ->
+      case "SUBLINK" -> evaluateSubquery(node, scope);
+      case "AGGREF" ->
+          evaluateAggregate(node, scope, scope.getAncestor(node.getInt("agglevelsup")));
+      case "WINDOWFUNC" -> evaluateAggregate(node, scope, scope);
+      case "BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "ROWCOMPAREEXPR" ->
           Quantity.combine(evaluateAll(node.children(), scope)).removeAmounts();
-      case "OPEXPR", "FUNCEXPR", "COALESCEEXPR" ->
-          evaluateCall(node, evaluateAll(node.getList("args"), scope));
-      default -> convertAmounts(Quantity.combine(evaluateAll(node.children(), scope)));
+      case "OPEXPR", "FUNCEXPR" -> evaluateCall(node, evaluateAll(node.getList("args"), scope));
+      case "CASEEXPR" -> evaluateCase(node, scope);
+      case "NULLIFEXPR" -> evaluateAll(node.getList("args"), scope).getFirst().withValue(null);
+      case "COALESCEEXPR" -> {
+        List<Quantity> operands = evaluateAll(node.getList("args"), scope);
+        yield chooseValue(node, operands, Quantity.combine(operands).mentions())
+            .withValue(UnitEqualities.findCoalescedUnit(operands));
+      }
+      default -> finishValue(node, Quantity.unite(evaluateAll(node.children(), scope)));
     };
+  }
+
+  /**
+   * A sum, a row or a text of an amount and something that depends on its unit converts nothing.
+   */
+  private static Quantity finishValue(QueryTree node, Quantity quantity) {
+    if (node.getTypeOid() == BOOLEAN_OID) {
+      return quantity.removeAmounts();
+    }
+    return Set.of(Unit.CONVERTED).containsAll(quantity.amounts())
+        ? quantity
+        : quantity.removeMentions();
+  }
+
+  private static Quantity convertValue(QueryTree node, Quantity quantity) {
+    return NUMBER_OIDS.contains(node.getTypeOid())
+        ? quantity.convertAmounts()
+        : finishValue(node, quantity);
+  }
+
+  /**
+   * Returns the quantity of one of {@code results}, by a choice that depends on {@code mentions}.
+   */
+  private static Quantity chooseValue(QueryTree node, List<Quantity> results, Set<Unit> mentions) {
+    return Quantity.unite(
+        results.stream().map(result -> convertValue(node, result.withMentions(mentions))).toList());
   }
 
   private Quantity evaluateColumn(QueryTree column, UnitScope scope) {
     int relationIndex = column.getInt("varno") - 1;
     int index = column.getInt("varattno") - 1;
     QueryTree relation = scope.query.getList("rtable").get(relationIndex);
-    List<QueryTree> aliases =
-        relation.getList(relation.has("groupexprs") ? "groupexprs" : "joinaliasvars");
+    boolean isGroupKey = relation.has("groupexprs");
+    List<QueryTree> aliases = relation.getList(isGroupKey ? "groupexprs" : "joinaliasvars");
+    List<Quantity> columns = scope.relations.get(relationIndex);
     if (index < 0) {
-      return Quantity.NONE;
+      return Quantity.unite(
+              aliases.isEmpty()
+                  ? Lists.transform(columns, other -> other.mapUnits(scope::resolve))
+                  : evaluateAll(aliases, scope))
+          .removeMentions();
     }
-    return aliases.isEmpty()
-        ? scope.relations.get(relationIndex).get(index).mapUnits(scope::resolve)
-        : evaluate(aliases.get(index), scope);
+    Quantity quantity =
+        aliases.isEmpty() ? columns.get(index) : evaluate(aliases.get(index), scope);
+    return isGroupKey && column.isNulledByQuery() ? quantity.withValue(null) : quantity;
+  }
+
+  private Quantity evaluateSubquery(QueryTree link, UnitScope scope) {
+    Quantity test = evaluate(link.get("testexpr"), scope);
+    List<Quantity> columns = checkQuery(link.get("subselect"), scope);
+    return switch (link.getInt("subLinkType")) {
+      // Without a row it is NULL, so it does not tell the unit of another amount.
+      case SCALAR_SUBLINK_TYPE -> columns.getFirst().withValue(null);
+      case ARRAY_SUBLINK_TYPE -> mixAmounts(columns.getFirst(), scope);
+      default -> test.removeAmounts();
+    };
+  }
+
+  /**
+   * Returns the quantity of a value that holds those of all rows of a subquery of {@code scope}.
+   */
+  private static Quantity mixAmounts(Quantity rows, UnitScope scope) {
+    return rows.amounts().stream()
+            .allMatch(unit -> unit.isUniform() || scope.isDeclared(unit.getRoot()))
+        ? rows.removeMentions()
+        : Quantity.ofAmount(Unit.createMixed(rows.getColumnName()));
+  }
+
+  private Quantity evaluateCase(QueryTree node, UnitScope scope) {
+    List<QueryTree> branches = node.getList("args");
+    List<QueryTree> tests =
+        new ArrayList<>(Lists.transform(branches, branch -> branch.get("expr")));
+    List<QueryTree> results =
+        new ArrayList<>(Lists.transform(branches, branch -> branch.get("result")));
+    tests.add(node.get("arg"));
+    results.add(node.get("defresult"));
+    Set<Unit> mentions = Quantity.combine(evaluateAll(tests, scope)).mentions();
+    return chooseValue(node, evaluateAll(results, scope), mentions);
   }
 
   private Quantity evaluateCall(QueryTree call, List<Quantity> operands) {
-    Quantity result = convertAmounts(Quantity.combine(operands));
-    if (call.getInt("opresulttype") == BOOLEAN_OID) {
-      return result.removeAmounts();
+    Quantity all = Quantity.combine(operands);
+    if (PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))) {
+      return convertValue(call, all);
     }
-    if (ViewUsage.NUMERIC_ADDITION_OIDS.contains(call.getInt("opfuncid"))
-        && operands.stream().noneMatch(operand -> operand.amounts().isEmpty())
-        && Collections.disjoint(operands.getFirst().amounts(), operands.getLast().amounts())) {
-      refuseAny(result.amounts().stream().filter(unit -> !unit.isConstant()), "add", "join on");
+    if (NUMBER_OIDS.contains(call.getTypeOid())) {
+      Set<Unit> common = Set.of();
+      for (Quantity operand : operands) {
+        common = Quantity.findCommonUnits(common, operand.amounts());
+        if (common == null) {
+          throw createMixedUnitsError(all, "add", "join on");
+        }
+      }
     }
     if (!namesFloatType
-        && !result.amounts().isEmpty()
+        && !all.amounts().isEmpty()
         && call.getInt("funcformat") == IMPLICIT_CAST_FORMAT
         && FLOAT_OIDS.contains(call.getInt("funcresulttype"))) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
           "the query would convert an amount to floating point; cast it to float8 to accept that");
     }
-    return call.is("COALESCEEXPR") && operands.getFirst().value() != null
-        ? operands.getFirst()
-        : result;
+    return finishValue(call, Quantity.unite(operands));
   }
 
-  private static Quantity convertAmounts(Quantity quantity) {
-    return new Quantity(
-        quantity.amounts().stream()
-            .map(unit -> quantity.mentions().contains(unit) ? Unit.CONVERTED : unit)
-            .collect(toSet()),
-        quantity.mentions(),
-        null);
-  }
-
-  private Quantity evaluateAggregate(
-      QueryTree call, String functionField, String typeField, UnitScope scope) {
-    Quantity operands = convertAmounts(Quantity.combine(evaluateAll(call.children(), scope)));
-    if (call.getInt(functionField) == COUNT_OID || !NUMBER_OIDS.contains(call.getInt(typeField))) {
+  /** {@code owner} is the level over whose rows {@code call} aggregates. */
+  private Quantity evaluateAggregate(QueryTree call, UnitScope scope, UnitScope owner) {
+    boolean isWindow = call.is("WINDOWFUNC");
+    Quantity operands =
+        scope.evaluateInIsolation(
+            () -> {
+              equalities.addCondition(call.get("aggfilter"), call, scope);
+              evaluate(call.get("aggfilter"), scope);
+              evaluate(call.get("aggdirectargs"), scope);
+              // The keys of an aggregate's ORDER BY are junk.
+              List<Quantity> arguments = new ArrayList<>();
+              for (QueryTree argument : call.getList("args")) {
+                Quantity quantity = evaluate(argument, scope);
+                arguments.add(argument.get("resjunk").is("true") ? Quantity.NONE : quantity);
+              }
+              return Quantity.unite(arguments);
+            });
+    if (call.getInt(isWindow ? "winfnoid" : "aggfnoid") == COUNT_OID) {
       return Quantity.NONE;
     }
-    Set<Unit> variables = new HashSet<>(Sets.filter(operands.amounts(), scope::isVariable));
-    Set<Integer> keyNumbers = variables.isEmpty() ? Set.of() : listKeyNumbers(call, scope.query);
-    for (QueryTree output : scope.query.getList("targetList")) {
+    List<Unit> variables =
+        new ArrayList<>(operands.amounts().stream().filter(unit -> !owner.isFixed(unit)).toList());
+    Set<Integer> keyNumbers = variables.isEmpty() ? Set.of() : listKeyNumbers(call, owner.query);
+    for (QueryTree output : owner.query.getList("targetList")) {
       if (keyNumbers.contains(output.getInt("ressortgroupref"))) {
-        variables.remove(evaluate(output, scope).value());
+        Unit key = evaluate(output, owner).value();
+        variables.removeIf(unit -> unit.streamAncestors().anyMatch(other -> other.isSame(key)));
       }
     }
-    refuseAny(variables.stream(), "aggregate", call.is("AGGREF") ? "group by" : "partition by");
-    return new Quantity(operands.amounts(), Set.of(), null);
+    if (variables.isEmpty()) {
+      return operands.removeMentions();
+    }
+    if (NUMBER_OIDS.contains(call.getTypeOid())) {
+      throw createMixedUnitsError(operands, "aggregate", isWindow ? "partition by" : "group by");
+    }
+    return Quantity.ofAmount(Unit.createMixed(operands.getColumnName()));
   }
 
   /** Returns the outputs that have one value among the rows of any one result of {@code call}. */
@@ -328,12 +380,10 @@ public final class UnitChecker {
     };
   }
 
-  private static void refuseAny(Stream<Unit> mixedUnits, String operation, String remedy) {
-    Optional<Unit> unit = mixedUnits.findAny();
-    if (unit.isPresent()) {
-      throw SqlState.GROUPING_ERROR.createError(
-          "the query would %1$s values of different units; %2$s %3$s, filter %3$s to one value, or convert them by an expression that names %3$s"
-              .formatted(operation, remedy, unit.get().columnName()));
-    }
+  private static SqlException createMixedUnitsError(
+      Quantity operands, String operation, String remedy) {
+    return SqlState.GROUPING_ERROR.createError(
+        "the query may %1$s values of different units; %2$s %3$s, filter %3$s to one value, or convert them by an expression that names %3$s"
+            .formatted(operation, remedy, operands.getColumnName()));
   }
 }

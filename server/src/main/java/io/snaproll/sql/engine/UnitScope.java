@@ -3,13 +3,13 @@ package io.snaproll.sql.engine;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.snaproll.sql.engine.Quantity.Unit;
+import io.snaproll.sql.engine.Unit.Kind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The relations of one query level, and the units that its conditions make equal. */
@@ -18,8 +18,12 @@ final class UnitScope {
   final List<List<Quantity>> relations = new ArrayList<>();
   final Map<String, List<Quantity>> commonTables = new HashMap<>();
   private final @Nullable UnitScope parent;
-  private final Map<Unit, Integer> relationNumbersByUnit = new HashMap<>();
-  private final Map<Unit, Unit> replacements = new HashMap<>();
+
+  /** The variables of this level, each with a range table entry whose rows have it. */
+  private final Map<Object, Integer> relationNumbersByIdentity = new HashMap<>();
+
+  private Map<Object, Unit> replacementsByIdentity = new HashMap<>();
+  private final Map<Object, Unit> parentsByIdentity = new HashMap<>();
 
   UnitScope(QueryTree query, @Nullable UnitScope parent) {
     this.query = query;
@@ -32,40 +36,119 @@ final class UnitScope {
 
   /** Gives the relation units of its own, so that two references to one table are independent. */
   void addRelation(List<Quantity> columns) {
-    Map<Unit, Unit> copies = new HashMap<>();
-    UnaryOperator<Unit> copier =
-        unit ->
-            unit.isConstant() || isDeclared(unit)
-                ? unit
-                : copies.computeIfAbsent(unit, _ -> Unit.createVariable(unit.columnName()));
-    relations.add(new ArrayList<>(Lists.transform(columns, column -> column.mapUnits(copier))));
-    copies.values().forEach(unit -> relationNumbersByUnit.put(unit, relations.size()));
+    int number = relations.size() + 1;
+    boolean isNullable =
+        query.get("jointree").listJoins().stream().anyMatch(join -> join.nullsInput(number));
+    Map<Object, Unit> copies = new HashMap<>();
+    relations.add(
+        new ArrayList<>(
+            Lists.transform(
+                columns,
+                column -> column.mapUnits(unit -> copyUnit(unit, number, isNullable, copies)))));
   }
 
-  private boolean isDeclared(Unit unit) {
-    return relationNumbersByUnit.containsKey(unit) || (parent != null && parent.isDeclared(unit));
+  private Unit copyUnit(Unit unit, int number, boolean isNullable, Map<Object, Unit> copies) {
+    boolean isShared = unit.kind() != Kind.VARIABLE || isDeclared(unit);
+    if (isShared && (!isNullable || unit.kind() == Kind.MIXED || unit.equals(Unit.CONVERTED))) {
+      return unit;
+    }
+    Unit copy = copies.get(unit.identity());
+    if (copy == null) {
+      // An outer join can replace a constant, or a lateral reference, by NULL.
+      Unit ancestor =
+          isShared
+              ? unit
+              : unit.parent() == null ? null : copyUnit(unit.parent(), number, isNullable, copies);
+      copy = declareVariable(unit.columnName(), number).withParent(ancestor);
+      copies.put(unit.identity(), copy);
+    }
+    return copy;
   }
 
-  /** Returns whether a resolved unit can differ between the rows of this level. */
-  boolean isVariable(Unit unit) {
-    return !unit.isConstant() && (parent == null || !parent.isDeclared(unit));
+  Unit declareVariable(String columnName, int relationNumber) {
+    Unit unit = Unit.createVariable(columnName);
+    relationNumbersByIdentity.put(unit.identity(), relationNumber);
+    return unit;
   }
 
-  Unit resolve(Unit unit) {
-    Unit replacement = replacements.get(unit);
-    return replacement == null ? unit : resolve(replacement);
+  /** Returns whether {@code unit} is a variable of this level or of an enclosing one. */
+  boolean isDeclared(Unit unit) {
+    return relationNumbersByIdentity.containsKey(unit.identity())
+        || (parent != null && parent.isDeclared(unit));
+  }
+
+  /** Returns whether amounts of a resolved unit have one unit in all rows of this level. */
+  boolean isFixed(Unit unit) {
+    return unit.isUniform() || (parent != null && parent.isDeclared(unit.getRoot()));
+  }
+
+  /** Returns the relation of a variable of this level, or 0. */
+  int findRelationNumber(Unit unit) {
+    return relationNumbersByIdentity.getOrDefault(unit.identity(), 0);
   }
 
   /**
-   * Records the equality of two resolved units, unless the first is not of one of the relations.
+   * Makes a relation that is joined on a unit, such as one of rates, depend on it. Returns the
+   * variable that stands for the expression on which it is joined.
    */
-  boolean tryReplace(Unit unit, Unit replacement, IntPredicate acceptsRelation) {
-    Integer number = relationNumbersByUnit.get(unit);
-    boolean isReplaced =
-        number != null && acceptsRelation.test(number) && !unit.equals(replacement);
-    if (isReplaced) {
-      replacements.put(unit, replacement);
+  Unit addJoinKey(int relationNumber, String columnName) {
+    Unit unit = declareVariable(columnName, relationNumber);
+    relations
+        .get(relationNumber - 1)
+        .replaceAll(
+            column -> column.amounts().isEmpty() ? column.withMentions(Set.of(unit)) : column);
+    return unit;
+  }
+
+  Unit resolve(Unit original) {
+    Unit unit = parent == null ? original : parent.resolve(original);
+    if (unit.kind() != Kind.VARIABLE) {
+      return unit;
     }
-    return isReplaced;
+    Unit replacement = replacementsByIdentity.get(unit.identity());
+    if (replacement != null) {
+      return resolve(replacement).withColumnName(unit.columnName());
+    }
+    Unit ancestor = unit.parent() != null ? unit.parent() : parentsByIdentity.get(unit.identity());
+    return ancestor == null ? unit : unit.withParent(resolve(ancestor));
+  }
+
+  /** Records that two resolved units are equal in all rows, and so not NULL. */
+  void addEquality(Unit left, Unit right) {
+    Unit leftRoot = left.getRoot();
+    Unit rightRoot = right.getRoot();
+    if (leftRoot.isSame(rightRoot)) {
+      return;
+    }
+    if (findRelationNumber(leftRoot) > 0) {
+      replacementsByIdentity.put(leftRoot.identity(), rightRoot);
+    } else if (findRelationNumber(rightRoot) > 0) {
+      replacementsByIdentity.put(rightRoot.identity(), leftRoot);
+    }
+  }
+
+  /** Records that a resolved unit equals {@code other} unless an outer join has made it NULL. */
+  void addParent(Unit unit, Unit other) {
+    if (!unit.getRoot().isSame(other.getRoot())) {
+      parentsByIdentity.put(unit.getRoot().identity(), other);
+    }
+  }
+
+  /** Records the equality of a FULL JOIN, whose rows have either unit or both. */
+  void addMergedParent(Unit left, Unit right) {
+    Object identity = Set.of(left.getRoot().identity(), right.getRoot().identity());
+    relationNumbersByIdentity.put(identity, findRelationNumber(left.getRoot()));
+    Unit merged = new Unit(Kind.VARIABLE, left.columnName(), identity, null);
+    addParent(left, merged);
+    addParent(right, merged);
+  }
+
+  /** Forgets afterwards the equalities that {@code evaluation} adds, as those of a FILTER. */
+  <T> T evaluateInIsolation(Supplier<T> evaluation) {
+    Map<Object, Unit> saved = replacementsByIdentity;
+    replacementsByIdentity = new HashMap<>(saved);
+    T result = evaluation.get();
+    replacementsByIdentity = saved;
+    return result;
   }
 }

@@ -20,7 +20,7 @@ public final class ViewUsage {
 
   private static final int FIRST_EXTREMUM_OID = 2_115;
   private static final int LAST_EXTREMUM_OID = 2_146;
-  static final Set<Integer> NUMERIC_ADDITION_OIDS = Set.of(1_724, 1_725);
+  private static final Set<Integer> NUMERIC_ADDITION_OIDS = Set.of(1_724, 1_725);
 
   private final View view;
   private final List<List<ColumnCondition>> conditionsByReference = new ArrayList<>();

@@ -126,6 +126,13 @@ final class RawPostgresClient implements AutoCloseable {
     return lines;
   }
 
+  void skipUntil(char lastType) throws IOException {
+    for (char type = ' '; type != lastType; ) {
+      type = (char) input.readByte();
+      input.skipNBytes(input.readInt() - Integer.BYTES);
+    }
+  }
+
   private static String readField(ByteBuf body) {
     String name = EngineConnection.readString(body);
     return name + ":" + body.readSlice(18).getInt(Integer.BYTES + Short.BYTES);

@@ -5,6 +5,7 @@ import static io.snaproll.api.postgres.SqlNode.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.common.Json;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
 import tools.jackson.databind.JsonNode;
 
 /** What DuckDB cannot be the reference for: division, refusals, the catalog and the HTTP form. */
@@ -186,6 +189,48 @@ class SqlLanguageTest {
       assertThat(
               query(connection, sql + "? IS NULL OR day = '2027-01-27'", (Object) new long[] {1}))
           .containsExactly("2027-01-27");
+    }
+  }
+
+  @Test
+  void aResultSpellsAColumnAsItsAliasOrTheSchemaDoes(@TempDir Path lake) throws Exception {
+    try (SqlNode other = new SqlNode(lake, 60_000, 1);
+        RawPostgresClient client = RawPostgresClient.logIn(other.port);
+        Connection connection = other.connect()) {
+      other.changeSchema(
+          "CREATE MATERIALIZED VIEW Totals AS SELECT version AS Day, version - 1 AS xmin, COUNT(*)"
+              + " AS \"Count\" FROM sales GROUP BY 1, 2");
+      assertThat(
+              client.queryText(
+                  "SELECT *, \"DAY\" + 1 AS \"DAY\" FROM \"TOTALS\" WHERE \"Count\" > 0"))
+          .last()
+          .isEqualTo("1|0|1|2");
+      assertThat(
+              client.queryText(
+                  "SELECT day, count(*), MAX(xmin) AS \"Xmin\" FROM totals GROUP BY 1"))
+          .containsExactly("Day:20|count:20|Xmin:20", "1|1|0");
+      assertThat(
+              client.queryText(
+                  "SELECT -\"Day\" AS \"Day\" FROM \"Totals\" GROUP BY \"Day\" HAVING true"))
+          .containsExactly("Day:20", "-1");
+      StringWriter csv = new StringWriter();
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut("COPY totals TO STDOUT CSV HEADER", csv);
+      assertThat(csv).hasToString("Day,xmin,Count\n1,0,1\n");
+    }
+  }
+
+  @Test
+  void aTileTakesAParameterThatOnlyTheEngineDecodes() throws SQLException {
+    try (Connection connection = SqlNode.connect(node.port, "prepareThreshold=-1")) {
+      assertThat(
+              query(
+                  connection,
+                  "SELECT DISTINCT currency FROM revenue WHERE day <= ?",
+                  LocalDate.MAX))
+          .hasSize(3);
     }
   }
 

@@ -177,6 +177,17 @@ final class SqlNode implements AutoCloseable {
     return rows;
   }
 
+  /** Returns a SELECT that keeps an engine busy for {@code durationSeconds} on any machine. */
+  static String formatSlowQuery(int durationSeconds) {
+    return """
+    WITH RECURSIVE steps(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM steps
+      WHERE clock_timestamp() < statement_timestamp() + INTERVAL '%d seconds'
+      AND md5(repeat(n::text, 50000)) <> '')
+    SELECT COUNT(*) > 0 FROM steps\
+    """
+        .formatted(durationSeconds);
+  }
+
   static void assertRefused(Connection connection, String sql, String sqlState, String fragment) {
     assertThatThrownBy(() -> query(connection, sql), sql.replace("%", "%%"))
         .hasMessageContaining(fragment)

@@ -1,0 +1,76 @@
+package io.snaproll.sql.engine;
+
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A value of a view's unit column, as {@link UnitChecker} knows it. Immutable.
+ *
+ * @param columnName for messages
+ * @param identity is equal only for values that are equal in each row
+ * @param parent a unit that this one equals except where an outer join has made it NULL
+ */
+record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent) {
+  /** How the value varies. */
+  enum Kind {
+    /** The same in the whole statement. */
+    CONSTANT,
+    /** May differ between rows. */
+    VARIABLE,
+    /** That of an amount which an expression of its unit has converted. */
+    CONVERTED,
+    /** That of a value, such as an array, which may hold amounts of several units. */
+    MIXED
+  }
+
+  static final Unit CONVERTED = new Unit(Kind.CONVERTED, "", "", null);
+
+  static Unit createVariable(String columnName) {
+    return new Unit(Kind.VARIABLE, columnName, new Object(), null);
+  }
+
+  static Unit createConstant(String columnName, Object identity) {
+    return new Unit(Kind.CONSTANT, columnName, identity, null);
+  }
+
+  static Unit createMixed(String columnName) {
+    return new Unit(Kind.MIXED, columnName, new Object(), null);
+  }
+
+  Unit withParent(@Nullable Unit otherParent) {
+    return new Unit(kind, columnName, identity, otherParent);
+  }
+
+  Unit withColumnName(String otherName) {
+    return new Unit(kind, otherName, identity, parent);
+  }
+
+  boolean isSame(@Nullable Unit other) {
+    return other != null && kind == other.kind && identity.equals(other.identity);
+  }
+
+  /** Returns this unit and its ancestors, any of which tells the unit of an amount. */
+  Stream<Unit> streamAncestors() {
+    return Stream.iterate(this, Objects::nonNull, unit -> unit.parent);
+  }
+
+  Unit getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
+  /** Returns the nearest unit that amounts of both have, or null if they may differ. */
+  @Nullable Unit findCommonAncestor(Unit other) {
+    return kind == Kind.MIXED
+        ? null
+        : streamAncestors()
+            .filter(unit -> other.streamAncestors().anyMatch(unit::isSame))
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns whether amounts of this unit have one unit in all rows of the statement. */
+  boolean isUniform() {
+    return getRoot().kind == Kind.CONSTANT || kind == Kind.CONVERTED;
+  }
+}

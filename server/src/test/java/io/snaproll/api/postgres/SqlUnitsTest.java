@@ -1,0 +1,139 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.api.postgres.SqlNode.assertRefused;
+import static io.snaproll.api.postgres.SqlNode.query;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Which statements may add amounts. */
+class SqlUnitsTest {
+  @TempDir private static Path directory;
+  @AutoClose private static SqlNode node;
+  @AutoClose private static Connection connection;
+
+  @BeforeAll
+  static void startNode() throws Exception {
+    node = new SqlNode(directory, 60_000, 60);
+    connection = node.connect();
+  }
+
+  static Stream<String> listMixingStatements() {
+    return """
+    SELECT name, SUM(a) FROM revenue, LATERAL (VALUES ('g', gross_cents), ('r', refund_cents)) m(name, a) GROUP BY 1
+    WITH "the revenue of a seller on a day, with spaces" AS (TABLE revenue) SELECT SUM(gross_cents) FROM "the revenue of a seller on a day, with spaces"
+    SELECT SUM(a) FROM revenue, LATERAL abs(gross_cents) a
+    SELECT SUM(a) FROM revenue, unnest(ARRAY[gross_cents, refund_cents]) a
+    SELECT SUM(gross_cents) FROM revenue r WHERE currency = (SELECT MAX(currency) FROM shipments WHERE seller_id = r.seller_id)
+    SELECT SUM(gross_cents) FROM revenue WHERE currency = CASE WHEN random() < 0.5 THEN 'USD' ELSE 'JPY' END
+    SELECT SUM(gross_cents) FROM shipments WHERE currency = note
+    SELECT h.currency, SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h ON r.currency = h.currency GROUP BY 1
+    SELECT r.currency, SUM(h.gross_cents) FROM revenue r RIGHT JOIN shipments h ON r.currency = h.currency GROUP BY 1
+    SELECT h.currency, SUM(r.gross_cents) FROM revenue r FULL JOIN shipments h ON r.currency = h.currency GROUP BY 1
+    SELECT r.currency, SUM(h.gross_cents) FROM revenue r FULL JOIN shipments h ON r.currency = h.currency GROUP BY 1
+    SELECT SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h ON r.currency = h.currency WHERE h.currency IS NULL
+    SELECT SUM(r.gross_cents) FROM revenue r LEFT JOIN (SELECT * FROM shipments WHERE currency = 'USD') h USING (currency)
+    SELECT c, SUM(gross_cents) FROM revenue r LEFT JOIN LATERAL (SELECT r.currency c WHERE r.seller_id = 1) l ON true GROUP BY 1
+    SELECT code, SUM(gross_cents) FROM revenue LEFT JOIN (VALUES ('USD')) c(code) ON code = currency GROUP BY 1
+    SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT gross_cents FROM revenue WHERE currency = 'JPY') t
+    SELECT k, SUM(g) FROM (SELECT 'a' k, gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'a', gross_cents FROM revenue WHERE currency = 'JPY') t GROUP BY 1
+    SELECT r.gross_cents - h.gross_cents FROM revenue r JOIN shipments h USING (seller_id) WHERE r.currency = 'JPY' AND h.currency = 'EUR'
+    SELECT r.refund_cents::bigint - h.weight::int FROM revenue r JOIN shipments h USING (seller_id)
+    SELECT numeric_add(r.refund_cents, h.weight) FROM revenue r JOIN shipments h USING (seller_id)
+    SELECT SUM(COALESCE(h.weight, r.refund_cents)) FROM revenue r JOIN shipments h USING (seller_id) GROUP BY r.currency, h.currency
+    SELECT SUM(gross_cents) FILTER (WHERE currency IN ('USD', 'JPY')) FROM revenue
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') + SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
+    SELECT SUM(round(gross_cents + length(currency))) FROM revenue
+    SELECT SUM(gross_cents ORDER BY currency) FROM revenue
+    SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
+    SELECT SUM((SELECT SUM(gross_cents) FROM revenue WHERE currency = code)) FROM (VALUES ('USD'), ('JPY')) c(code)
+    SELECT SUM(a) FROM unnest((SELECT array_agg(gross_cents) FROM revenue)) a
+    SELECT SUM(a) FROM unnest(ARRAY(SELECT gross_cents FROM revenue)) a
+    SELECT a[1] + a[2] FROM (SELECT array_agg(gross_cents) a FROM revenue) t
+    SELECT SUM((r).gross_cents) FROM (SELECT r FROM revenue r) t
+    SELECT SUM((to_jsonb(r) ->> 'gross_cents')::numeric) FROM revenue r
+    SELECT SUM((jsonb_build_object('c', currency, 'g', gross_cents) ->> 'g')::numeric) FROM revenue
+    SELECT SUM(g) FROM revenue r, JSON_TABLE(to_jsonb(r), '$' COLUMNS (g numeric PATH '$.gross_cents')) j
+    SELECT 1 LIMIT (SELECT SUM(refund_cents) FROM revenue)
+    WITH RECURSIVE n AS (SELECT row_number() OVER () i, gross_cents g FROM revenue), t(i, g) AS (SELECT 0::int8, 0.0 UNION ALL SELECT n.i, t.g + n.g FROM t JOIN n ON n.i = t.i + 1) TABLE t
+    WITH RECURSIVE t(i, a, b) AS (SELECT 0::int8, 0.0, 0.0 UNION ALL SELECT i + 1, gross_cents, a FROM t JOIN revenue ON seller_id = i) SELECT SUM(b) FROM t
+    """
+        .lines();
+  }
+
+  static Stream<String> listSeparatingStatements() {
+    return """
+    SELECT currency, name, SUM(a) FROM revenue, LATERAL (VALUES ('g', gross_cents), ('r', refund_cents)) m(name, a) GROUP BY 1, 2
+    SELECT name, SUM(a) FROM revenue, LATERAL (VALUES ('g', gross_cents), ('r', refund_cents)) m(name, a) WHERE currency = 'USD' GROUP BY 1
+    SELECT currency, SUM(a) FROM revenue, unnest(ARRAY[gross_cents, refund_cents]) a GROUP BY 1
+    SELECT SUM(gross_cents) FROM revenue WHERE currency = (SELECT MAX(currency) FROM shipments)
+    SELECT AVG(gross_cents) FROM revenue WHERE currency = ANY('{USD,USD,NULL}')
+    WITH t AS (TABLE revenue) SELECT SUM(gross_cents) FROM t WHERE currency IN ('USD', 'USD')
+    SELECT r.currency, SUM(r.gross_cents - COALESCE(h.gross_cents, 0)) FROM revenue r LEFT JOIN shipments h ON r.currency = h.currency GROUP BY 1
+    SELECT h.currency, SUM(h.gross_cents) FROM revenue r LEFT JOIN shipments h ON r.currency = h.currency GROUP BY 1
+    SELECT SUM(r.gross_cents - h.gross_cents) FROM revenue r LEFT JOIN shipments h USING (currency) WHERE currency = 'USD'
+    SELECT SUM(r.gross_cents - h.gross_cents) FROM revenue r LEFT JOIN shipments h ON h.currency = 'USD' WHERE r.currency = 'USD'
+    SELECT currency, SUM(COALESCE(r.gross_cents, 0) - COALESCE(h.gross_cents, 0)) FROM revenue r FULL JOIN shipments h USING (currency) GROUP BY 1
+    SELECT currency, SUM(a.gross_cents + b.gross_cents + c.gross_cents) FROM revenue a FULL JOIN revenue b USING (currency, day) FULL JOIN revenue c USING (currency, day) GROUP BY 1
+    SELECT COALESCE(r.currency, h.currency), SUM(r.gross_cents), SUM(h.gross_cents) FROM revenue r FULL JOIN shipments h ON r.currency = h.currency GROUP BY 1
+    SELECT SUM(r.gross_cents - h.gross_cents) FROM revenue r FULL JOIN shipments h USING (currency) WHERE currency = 'USD'
+    SELECT code, SUM(r.gross_cents - h.gross_cents) FROM (VALUES ('USD'), ('JPY')) c(code) LEFT JOIN revenue r ON r.currency = code LEFT JOIN shipments h ON h.currency = code GROUP BY 1
+    SELECT currency, SUM(g - h) FROM (SELECT r.currency, r.gross_cents g, h.gross_cents h FROM revenue r LEFT JOIN shipments h USING (currency)) t GROUP BY 1
+    SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT gross_cents FROM shipments WHERE currency = upper('usd')) t
+    SELECT k, SUM(g) FROM (SELECT 'dollars' k, gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT 'yen', gross_cents FROM revenue WHERE currency = 'JPY') t GROUP BY 1
+    SELECT c, SUM(g) FROM (SELECT currency c, gross_cents g FROM revenue UNION ALL SELECT 'JPY', gross_cents FROM revenue WHERE currency = 'JPY') t GROUP BY 1
+    SELECT c, SUM(g - r) FROM (SELECT currency c, gross_cents g, 0 r FROM shipments UNION ALL SELECT currency, 0, refund_cents FROM revenue) t GROUP BY 1
+    SELECT g - r FROM (SELECT gross_cents g, weight r FROM shipments UNION ALL SELECT gross_cents, refund_cents FROM revenue) t
+    SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT gross_cents * CASE currency WHEN 'JPY' THEN 0.007 END FROM revenue WHERE currency = 'JPY') t
+    SELECT SUM(COALESCE(round(gross_cents * rate), gross_cents)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
+    SELECT SUM(gross_cents * COALESCE(rate, 1)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(code, rate) ON upper(code) = currency
+    SELECT SUM(gross_cents * (SELECT rate FROM (VALUES ('EUR', 1.08)) r(code, rate) WHERE code = currency)) FROM revenue
+    SELECT SUM(gross_cents * ('{"EUR": 1.08}'::jsonb ->> currency)::numeric) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE 0 END) FROM revenue
+    SELECT SUM(r.gross_cents * a.rate - h.gross_cents * b.rate) FROM revenue r JOIN (VALUES ('EUR', 1.08)) a(code, rate) ON a.code = r.currency, shipments h JOIN (VALUES ('USD', 1)) b(code, rate) ON b.code = h.currency
+    SELECT code, (SELECT SUM(gross_cents) FROM revenue WHERE currency = code) - (SELECT SUM(weight) FROM shipments WHERE currency = code) FROM (VALUES ('USD'), ('JPY')) c(code)
+    SELECT gross_cents - (SELECT AVG(gross_cents) FROM revenue WHERE currency = r.currency) FROM revenue r
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') / SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
+    SELECT refund_cents - lag(refund_cents) OVER (PARTITION BY currency ORDER BY day) FROM revenue
+    SELECT json_agg(r), jsonb_object_agg(currency, gross_cents), string_agg(gross_cents || currency, ',') FROM revenue r
+    SELECT SUM(CASE WHEN gross_cents > 0 THEN 1 END), SUM((refund_cents > 0)::int), COUNT(gross_cents) FROM revenue
+    SELECT currency, SUM(a) FROM (SELECT currency, array_agg(gross_cents) l FROM revenue GROUP BY 1) t, unnest(l) a GROUP BY 1
+    WITH RECURSIVE t(i, c, g) AS (SELECT 0::int8, code, 0.0 FROM (VALUES ('USD'), ('JPY')) c(code) UNION ALL SELECT i + 1, c, g + gross_cents FROM t JOIN revenue ON seller_id = i AND currency = c WHERE i < 2) TABLE t
+    WITH RECURSIVE t(i, g) AS (SELECT 0, 0.0 UNION ALL SELECT i + 1, g + (SELECT SUM(gross_cents) FROM revenue WHERE seller_id = i AND currency = 'USD') FROM t WHERE i < 3) TABLE t
+    SELECT currency, SUM(gross_cents) FROM revenue GROUP BY GROUPING SETS ((currency, day), (currency))
+    """
+        .lines();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMixingStatements")
+  void refusesAmountsThatMayHaveDifferentUnits(String sql) {
+    assertRefused(connection, sql, "42803", "different units");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeparatingStatements")
+  void addsAmountsOfOneUnit(String sql) throws SQLException {
+    assertThat(query(connection, sql)).as(sql).isNotEmpty();
+  }
+
+  @Test
+  void comparesTheValuesOfParameters() throws SQLException {
+    String sql =
+        "SELECT (SELECT SUM(gross_cents) FROM revenue WHERE currency = ?) - (SELECT"
+            + " SUM(gross_cents) FROM shipments WHERE currency = ?)";
+    assertThat(query(connection, sql, "USD", "USD")).containsExactly("0");
+    assertThat(catchThrowable(() -> query(connection, sql, "USD", "JPY")))
+        .hasMessageContaining("different units");
+  }
+}
