@@ -6,9 +6,7 @@
 
 **Cause.** The engine had the column in its declared spelling, and a name was corrected only after an error, so an outer column or an alias won.
 
-**Fix.** The engine has every column in lower case, so an unquoted name resolves as in PostgreSQL. `NameFolding` lowers quoted spellings, and restores the
-declared one in results.
+**Fix.** The engine gets a column in lower case for a query that names it without quotes, so the name resolves as in PostgreSQL. Results keep the declared
+spelling. The first attempt lowered every column, which [broke quoted names](sql-quoted-names.md).
 
 **Tests.** `PostgresStructureTest`, rule `names`; `SqlLanguageTest.aResultSpellsAColumnAsItsAliasOrTheSchemaDoes`.
-
-**Cost.** The catalogs list column names in lower case.

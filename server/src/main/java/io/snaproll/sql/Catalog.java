@@ -12,6 +12,7 @@ import io.snaproll.sql.error.SqlState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class Catalog {
   private final Schema schema;
   private final List<View> views;
   private final Map<String, ViewRelation> relationsByName = new HashMap<>();
-  private final Supplier<String> engineSql = Suppliers.memoize(this::formatEngineSql);
+  private final Supplier<String> engineSql = Suppliers.memoize(() -> formatEngineSql(Set.of()));
 
   Catalog(Schema schema, List<View> views) {
     this.schema = schema;
@@ -54,18 +55,24 @@ final class Catalog {
     return relation;
   }
 
-  /** Returns the script that replaces an engine's views with these. */
-  String getEngineSql() {
-    return engineSql.get();
+  /** Returns the script that replaces an engine's views with these, spelled for {@code query}. */
+  String getEngineSql(String query) {
+    Set<String> foldedNames = new NameFolding(query, this).getFoldedColumnNames();
+    return foldedNames.isEmpty() ? engineSql.get() : formatEngineSql(foldedNames);
   }
 
-  private String formatEngineSql() {
+  private String formatEngineSql(Set<String> foldedNames) {
     StringBuilder sql =
         new StringBuilder(
             "SET allow_system_table_mods = on; DROP SCHEMA IF EXISTS pg_shards CASCADE; CREATE"
                 + " SCHEMA pg_shards;");
     for (View view : views) {
       ViewRelation relation = getRelation(view.name());
+      List<String> names =
+          relation.columns().stream()
+              .map(ResultColumn::name)
+              .map(name -> foldedNames.contains(name) ? Ascii.toLowerCase(name) : name)
+              .toList();
       sql.append(
           """
           CREATE FOREIGN TABLE pg_shards."%1$s" (%2$s) SERVER shards OPTIONS (filename '%3$s');
@@ -78,9 +85,7 @@ final class Catalog {
                       .mapToObj(i -> "c" + i + " " + relation.columns().get(i).type())
                       .collect(joining(", ")),
                   PostgresEngine.formatViewPath(view),
-                  relation.columns().stream()
-                      .map(column -> '"' + Ascii.toLowerCase(column.name()) + '"')
-                      .collect(joining(", "))));
+                  names.stream().map(name -> '"' + name + '"').collect(joining(", "))));
       for (int i = 0; i < relation.columns().size(); i++) {
         String role =
             i == view.unitDimensionIndex()
@@ -91,11 +96,7 @@ final class Catalog {
             COMMENT ON COLUMN public."%1$s"."%2$s" IS '%3$s';
             UPDATE pg_attribute SET attnotnull = %4$s WHERE attrelid = 'public."%1$s"'::regclass AND attname = '%2$s';
             """
-                .formatted(
-                    view.name(),
-                    Ascii.toLowerCase(relation.columns().get(i).name()),
-                    role,
-                    !relation.isNullable(i)));
+                .formatted(view.name(), names.get(i), role, !relation.isNullable(i)));
       }
     }
     return sql + "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC";

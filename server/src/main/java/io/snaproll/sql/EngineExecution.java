@@ -90,7 +90,7 @@ final class EngineExecution {
 
   private EnginePlan createPlan(PostgresEngine engine) throws IOException {
     Catalog catalog = reader.getCatalog();
-    EngineConnection connection = engine.connect(catalog.getEngineSql());
+    EngineConnection connection = engine.connect(catalog.getEngineSql(statement.query()));
     try (RequestContext planning = context.createChild()) {
       planning.reserve(SqlMemory.estimateParseBytes(statement.query()));
       EngineStatement parsed =
@@ -207,7 +207,7 @@ final class EngineExecution {
       throws IOException {
     // A view may have been revoked while the reads waited for their snapshot.
     Catalog catalog = reader.getCatalog();
-    EngineConnection connection = engine.connect(catalog.getEngineSql());
+    EngineConnection connection = engine.connect(catalog.getEngineSql(statement.query()));
     for (int i = 0; i < inputs.size(); i++) {
       ViewScan scan = plan.scans().get(i);
       SqlService.checkSameView(scan.view(), catalog.getRelation(scan.view().name()).view());

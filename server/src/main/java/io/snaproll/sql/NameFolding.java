@@ -1,6 +1,9 @@
 package io.snaproll.sql;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.Token.Kind;
@@ -13,9 +16,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Lets the names of one query match the schema's in any case. The engine has each column in lower
- * case, so a name without quotes resolves as in PostgreSQL. A quoted spelling of a column is put in
- * lower case throughout the query, so its aliases keep their scope. One thread uses it.
+ * Lets the names of one query match the schema's in any case. The engine has each column as it was
+ * declared, but in lower case if the query names it only without quotes, or if the query's views
+ * spell it differently. So PostgreSQL's own rules choose a name's scope. One thread uses it.
  */
 final class NameFolding {
   private final Map<String, String> viewNamesByLowerCase = new HashMap<>();
@@ -24,20 +27,28 @@ final class NameFolding {
   /** How the query spells the result names that it chooses itself. */
   private final Map<String, String> labelsByEngineName = new HashMap<>();
 
+  private final Set<String> foldedColumnNames = new HashSet<>();
   private String sql;
 
   NameFolding(String sql, Catalog catalog) {
     this.sql = sql;
     List<Token> tokens = readTokens();
     Set<String> words = new HashSet<>();
+    Set<String> quotedNames = new HashSet<>();
+    SetMultimap<String, String> spellingsByLowerCase = HashMultimap.create();
     for (int i = 0; i < tokens.size(); i++) {
       Token token = tokens.get(i);
       ViewRelation relation = token.isIdentifier() ? catalog.findRelation(token.text()) : null;
       if (relation != null && addName(viewNamesByLowerCase, relation.view().name())) {
-        relation.columns().forEach(column -> addName(columnNamesByLowerCase, column.name()));
+        for (ResultColumn column : relation.columns()) {
+          spellingsByLowerCase.put(Ascii.toLowerCase(column.name()), column.name());
+          addName(columnNamesByLowerCase, column.name());
+        }
       }
-      if (token.kind() == Kind.WORD) {
+      if (token.kind() == Kind.WORD && !isFunctionOrTimeField(tokens, i)) {
         words.add(token.text());
+      } else if (token.kind() == Kind.QUOTED_NAME && !(i > 0 && tokens.get(i - 1).is("as"))) {
+        quotedNames.add(token.text());
       }
       if (token.isIdentifier()
           && ((i > 0 && tokens.get(i - 1).is("as"))
@@ -45,10 +56,28 @@ final class NameFolding {
         labelsByEngineName.put(token.text(), token.text());
       }
     }
-    // In SELECT f(day) AS "Day" ... ORDER BY day, the two spellings are two names.
-    Set<String> spellings = new HashSet<>(columnNamesByLowerCase.values());
-    spellings.removeIf(name -> words.contains(Ascii.toLowerCase(name)));
-    foldQuotedNames(tokens, spellings);
+    spellingsByLowerCase.forEach(
+        (lowerCase, spelling) -> {
+          if (!spelling.equals(lowerCase)
+              && (spellingsByLowerCase.get(lowerCase).size() > 1
+                  || (words.contains(lowerCase) && !quotedNames.contains(spelling)))) {
+            foldedColumnNames.add(spelling);
+          }
+        });
+    foldQuotedNames(tokens, Sets.intersection(foldedColumnNames, quotedNames));
+  }
+
+  /** As in {@code count(*)}, {@code extract(day FROM x)} and {@code INTERVAL '1' DAY}. */
+  private static boolean isFunctionOrTimeField(List<Token> tokens, int index) {
+    return (index + 1 < tokens.size() && tokens.get(index + 1).is("("))
+        || (index > 1
+            && (tokens.get(index - 1).kind() == Kind.STRING
+                || (tokens.get(index - 2).is("extract") && tokens.get(index - 1).is("("))));
+  }
+
+  /** Returns the declared names that the engine must have in lower case. */
+  Set<String> getFoldedColumnNames() {
+    return foldedColumnNames;
   }
 
   private static boolean addName(Map<String, String> namesByLowerCase, String name) {
@@ -61,8 +90,9 @@ final class NameFolding {
 
   /** Returns the spelling of a result's column: that of its alias, or else the schema's. */
   String restoreName(String engineName) {
+    String declared = columnNamesByLowerCase.getOrDefault(engineName, engineName);
     return labelsByEngineName.getOrDefault(
-        engineName, columnNamesByLowerCase.getOrDefault(engineName, engineName));
+        engineName, foldedColumnNames.contains(declared) ? declared : engineName);
   }
 
   /** Returns whether the name that PostgreSQL has not found was spelled otherwise. */
@@ -79,21 +109,28 @@ final class NameFolding {
       boolean isQualifier = index + 2 < tokens.size() && tokens.get(index + 1).is(".");
       String lowerCase = Ascii.toLowerCase(token.text());
       String viewName = viewNamesByLowerCase.getOrDefault(lowerCase, token.text());
-      if (isView && token.isIdentifier() && !viewName.equals(token.text())) {
-        sql = sql.substring(0, token.start()) + '"' + viewName + '"' + sql.substring(token.end());
+      if (isView && tryReplaceName(token, viewName)) {
         return true;
       }
       if (!isQualifier) {
+        String declared = columnNamesByLowerCase.get(lowerCase);
         return !isView
-            && columnNamesByLowerCase.containsKey(lowerCase)
-            && foldQuotedNames(tokens, Set.of(token.text()));
+            && declared != null
+            && tryReplaceName(token, foldedColumnNames.contains(declared) ? lowerCase : declared);
       }
     }
     return false;
   }
 
-  /** Returns whether the SQL has changed. */
-  private boolean foldQuotedNames(List<Token> tokens, Set<String> spellings) {
+  private boolean tryReplaceName(Token token, String name) {
+    boolean differs = token.isIdentifier() && !name.equals(token.text());
+    if (differs) {
+      sql = sql.substring(0, token.start()) + '"' + name + '"' + sql.substring(token.end());
+    }
+    return differs;
+  }
+
+  private void foldQuotedNames(List<Token> tokens, Set<String> spellings) {
     StringBuilder folded = new StringBuilder(sql);
     for (Token token : tokens) {
       if (token.kind() == Kind.QUOTED_NAME && spellings.contains(token.text())) {
@@ -104,9 +141,7 @@ final class NameFolding {
         }
       }
     }
-    boolean isChanged = !sql.contentEquals(folded);
     sql = folded.toString();
-    return isChanged;
   }
 
   private List<Token> readTokens() {

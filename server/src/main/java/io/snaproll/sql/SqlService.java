@@ -415,9 +415,9 @@ public final class SqlService {
   /** The text is parsed again, so that no syntax tree waits for an engine. */
   private static Prepared describeInEngine(
       PostgresEngine engine, PlanCache.Key key, RequestContext context) throws IOException {
-    EngineConnection connection = engine.connect(key.catalog().getEngineSql());
     context.reserve(SqlMemory.estimateParseBytes(key.text()));
     Statement.Read read = (Statement.Read) StatementParser.parseScript(key.text()).getFirst();
+    EngineConnection connection = engine.connect(key.catalog().getEngineSql(read.query()));
     EngineStatement parsed =
         EngineStatement.describe(
             connection, read.query(), key.catalog(), key.declaredTypes(), context);
