@@ -6,6 +6,9 @@
 
 **Cause.** Each shard had two tables for each view, of some kilobytes even when empty.
 
-**Fix.** All shards share one immutable empty table for each view until its first change.
+**Fix.** All shards share one immutable empty table for each view until its first change. With a row in every shard, the same views still ended the node, because even an evicted
+table keeps its objects. So `init` and schema changes now refuse more than 65,536 shards of views: 1,024 views by default, and 64 with 1,024 shards. A node of 512 MiB served the latter with four rows for each shard.
 
-**Test.** `ShardTest.tablesWithoutRowsTakeNoHeap`. A shard without tables of its own must still refuse a snapshot that it lacks: `ShardCheckpointsTest.emptyShardWritesNoCheckpointOfASnapshotBeforeItsRestore`.
+**Open.** A lake of an earlier release that is above the limit, and has rows in most shards, still needs a larger heap (`CheckpointHeapTest.mappedViewsNeedNoHeapInEachShard`, expected to fail).
+
+**Test.** `ShardTest.tablesWithoutRowsTakeNoHeap` and `LargeDdlTest.refusesMoreViewsThanTheShardCountAllows`. A shard without tables of its own must still refuse a snapshot that it lacks: `ShardCheckpointsTest.emptyShardWritesNoCheckpointOfASnapshotBeforeItsRestore`.

@@ -86,7 +86,7 @@ public final class CellScanner {
    * has one term, which may cover many cells and whose time has no meaning.
    *
    * @throws SnapshotUnavailableException if a reader has outlived the retention of both its
-   *     snapshot and the one that was the newest when it was opened
+   *     snapshot and the one that was the newest when it was opened, or retains too much heap
    */
   public static void scan(
       SeriesSelection[] selections, boolean byTime, long[] buffer, CellConsumer consumer) {
@@ -134,7 +134,7 @@ public final class CellScanner {
     int firstPosition = 0;
     for (SeriesSelection selection : selections) {
       stampsAreAmbiguous |= getReader(selection).hasAmbiguousStamps();
-      addBlocks(getReader(selection).getSlices(shift != 0), selection.series(), firstPosition);
+      addBlocks(getReader(selection), selection.series(), firstPosition);
       firstPosition += selection.series().length;
     }
     readBatch();
@@ -147,9 +147,13 @@ public final class CellScanner {
     }
   }
 
-  private void addBlocks(List<Slice> selectedSlices, int[] series, int firstPosition) {
+  private void addBlocks(HeapReader reader, int[] series, int firstPosition) {
+    List<Slice> selectedSlices = reader.getSlices(shift != 0);
     Int2IntOpenHashMap seriesPositions = null;
     for (int i = 0; i < selectedSlices.size(); i++) {
+      if (series.length > MAX_BATCH_SIZE) {
+        reader.recordScannedBlocks(series.length);
+      }
       Slice slice = selectedSlices.get(i);
       Page page = slice.page();
       if (series.length <= MAX_BATCH_SIZE

@@ -16,6 +16,9 @@ final class HeapReader extends TableReader {
   /** Beyond this many snapshots, the stamps of the blocks are ambiguous. */
   private static final long MAX_STAMPED_AGE = 1L << 30;
 
+  private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  private static final int BLOCKS_PER_RETENTION_CHECK = 1 << 14;
+
   private final Shard shard;
   private final Table table;
   private final SeriesCatalog catalog;
@@ -25,6 +28,7 @@ final class HeapReader extends TableReader {
   private final UndoLog initialExcessUndoLog;
   private final List<Slice> slices;
   private final List<Slice> excessSlices;
+  private long uncheckedBlockCount;
 
   HeapReader(
       Shard shard, Table table, long snapshotId, long newestSnapshotId, TimeRanges timeRanges) {
@@ -152,6 +156,33 @@ final class HeapReader extends TableReader {
     if (!shard.canRead(oldestId)
         || (current != null && !current.listLayers().equals(table.listLayers()))) {
       throw new SnapshotUnavailableException(shard.shardId(), oldestId, shard.snapshotId());
+    }
+  }
+
+  /**
+   * Throws SnapshotUnavailableException if a long scan alone keeps too much heap reachable: pages
+   * that have since grown or been evicted, and released undo records, are in no account.
+   */
+  @SuppressWarnings("ReferenceEquality") // A page that had room is modified in place.
+  void recordScannedBlocks(int blockCount) {
+    uncheckedBlockCount += blockCount;
+    if (uncheckedBlockCount < BLOCKS_PER_RETENTION_CHECK + (long) slices.size()) {
+      return;
+    }
+    uncheckedBlockCount = 0;
+    Cells current =
+        Objects.requireNonNullElse(shard.findTable(layout().view(), layout().totals()), table)
+            .cells();
+    long retainedBytes =
+        Math.max(0, initialUndoLog.estimateSizeBytes() - current.undoLog().estimateSizeBytes())
+            + slices.stream()
+                .map(Slice::page)
+                .filter(page -> page != current.pages().find(page.startTime()))
+                .distinct()
+                .mapToLong(Page::estimateSizeBytes)
+                .sum();
+    if (retainedBytes > MAX_RETAINED_BYTES) {
+      throw new SnapshotUnavailableException(shard.shardId(), snapshotId, shard.snapshotId());
     }
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.snaproll.rollup.segment.Scratch;
 import io.snaproll.rollup.segment.Segment;
+import io.snaproll.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -24,9 +25,12 @@ public final class ShardEviction {
    * are held. Then, while the shard is above {@code maxHeapBytes}, its largest table gets {@code
    * segments} as its base and keeps only the later changes, which gives up the held snapshots too.
    * A table whose later changes exceed {@code maxCopiedBytes} stays, until a later checkpoint.
+   *
+   * @param schema read after {@code segments} were written, because they omit its dropped views
    */
   public static void evictCells(
       Shard shard,
+      Schema schema,
       long snapshotId,
       List<Segment> segments,
       long[] heldSnapshotIds,
@@ -37,6 +41,7 @@ public final class ShardEviction {
         "shard_id=%s lacks the changes after snapshot=%s",
         shard.shardId(),
         snapshotId);
+    shard.updateSchema(schema);
     shard.release(snapshotId, heldSnapshotIds, maxCopiedBytes);
     List<SizedTable> tables =
         shard.listTables().stream()

@@ -21,6 +21,9 @@ public final class DdlLimits {
   /** The operand is evaluated twice, but DuckDB takes minutes to plan 15 nested BETWEENs. */
   private static final int REPEAT_WEIGHT = 8;
 
+  /** A shard of a view takes some kilobytes of heap that no eviction frees. */
+  private static final int MAX_VIEW_SHARD_COUNT = 1 << 16;
+
   private static final long MAX_HISTORY_LENGTH = 16 << 20;
 
   /**
@@ -109,6 +112,14 @@ public final class DdlLimits {
           "characters, which applies once a lake's changes total %d; shorten or split it"
               .formatted(MAX_HISTORY_LENGTH));
     }
+  }
+
+  /** A lake that has more views than the limit may keep {@code previousViewCount}. */
+  public static void checkViewCount(int previousViewCount, Schema schema, int shardCount) {
+    requireAtMost(
+        schema.views().size(),
+        Math.max(previousViewCount, MAX_VIEW_SHARD_COUNT / shardCount),
+        "views for a lake of %d shards; drop a view, or use fewer shards".formatted(shardCount));
   }
 
   static void checkScript(String ddl, int statementCount) {

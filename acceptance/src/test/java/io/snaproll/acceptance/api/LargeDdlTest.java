@@ -46,6 +46,29 @@ class LargeDdlTest {
     }
   }
 
+  @Test
+  void refusesMoreViewsThanTheShardCountAllows() {
+    try (Cluster cluster =
+        Cluster.builder("many-views")
+            .addInitArguments("--shards", 1_024)
+            .addNodes(1)
+            .startCluster()) {
+      String viewDdl =
+          "CREATE MATERIALIZED VIEW NAME AS SELECT seller_id, COUNT(*) AS n FROM orders GROUP BY"
+              + " 1;";
+      String ddl =
+          IntStream.range(0, 65)
+              .mapToObj(index -> viewDdl.replace("NAME", "v" + index))
+              .collect(joining());
+      String body = "{\"base_version\":0,\"ddl\":\"%s\"}".formatted(ddl);
+
+      assertProblem(
+          cluster.getClient(0).sendWithRetries("POST", "/v1/schema", body),
+          400,
+          "limit of 64 views");
+    }
+  }
+
   private static String formatDisjunction(int termCount) {
     return IntStream.rangeClosed(1, termCount)
         .mapToObj(cents -> "amount_cents = " + cents)

@@ -102,6 +102,8 @@ final class SchemaEndpoints {
           cluster.lake().catalog().getVersions().history().sumDdlLength(baseVersion), ddl);
       definition = SchemaDefinition.capture(schemas.get(baseVersion), ddl);
       Schema changed = definition.compileChange(schemas.get(baseVersion));
+      DdlLimits.checkViewCount(
+          schemas.get(baseVersion).views().size(), changed, cluster.lake().config().shardCount());
       checkSpaceForDuckDb();
       warnings = Recompute.checkViews(changed);
       isDuckDbLoaded = true;

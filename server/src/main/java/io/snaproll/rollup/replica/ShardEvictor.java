@@ -10,6 +10,7 @@ import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.WriteCancelledException;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
+import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -40,6 +41,7 @@ final class ShardEvictor {
 
   private final Environment environment;
   private final Supplier<Retention> retentions;
+  private final Supplier<Schema> schemas;
   private final CheckpointCatalog catalog;
   private final CheckpointWriter writer;
   private final long targetId;
@@ -63,6 +65,7 @@ final class ShardEvictor {
   ShardEvictor(ShardReplay.Context context, List<Shard> shards, Runnable wakeReplay) {
     environment = context.cluster().environment();
     retentions = () -> context.cluster().state().getRetention();
+    schemas = context::getSchema;
     catalog = context.catalog();
     writer = context.createWriter(() -> closed);
     targetId = context.targetId();
@@ -204,6 +207,7 @@ final class ShardEvictor {
       evictedIds[prepared.shardIndex] = prepared.snapshotId;
       ShardEviction.evictCells(
           shard,
+          schemas.get(),
           prepared.snapshotId,
           prepared.segments,
           listKeptIds(shard, retentions.get()),

@@ -7,6 +7,8 @@ import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfig;
+import io.snaproll.schema.DdlLimits;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.store.ObjectStore;
 import io.snaproll.store.ObjectStores;
@@ -101,8 +103,9 @@ final class LakeSettings {
    */
   Lake createLake(String uri, String ddl, PrintWriter log) throws IOException {
     LakeConfig config = createConfig(SchemaDefinition.capture(ddl));
-    Recompute.checkViews(config.schema().compile())
-        .forEach(warning -> log.println("warning: " + warning));
+    Schema schema = config.schema().compile();
+    DdlLimits.checkViewCount(0, schema, config.shardCount());
+    Recompute.checkViews(schema).forEach(warning -> log.println("warning: " + warning));
     ObjectStore store = ObjectStores.create(uri);
     store.checkConditionalWrites();
     return Lake.create(store, config);

@@ -121,6 +121,7 @@ public final class CheckpointFixture {
     for (Shard shard : rollups.shards) {
       ShardEviction.evictCells(
           shard,
+          rollups.schema,
           checkpointId,
           openChain(shard.shardId(), checkpointId),
           heldIds,

@@ -2,10 +2,18 @@ package io.snaproll.rollup.replica;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.query.RollupFixture;
+import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.SnapshotUnavailableException;
+import io.snaproll.rollup.TableReader;
+import io.snaproll.rollup.TimeRanges;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,22 +30,7 @@ class CheckpointHeapTest {
   @CsvSource({"480000, 32", "500000, 1"})
   void needsNoHeapInProportionToAShard(int rowCount, int dayCount, @TempDir Path directory)
       throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx56m",
-                "-XX:+UseG1GC",
-                "-XX:ActiveProcessorCount=2",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Load.class.getName(),
-                directory.toString(),
-                Integer.toString(rowCount),
-                Integer.toString(dayCount))
-            .redirectErrorStream(true)
-            .start();
-    String output = process.inputReader().readAllAsString();
-    assertThat(process.waitFor()).as(output).isZero();
+    runWithSmallHeap(Load.class, directory, rowCount, dayCount);
 
     CheckpointFixture fixture =
         new CheckpointFixture(new RollupFixture(RollupFixture.SALES_DDL, 1), directory);
@@ -51,6 +44,91 @@ class CheckpointHeapTest {
             fixture.readArchived(
                 "daily?group_by=currency&seller_id=" + (rowCount / dayCount - 1), lastId))
         .isEqualTo("[[\"USD\",%d,%d]]", dayCount, dayCount * (2L * rowCount - dayCount - 1) / 2);
+  }
+
+  @Test
+  void scanEndsInsteadOfRetainingAnEvictedTable(@TempDir Path directory) throws Exception {
+    runWithSmallHeap(LongScan.class, directory, 60_000, 1);
+  }
+
+  /** Only a lake of an earlier release can have so many views for its shards. */
+  @Test
+  @ExpectedFailure("OutOfMemoryError")
+  void mappedViewsNeedNoHeapInEachShard(@TempDir Path directory) throws Exception {
+    runWithSmallHeap(ManyViews.class, directory, 0, 0);
+  }
+
+  private static void runWithSmallHeap(
+      Class<?> mainClass, Path directory, int rowCount, int dayCount) throws Exception {
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx56m",
+                "-XX:+UseG1GC",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:ActiveProcessorCount=2",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName(),
+                directory.toString(),
+                Integer.toString(rowCount),
+                Integer.toString(dayCount))
+            .redirectErrorStream(true)
+            .start();
+    String output = process.inputReader().readAllAsString();
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  static final class ManyViews {
+    private ManyViews() {}
+
+    public static void main(String[] arguments) throws IOException {
+      StringBuilder ddl = new StringBuilder(RollupFixture.SALES_DDL);
+      for (int i = 0; i < 100; i++) {
+        ddl.append(
+            "CREATE MATERIALIZED VIEW v%d AS SELECT seller_id, COUNT(*) AS n FROM sales GROUP BY 1;"
+                .formatted(i));
+      }
+      RollupFixture rollups = new RollupFixture(ddl.toString(), 1);
+      CheckpointFixture fixture = new CheckpointFixture(rollups, Path.of(arguments[0]));
+      rollups.addRow(1, 0, "USD", 1);
+      long id = rollups.commitSnapshot();
+      fixture.writeCheckpoints(id, id);
+      Shard[] shards = new Shard[1_024];
+      for (int i = 0; i < shards.length; i++) {
+        shards[i] = fixture.openArchived(id).shards[0];
+      }
+      assertThat(shards).allMatch(shard -> shard.canRead(id));
+    }
+  }
+
+  static final class LongScan {
+    private LongScan() {}
+
+    public static void main(String[] arguments) throws IOException {
+      int rowCount = Integer.parseInt(arguments[1]);
+      int dayCount = Integer.parseInt(arguments[2]);
+      RollupFixture rollups = new RollupFixture(RollupFixture.SALES_DDL, 1);
+      CheckpointFixture fixture = new CheckpointFixture(rollups, Path.of(arguments[0]));
+      for (int row = 0; row < rowCount; row++) {
+        rollups.addRow(row / dayCount, row % dayCount, "USD", row);
+        if (row % SNAPSHOT_ROW_COUNT == 0) {
+          rollups.commitSnapshot();
+        }
+      }
+      long id = rollups.commitSnapshot();
+      SeriesFilter filter = rollups.parser.parse(TOTAL).createSeriesFilter();
+      TableReader reader =
+          rollups.shards[0].openReader(filter.view(), false, TimeRanges.of(null), id);
+      int[] series = reader.selectSeries(filter);
+      reader.scan(series, false, (_, _, _, _, _) -> {});
+
+      fixture.writeCheckpoints(id, id);
+      fixture.evictShards(id, 0);
+
+      assertThatThrownBy(() -> reader.scan(series, false, (_, _, _, _, _) -> {}))
+          .isInstanceOf(SnapshotUnavailableException.class);
+    }
   }
 
   /** Row N has N cents. Snapshot 1 is pinned, and the first eviction has an early checkpoint. */

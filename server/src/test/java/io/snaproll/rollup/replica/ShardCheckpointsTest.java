@@ -18,11 +18,14 @@ import io.snaproll.merge.ChangeFeed;
 import io.snaproll.query.RollupFixture;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardEviction;
 import io.snaproll.rollup.ShardLoader;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.PageFaultException;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.store.InterceptedStore;
 import io.snaproll.tool.verify.LakeBuilder;
 import java.io.IOException;
@@ -565,6 +568,20 @@ class ShardCheckpointsTest {
     assertThat(rowCount).hasValue(SELLER_COUNT * DAY_COUNT);
     assertThat(rollups.shards[0].canRead(pinnedId)).isFalse();
     assertArchivedTotal(pinnedId);
+  }
+
+  @Test
+  void evictionToACheckpointWithoutADroppedViewLeavesThatViewUnreadable() {
+    long snapshotId = commitAmendments(1);
+    Schema changed =
+        SchemaDefinition.capture(rollups.schema, "DROP MATERIALIZED VIEW daily")
+            .compileChange(rollups.schema);
+
+    ShardEviction.evictCells(
+        rollups.shards[0], changed, snapshotId, List.of(), new long[0], 0, Long.MAX_VALUE);
+
+    assertThatThrownBy(() -> rollups.readRows(TOTAL, snapshotId))
+        .isInstanceOf(SnapshotUnavailableException.class);
   }
 
   @Test
