@@ -160,6 +160,27 @@ paths:
                   position: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Problem" }
 
+  /v1/loads/{load_id}/status:
+    get:
+      operationId: getLoadStatus
+      summary: Returns what `load` needs to tell a rerun from a new load, including every earlier commit.
+      parameters:
+        - { name: load_id, in: path, required: true, schema: { type: string }, example: orders-2027-01 }
+      responses:
+        "200":
+          description: The load's status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position, expired, only_writer, upgrade_time_millis]
+                properties:
+                  position: { type: [string, "null"] }
+                  expired: { type: boolean, description: "The load has no position, but probably had one that later loads displaced." }
+                  only_writer: { type: boolean, description: "The load has written all of a table's events since it left a position that starts with `0-`." }
+                  upgrade_time_millis: { type: [integer, "null"], description: "When a lake with loads of release 1 or 2 was upgraded." }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/kafka/skips:
     post:
       operationId: skipKafkaRecords

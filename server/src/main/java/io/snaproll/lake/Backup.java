@@ -80,6 +80,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
         manifest.schemaHistory(),
         manifest.erasures(),
         manifest.cursors(),
+        manifest.loadHistory(),
         manifest.appliedProposals(),
         manifest.idempotencyKeys());
   }

@@ -1,24 +1,69 @@
 package io.snaproll.lake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnel;
+import com.google.common.hash.Funnels;
 import io.snaproll.common.ErrorCode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cursors of a {@link LakeState}, whose lock guards them. Only the most recently moved cursors
- * of file loads are kept: a load without one starts at its first row, which has the same result.
+ * of file loads are kept. The names of the others enter a Bloom filter, so that in bounded memory
+ * no load that has run is ever taken for a new one.
  */
 final class Cursors {
+  private static final Funnel<CharSequence> NAME_FUNNEL = Funnels.stringFunnel(UTF_8);
+
+  /** The filter takes 1.8 MB. Beyond this count, it matches more of the names that it lacks. */
+  private static final int EXPECTED_EXPIRED_COUNT = 1_000_000;
+
+  private static final double FALSE_MATCH_RATE = 0.001;
+
   /** From the least to the most recently moved. */
   private final SequencedMap<String, String> positionsByName;
 
-  Cursors(Map<String, String> positionsByName) {
+  private final Map<Integer, String> onlyWriters;
+  private @Nullable BloomFilter<CharSequence> expiredNames;
+  private @Nullable Long upgradeTimeMillis;
+
+  Cursors(Map<String, String> positionsByName, LoadHistory history) {
     this.positionsByName = new LinkedHashMap<>(positionsByName);
+    onlyWriters = new TreeMap<>(history.onlyWriters());
+    upgradeTimeMillis = history.upgradeTimeMillis();
+    byte[] filter = history.expiredNames();
+    try {
+      expiredNames =
+          filter == null
+              ? null
+              : BloomFilter.readFrom(new ByteArrayInputStream(filter), NAME_FUNNEL);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  LoadStatus getLoadStatus(String name, LogRules rules) {
+    String position = findPosition(name);
+    return new LoadStatus(
+        position,
+        position == null && expiredNames != null && expiredNames.mightContain(name),
+        onlyWriters.containsValue(name),
+        rules.featureLevel() < LoadHistory.MIN_FEATURE_LEVEL
+            ? Long.valueOf(Long.MAX_VALUE)
+            : upgradeTimeMillis);
   }
 
   @Nullable String findPosition(String name) {
@@ -44,16 +89,69 @@ final class Cursors {
     return null;
   }
 
-  void move(CursorUpdate update, int maxLoadCount) {
-    if (positionsByName.putLast(update.name(), update.position()) == null) {
-      List<String> loadNames =
-          positionsByName.keySet().stream()
-              .filter(name -> name.startsWith(CursorUpdate.LOAD_PREFIX))
-              .toList();
-      if (loadNames.size() > maxLoadCount) {
-        positionsByName.remove(loadNames.getFirst());
+  /** Moves the cursors of a commit that has no conflict. */
+  void applyCommit(Command.CommitEvents events, LogRules rules) {
+    boolean hasHistory = rules.featureLevel() >= LoadHistory.MIN_FEATURE_LEVEL;
+    for (CursorUpdate update : events.cursorUpdates()) {
+      if (positionsByName.putLast(update.name(), update.position()) == null) {
+        List<String> loadNames = listLoadNames();
+        if (loadNames.size() > rules.maxLoadCursorCount()) {
+          positionsByName.remove(loadNames.getFirst());
+          if (hasHistory) {
+            recordExpiry(loadNames.getFirst());
+          }
+        }
       }
     }
+    if (hasHistory) {
+      events.files().forEach(file -> recordWriter(file.tableId(), events.cursorUpdates()));
+    }
+  }
+
+  void applyRules(LogRules oldRules, LogRules newRules, long commitTimeMillis) {
+    if (oldRules.featureLevel() < LoadHistory.MIN_FEATURE_LEVEL
+        && newRules.featureLevel() >= LoadHistory.MIN_FEATURE_LEVEL
+        && !listLoadNames().isEmpty()) {
+      upgradeTimeMillis = commitTimeMillis;
+    }
+  }
+
+  private List<String> listLoadNames() {
+    return positionsByName.keySet().stream()
+        .filter(name -> name.startsWith(CursorUpdate.LOAD_PREFIX))
+        .toList();
+  }
+
+  private void recordExpiry(String name) {
+    if (expiredNames == null) {
+      expiredNames = BloomFilter.create(NAME_FUNNEL, EXPECTED_EXPIRED_COUNT, FALSE_MATCH_RATE);
+    }
+    expiredNames.put(name);
+  }
+
+  private void recordWriter(int tableId, List<CursorUpdate> updates) {
+    CursorUpdate update = updates.size() == 1 ? updates.getFirst() : null;
+    if (update != null
+        && update.name().startsWith(CursorUpdate.LOAD_PREFIX)
+        && Strings.nullToEmpty(update.expectedPosition()).startsWith(LoadHistory.START_PREFIX)) {
+      onlyWriters.put(tableId, update.name());
+    } else if (update == null || !update.name().equals(onlyWriters.get(tableId))) {
+      onlyWriters.remove(tableId);
+    }
+  }
+
+  LoadHistory copyHistory() {
+    byte[] filter = null;
+    if (expiredNames != null) {
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      try {
+        expiredNames.writeTo(output);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      filter = output.toByteArray();
+    }
+    return new LoadHistory(new TreeMap<>(onlyWriters), filter, upgradeTimeMillis);
   }
 
   Map<String, String> copyPositions() {

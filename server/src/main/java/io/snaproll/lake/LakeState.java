@@ -56,7 +56,7 @@ public final class LakeState {
     erasureRules = new ErasureRules(catalog, packs, manifest.erasures());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
-    cursors = new Cursors(manifest.cursors());
+    cursors = new Cursors(manifest.cursors(), manifest.loadHistory());
     pins = new Holds("pin", manifest.pins());
     tags = new Holds("tag", manifest.tags());
     rebuilds = new Rebuilds(manifest.rebuilds());
@@ -93,6 +93,7 @@ public final class LakeState {
         schemaChanges.getHistory(),
         erasureRules.getErasures(),
         cursors.copyPositions(),
+        cursors.copyHistory(),
         new LinkedHashMap<>(appliedProposals),
         idempotencyKeys.encode());
   }
@@ -139,6 +140,10 @@ public final class LakeState {
 
   public synchronized Map<String, String> findCursorPositions(String namePrefix) {
     return cursors.findPositions(namePrefix);
+  }
+
+  public synchronized LoadStatus getLoadStatus(String name) {
+    return cursors.getLoadStatus(name, rules);
   }
 
   /** Returns the refusal that a commit with {@code updates} would get now, or null. */
@@ -331,6 +336,7 @@ public final class LakeState {
       case Command.CommitEvents events -> commitEvents(events, entry, files);
       case Command.SetRules(LogRules newRules) -> {
         FeatureLevel.requireSupported(newRules.featureLevel());
+        cursors.applyRules(rules, newRules, entry.commitTimeMillis());
         rules = newRules;
         yield new Outcome.Applied();
       }
@@ -425,7 +431,7 @@ public final class LakeState {
     if (conflict != null) {
       return conflict;
     }
-    events.cursorUpdates().forEach(update -> cursors.move(update, rules.maxLoadCursorCount()));
+    cursors.applyCommit(events, rules);
     long[] snapshotIds = new long[events.requestCount()];
     Arrays.fill(snapshotIds, entry.snapshotId());
     List<Integer> rejectedIndexes = new ArrayList<>();

@@ -39,6 +39,9 @@ public record LogRules(
               new PinLimits(AccessRole.ANALYST, 32, 3_000, 128),
               new PinLimits(AccessRole.SELLER, 4, 3_000, 64)));
 
+  /** A {@code load} command has two. */
+  private static final int MAX_LOAD_CURSOR_COUNT = 10_000;
+
   /** What this release records when it leads. A limit can change without a new feature level. */
   public static final LogRules CURRENT =
       new LogRules(
@@ -46,7 +49,7 @@ public record LogRules(
           INITIAL.maxSchemaChangeCount,
           INITIAL.maxIdempotencyKeyCount,
           INITIAL.idempotencyKeyLifetimeMillis,
-          INITIAL.maxLoadCursorCount,
+          MAX_LOAD_CURSOR_COUNT,
           INITIAL.maxHoldCount,
           INITIAL.pinLimits);
 

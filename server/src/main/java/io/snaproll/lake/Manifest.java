@@ -32,10 +32,12 @@ public record Manifest(
     SchemaHistory schemaHistory,
     Erasures erasures,
     Map<String, String> cursors,
+    LoadHistory loadHistory,
     Map<Long, Long> appliedProposals,
     List<byte[]> idempotencyKeys) {
 
   public Manifest {
+    loadHistory = Objects.requireNonNullElse(loadHistory, LoadHistory.EMPTY);
     erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
     commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY);
@@ -63,6 +65,7 @@ public record Manifest(
         SchemaHistory.EMPTY,
         Erasures.NONE,
         Map.of(),
+        LoadHistory.EMPTY,
         Map.of(),
         List.of());
   }

@@ -6,6 +6,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
+import io.snaproll.lake.LoadStatus;
 import io.snaproll.lake.Outcome;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.ValueText;
@@ -95,6 +96,10 @@ public final class IngestPath {
 
   public static @Nullable String findLoadPosition(Node node, Caller caller, String loadId) {
     return node.getCluster().state().findCursorPosition(formatCursorName(caller, loadId));
+  }
+
+  public static LoadStatus getLoadStatus(Node node, Caller caller, String loadId) {
+    return node.getCluster().state().getLoadStatus(formatCursorName(caller, loadId));
   }
 
   private static String formatCursorName(Caller caller, String loadId) {

@@ -147,6 +147,11 @@ public final class ApiRouter {
                 confirmRefusal((request, _) -> events.postEvents(request))),
             new Route(GET, "/v1/loads/*", WRITE_EVENTS, afterSync(events::getLoad)),
             new Route(
+                GET,
+                "/v1/loads/*/status",
+                WRITE_EVENTS,
+                afterSync((request, id) -> LoadStatusEndpoint.getStatus(node, request, id))),
+            new Route(
                 POST,
                 "/v1/kafka/skips",
                 ADMINISTER,

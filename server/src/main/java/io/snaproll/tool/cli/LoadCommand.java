@@ -3,6 +3,8 @@ package io.snaproll.tool.cli;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.load.FileLoader;
 import io.snaproll.tool.load.LoadOptions;
+import io.snaproll.tool.load.LoadRequest;
+import io.snaproll.tool.load.LoadRequest.Mode;
 import io.snaproll.tool.load.SourceFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,6 +33,12 @@ final class LoadCommand extends BaseCommand {
   @Option(names = "--reload", description = "Also sends the rows that an earlier run has loaded.")
   private boolean reload;
 
+  @Option(
+      names = "--resume",
+      description =
+          "Skips the rows that an earlier run has loaded, even from another copy of the files.")
+  private boolean resume;
+
   @Parameters(
       paramLabel = "FILE",
       arity = "1..*",
@@ -41,6 +49,10 @@ final class LoadCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (reload && resume) {
+      throw new IllegalArgumentException("--reload and --resume exclude each other");
+    }
+    Mode mode = reload ? Mode.RELOAD : resume ? Mode.RESUME : Mode.DETECT;
     LoadOptions options = fileOptions.createOptions();
     List<SourceFile> files = new ArrayList<>();
     for (Path path : paths) {
@@ -50,13 +62,15 @@ final class LoadCommand extends BaseCommand {
     NodeClient client = urlOption.createClient();
     String result;
     try (ProgressBar bar = createProgressBar(totalBytes)) {
-      FileLoader loader = new FileLoader(client, table, files, options, bar::draw);
+      FileLoader loader =
+          new FileLoader(client, new LoadRequest(table, paths, files, options, mode), bar::draw);
       try {
-        loader.load(!reload);
+        loader.load();
       } catch (IOException e) {
         throw new IOException(
-            "%s. Before this error, %s; the same command continues from there"
-                .formatted(e.getMessage(), loader.describeResult()),
+            "%s. Before this error, %s; the same command%s continues from there"
+                .formatted(
+                    e.getMessage(), loader.describeResult(), reload ? " without --reload" : ""),
             e);
       }
       bar.draw(totalBytes);

@@ -26,21 +26,20 @@ final class ChunkSender {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final Pattern ROW_ERROR = Pattern.compile("line (\\d+): (.*)");
 
-  /** The reply to {@code GET /v1/loads/ID}. */
-  private record Cursor(@Nullable String position) {}
-
   private final class Request {
     final Chunk chunk;
-    final String position;
+    final @Nullable String position;
     final Map<String, String> headers = new HashMap<>();
     CompletableFuture<HttpResponse<String>> response;
 
-    Request(Chunk chunk, @Nullable String previousPosition, String position) {
+    Request(Chunk chunk, @Nullable String previousPosition, @Nullable String position) {
       this.chunk = chunk;
       this.position = position;
       headers.put("Content-Type", chunk.contentType());
-      headers.put("Load-Id", loadId);
-      headers.put("Load-Position", position);
+      if (position != null) {
+        headers.put("Load-Id", loadId);
+        headers.put("Load-Position", position);
+      }
       if (previousPosition != null) {
         headers.put("Load-Previous-Position", previousPosition);
       }
@@ -55,26 +54,46 @@ final class ChunkSender {
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable String sentPosition;
 
-  ChunkSender(NodeClient client, String path, String loadId, Consumer<Chunk> commitListener)
-      throws IOException, InterruptedException {
+  /** {@code position} is the load's current one. */
+  ChunkSender(
+      NodeClient client,
+      String path,
+      String loadId,
+      @Nullable String position,
+      Consumer<Chunk> commitListener) {
     this.client = client;
     this.loadId = loadId;
     this.commitListener = commitListener;
     this.path = path;
-    sentPosition = fetchPosition();
-  }
-
-  /** Returns the position that the next chunk follows; at first, that of an earlier run. */
-  @Nullable String getSentPosition() {
-    return sentPosition;
+    sentPosition = position;
   }
 
   void send(Chunk chunk, String position) throws IOException, InterruptedException {
+    if (chunk.countRows() == 0) {
+      checkHeader(chunk);
+      return;
+    }
     if (requests.size() == MAX_IN_FLIGHT_COUNT) {
       awaitFirst();
     }
     requests.add(new Request(chunk, sentPosition, position));
     sentPosition = position;
+  }
+
+  /** Commits {@code position} without rows, unless the load has it. */
+  void moveCursor(String position) throws IOException, InterruptedException {
+    if (!position.equals(sentPosition)) {
+      requests.add(new Request(Chunk.EMPTY, sentPosition, position));
+      sentPosition = position;
+      awaitAll();
+    }
+  }
+
+  /** Lets the node validate a chunk without rows, which moves no cursor. */
+  void checkHeader(Chunk chunk) throws IOException, InterruptedException {
+    awaitAll();
+    requests.add(new Request(chunk, null, null));
+    awaitAll();
   }
 
   void awaitAll() throws IOException, InterruptedException {
@@ -131,12 +150,13 @@ final class ChunkSender {
   private void resendUncommitted() throws InterruptedException {
     String position;
     try {
-      position = fetchPosition();
+      position = LoadPlanner.fetchStatus(client, loadId).position();
     } catch (IOException _) {
       // The request's own failure is reported at the timeout.
       return;
     }
-    while (requests.stream().anyMatch(request -> request.position.equals(position))) {
+    while (position != null
+        && requests.stream().anyMatch(request -> position.equals(request.position))) {
       commitListener.accept(requests.remove().chunk);
     }
     for (Request request : requests) {
@@ -144,9 +164,5 @@ final class ChunkSender {
         request.response = client.startPost(path, request.headers, request.chunk.body());
       }
     }
-  }
-
-  private @Nullable String fetchPosition() throws IOException, InterruptedException {
-    return client.callJson("GET", "/v1/loads/" + loadId, Map.of(), Cursor.class).position();
   }
 }

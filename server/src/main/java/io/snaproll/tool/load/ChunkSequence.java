@@ -1,48 +1,117 @@
 package io.snaproll.tool.load;
 
-import com.dynatrace.hash4j.hashing.HashStream128;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.hardwood.reader.ParquetReadException;
 import io.snaproll.schema.TableDescription;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
-import java.util.HexFormat;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.UUID;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The chunks of all files of a load, in order. The position after a chunk is the number of chunks
- * and a hash of all of them, so equal positions mean equal rows. One thread uses it.
- */
+/** The chunks of all files of a load, in order, and the position after them. One thread uses it. */
 final class ChunkSequence implements Closeable {
-  private final TableDescription table;
+  interface Opener {
+    ChunkReader openReader(SourceFile file) throws IOException;
+  }
+
+  private record PendingChunk(Chunk chunk, int fileIndex) {}
+
   private final List<SourceFile> files;
-  private final LoadOptions options;
-  private final HashStream128 hash = Hashing.xxh3_128().hashStream();
+  private final Opener opener;
+  private final Set<SourceFile> verifiedFiles;
+  private final Deque<PendingChunk> pendingChunks = new ArrayDeque<>();
   private @Nullable ChunkReader reader;
   private int fileIndex;
   private long finishedFileBytes;
-  private long chunkCount;
+  private LoadPosition position = LoadPosition.createStart();
+  private int positionFileIndex = -1;
+  private @Nullable Chunk lastSkipped;
 
   ChunkSequence(TableDescription table, List<SourceFile> files, LoadOptions options) {
+    this(files, file -> ChunkReader.open(file, table, options), new HashSet<>());
+  }
+
+  private ChunkSequence(List<SourceFile> files, Opener opener, Set<SourceFile> verifiedFiles) {
     this.files = files;
-    this.options = options;
-    this.table = table;
-    hash.putString(table.name());
+    this.opener = opener;
+    this.verifiedFiles = verifiedFiles;
+  }
+
+  /** Returns another sequence of the same files, from their start. */
+  ChunkSequence openCopy(Opener otherOpener) {
+    return new ChunkSequence(files, otherOpener, verifiedFiles);
+  }
+
+  ChunkSequence openCopy() {
+    return openCopy(opener);
   }
 
   /** Returns null after the last chunk. An error names the file. */
   @Nullable Chunk readChunk() throws IOException {
+    if (pendingChunks.isEmpty() && !readPendingChunk()) {
+      return null;
+    }
+    PendingChunk next = pendingChunks.remove();
+    if (next.chunk.countRows() > 0) {
+      if (next.fileIndex != positionFileIndex) {
+        positionFileIndex = next.fileIndex;
+        position = position.addFile(files.get(positionFileIndex));
+      }
+      position = position.addRows(next.chunk);
+    }
+    return next.chunk;
+  }
+
+  /** Returns the next chunk that has rows, or null, and consumes nothing. */
+  @Nullable Chunk peekRows() throws IOException {
+    while (pendingChunks.isEmpty() || pendingChunks.getLast().chunk.countRows() == 0) {
+      if (!readPendingChunk()) {
+        return null;
+      }
+    }
+    return pendingChunks.getLast().chunk;
+  }
+
+  /** Consumes rows until the position has {@code rowCount} of them, or the files end. */
+  void skipRows(long rowCount) throws IOException {
+    while (position.rowCount() < rowCount && peekRows() != null) {
+      PendingChunk next = pendingChunks.getLast();
+      pendingChunks.clear();
+      int endIndex = next.chunk.countRows();
+      int splitIndex = (int) Math.min(rowCount - position.rowCount(), endIndex);
+      if (splitIndex < endIndex) {
+        pendingChunks.add(new PendingChunk(next.chunk.sliceRows(0, splitIndex), next.fileIndex));
+        next = new PendingChunk(next.chunk.sliceRows(splitIndex, endIndex), next.fileIndex);
+      }
+      pendingChunks.add(next);
+      lastSkipped = readChunk();
+    }
+  }
+
+  @Nullable Chunk getLastSkipped() {
+    return lastSkipped;
+  }
+
+  LoadPosition getPosition() {
+    return position;
+  }
+
+  private boolean readPendingChunk() throws IOException {
     for (; fileIndex < files.size(); fileIndex++) {
       SourceFile file = files.get(fileIndex);
       Chunk chunk;
       try {
         if (reader == null) {
-          Compression.verifyChecksums(file);
-          reader = ChunkReader.open(file, table, options);
+          if (!verifiedFiles.contains(file)) {
+            Compression.verifyChecksums(file);
+            verifiedFiles.add(file);
+          }
+          reader = opener.openReader(file);
         }
         chunk = reader.readChunk();
       } catch (IOException
@@ -53,38 +122,13 @@ final class ChunkSequence implements Closeable {
             file + ": " + Remedies.appendRemedy(String.valueOf(describeError(e))), e);
       }
       if (chunk != null) {
-        chunkCount++;
-        hash.putByteArray(chunk.body());
-        return new Chunk(
-            chunk.body(),
-            chunk.contentType(),
-            chunk.locator(),
-            chunk.lastLineNumber(),
-            finishedFileBytes + chunk.fileOffset());
+        pendingChunks.add(new PendingChunk(chunk.shiftFileOffset(finishedFileBytes), fileIndex));
+        return true;
       }
       close();
       finishedFileBytes += file.sizeBytes();
     }
-    return null;
-  }
-
-  String getPosition() {
-    return chunkCount + "-" + HexFormat.of().formatHex(hash.get().toByteArray());
-  }
-
-  /** Returns a position before the first chunk, which no earlier run has used. */
-  static String createStartPosition() {
-    return "0-" + UUID.randomUUID();
-  }
-
-  /** Reads up to {@code position} and returns the last chunk, or null if the rows are others. */
-  @Nullable Chunk skipTo(Chunk current, String position) throws IOException {
-    long skippedCount = Long.parseLong(position.substring(0, position.indexOf('-')));
-    Chunk chunk = current;
-    while (chunk != null && chunkCount < skippedCount) {
-      chunk = readChunk();
-    }
-    return position.equals(getPosition()) ? chunk : null;
+    return false;
   }
 
   private static @Nullable String describeError(Exception failure) {

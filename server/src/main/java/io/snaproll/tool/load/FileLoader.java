@@ -3,22 +3,21 @@ package io.snaproll.tool.load;
 import com.google.common.net.UrlEscapers;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.load.LoadPlanner.EarlierLoad;
+import io.snaproll.tool.load.LoadPlanner.Plan;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads files into a table, in order. The first chunk identifies the load, and the lake has its
- * position. A rerun continues there if the rows before it are unchanged, and otherwise sends all
- * rows again; either way the table ends as after one uninterrupted run. One thread uses it.
+ * Loads files into a table, in order, from the row that {@link LoadPlanner} selects. The lake has
+ * the position of each command, which moves with the rows. One thread uses it.
  */
 public final class FileLoader {
   private final NodeClient client;
-  private final String table;
-  private final List<SourceFile> files;
-  private final LoadOptions options;
+  private final LoadRequest request;
+  private final String tablePath;
   private final LongConsumer progressListener;
   private @Nullable Chunk lastSkipped;
   private @Nullable Chunk lastCommitted;
@@ -26,60 +25,84 @@ public final class FileLoader {
   /**
    * @param progressListener gets the number of the files' bytes that are loaded
    */
-  public FileLoader(
-      NodeClient client,
-      String table,
-      List<SourceFile> files,
-      LoadOptions options,
-      LongConsumer progressListener) {
+  public FileLoader(NodeClient client, LoadRequest request, LongConsumer progressListener) {
     this.client = client;
-    this.table = table;
-    this.files = files;
-    this.options = options;
+    this.request = request;
     this.progressListener = progressListener;
+    tablePath = "/v1/tables/" + UrlEscapers.urlPathSegmentEscaper().escape(request.table());
   }
 
-  /** With {@code resume}, skips the rows that an earlier run has loaded. */
-  public void load(boolean resume) throws IOException, InterruptedException {
-    String tablePath = "/v1/tables/" + UrlEscapers.urlPathSegmentEscaper().escape(table);
-    TableDescription description =
-        client.callJson("GET", tablePath, Map.of(), TableDescription.class);
-    try (ChunkSequence chunks = new ChunkSequence(description, files, options)) {
-      Chunk chunk = chunks.readChunk();
-      if (chunk == null) {
-        return;
-      }
-      ChunkSender sender =
-          new ChunkSender(client, tablePath + "/events", chunks.getPosition(), this::recordCommit);
-      String earlierPosition = sender.getSentPosition();
-      if (resume && earlierPosition != null) {
-        lastSkipped = chunks.skipTo(chunk, earlierPosition);
-        if (lastSkipped == null) {
-          load(false);
-          return;
+  /** Throws IllegalArgumentException if the request may be either a rerun or a new load. */
+  public void load() throws IOException, InterruptedException {
+    TableDescription table = client.callJson("GET", tablePath, Map.of(), TableDescription.class);
+    try (ChunkSequence source = request.openChunks(table)) {
+      Chunk firstRows = source.peekRows();
+      String contentId = firstRows == null ? null : request.computeContentId(firstRows);
+      Plan plan = new LoadPlanner(client, request, table, source).createPlan(contentId);
+      try (ChunkSequence chunks = plan.chunks()) {
+        lastSkipped = chunks.getLastSkipped();
+        if (lastSkipped != null) {
+          progressListener.accept(lastSkipped.fileOffset());
         }
-        progressListener.accept(lastSkipped.fileOffset());
-        chunk = chunks.readChunk();
-      } else if (earlierPosition != null) {
-        // Otherwise the chunk that follows the earlier position could commit first.
-        sender.send(Chunk.EMPTY, ChunkSequence.createStartPosition());
-        sender.awaitAll();
-      }
-      while (chunk != null) {
-        sender.send(chunk, chunks.getPosition());
-        try {
-          chunk = chunks.readChunk();
-        } catch (IOException e) {
-          sender.awaitAll();
-          throw e;
+        if (contentId == null || chunks.peekRows() == null) {
+          checkHeaders(chunks);
+        } else {
+          sendRows(chunks, plan.continued(), contentId);
         }
       }
-      sender.awaitAll();
     }
   }
 
+  private void sendRows(ChunkSequence chunks, @Nullable EarlierLoad continued, String contentId)
+      throws IOException, InterruptedException {
+    String commandId = request.computeCommandId();
+    long runId = chunks.getPosition().runId();
+    ChunkSender sender;
+    if (continued != null && continued.commandId().equals(commandId)) {
+      // A request of the interrupted run may still commit, and then has this run's position.
+      runId = continued.position().runId();
+      sender = createSender(commandId, continued.position().formatPosition());
+    } else {
+      if (continued != null) {
+        // No request of the other command may commit the rows that this one now sends.
+        createSender(continued.commandId(), continued.position().formatPosition())
+            .moveCursor(continued.position().withRunId(runId).formatPosition());
+      }
+      sender = createSender(commandId, LoadPlanner.fetchStatus(client, commandId).position());
+      sender.moveCursor(chunks.getPosition().formatPosition());
+    }
+    createSender(contentId, LoadPlanner.fetchStatus(client, contentId).position())
+        .moveCursor(request.formatContentPosition());
+    while (true) {
+      Chunk chunk;
+      try {
+        chunk = chunks.readChunk();
+      } catch (IOException e) {
+        sender.awaitAll();
+        throw e;
+      }
+      if (chunk == null) {
+        break;
+      }
+      sender.send(chunk, chunks.getPosition().withRunId(runId).formatPosition());
+    }
+    sender.awaitAll();
+  }
+
+  /** Sends the chunks without rows, whose header may be a row without a header. */
+  private void checkHeaders(ChunkSequence chunks) throws IOException, InterruptedException {
+    ChunkSender sender = createSender(request.computeCommandId(), null);
+    for (Chunk chunk = chunks.readChunk(); chunk != null; chunk = chunks.readChunk()) {
+      sender.checkHeader(chunk);
+    }
+  }
+
+  private ChunkSender createSender(String loadId, @Nullable String position) {
+    return new ChunkSender(client, tablePath + "/events", loadId, position, this::recordCommit);
+  }
+
   private void recordCommit(Chunk chunk) {
-    if (chunk.body().length > 0) {
+    if (chunk.countRows() > 0) {
       lastCommitted = chunk;
       progressListener.accept(chunk.fileOffset());
     }

@@ -1,5 +1,7 @@
 package io.snaproll.tool.load;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.tool.load.TargetColumn.Notation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,6 +24,12 @@ final class MappedChunkReader implements ChunkReader {
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter row = new ByteWriter();
 
+  /** Seeded with the name of each target. */
+  private final List<Hasher64> fieldHashers;
+
+  /** The sum of the hashes of the row's fields that are not NULL. */
+  private long rowHash;
+
   MappedChunkReader(SourceFile file, SourceRows rows, ColumnMapping mapping) {
     this.file = file;
     this.rows = rows;
@@ -29,6 +37,12 @@ final class MappedChunkReader implements ChunkReader {
     targets =
         mapping.getTargets().stream()
             .sorted(Comparator.comparing(target -> !target.isCurrency))
+            .toList();
+    fieldHashers =
+        targets.stream()
+            .map(
+                target ->
+                    Hashing.xxh3_64(Hashing.xxh3_64().hashCharsToLong(target.getField().name())))
             .toList();
   }
 
@@ -41,15 +55,19 @@ final class MappedChunkReader implements ChunkReader {
     }
     IntArrayList lineNumbers = new IntArrayList();
     LongArrayList locations = new LongArrayList();
+    IntArrayList rowOffsets = new IntArrayList();
+    LongArrayList rowHashes = new LongArrayList();
     int lineNumber = 2;
     while (lineNumbers.size() < Chunk.MAX_ROW_COUNT
         && body.size() < Chunk.MAX_BYTES
         && rows.advanceRow()) {
       if (formatRow()) {
+        rowOffsets.add(body.size());
+        rowHashes.add(rowHash);
         body.writeRaw(row.array(), 0, row.size());
         lineNumbers.add(lineNumber);
         locations.add(rows.getLocation());
-        lineNumber += countLines(row.array(), row.size());
+        lineNumber += Chunk.countLines(row.array(), row.size());
       }
     }
     if (lineNumbers.isEmpty()) {
@@ -60,6 +78,8 @@ final class MappedChunkReader implements ChunkReader {
     return new Chunk(
         body.toByteArray(),
         Chunk.CSV,
+        rowOffsets,
+        rowHashes,
         line ->
             line == 1
                 ? file.toString()
@@ -71,6 +91,7 @@ final class MappedChunkReader implements ChunkReader {
   /** Returns false for a row that the options skip. */
   private boolean formatRow() {
     row.clear();
+    rowHash = 0;
     try {
       TargetColumn missingKey = null;
       for (int i = 0; i < targets.size(); i++) {
@@ -86,6 +107,11 @@ final class MappedChunkReader implements ChunkReader {
             return false;
           }
           missingKey = target.getField().primaryKey() ? target : missingKey;
+        } else {
+          rowHash +=
+              fieldHashers
+                  .get(i)
+                  .hashBytesToLong(row.array(), startOffset, row.size() - startOffset);
         }
         writeSeparator(i, row);
       }
@@ -103,16 +129,6 @@ final class MappedChunkReader implements ChunkReader {
 
   private void writeSeparator(int columnIndex, ByteWriter csv) {
     csv.writeByte(columnIndex == targets.size() - 1 ? '\n' : ',');
-  }
-
-  private static int countLines(byte[] text, int size) {
-    int lineCount = 0;
-    for (int i = 0; i < size; i++) {
-      if (text[i] <= '\r' && Chunk.endsLine(text, i)) {
-        lineCount++;
-      }
-    }
-    return lineCount;
   }
 
   private static int findRowIndex(int[] firstLineNumbers, int lineNumber) {

@@ -89,18 +89,21 @@ final class ParquetRows implements SourceRows {
       throws IOException {
     Closer closer = Closer.create();
     try {
-      Path parquet =
-          decompressed == null ? file.path() : Files.createTempFile("snaproll-", ".parquet");
-      if (decompressed != null) {
-        parquet.toFile().deleteOnExit();
-        closer.register(() -> Files.delete(parquet));
-        Files.copy(decompressed, parquet, REPLACE_EXISTING);
-      }
+      Path parquet = decompressed == null ? file.path() : copyToFile(decompressed, closer);
       return new ParquetRows(file.sizeBytes(), parquet, mapping, options, closer);
     } catch (IOException | RuntimeException e) {
       closer.close();
       throw e;
     }
+  }
+
+  /** Returns a temporary file, which {@code closer} deletes. */
+  static Path copyToFile(InputStream content, Closer closer) throws IOException {
+    Path parquet = Files.createTempFile("snaproll-", ".parquet");
+    parquet.toFile().deleteOnExit();
+    closer.register(() -> Files.delete(parquet));
+    Files.copy(content, parquet, REPLACE_EXISTING);
+    return parquet;
   }
 
   /** Spark's INT96 timestamps are in UTC. Arrow's are in UTC or local, column by column. */

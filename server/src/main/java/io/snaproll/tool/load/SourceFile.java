@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param directories the names of all that contain it, from the root
  */
 public record SourceFile(
-    Path path, @Nullable String entryName, List<String> directories, long sizeBytes) {
+    Path path,
+    @Nullable String entryName,
+    List<String> directories,
+    long sizeBytes,
+    long modifiedMillis) {
   private static final Set<String> TABLE_LOG_NAMES =
       Set.of("_delta_log", "_spark_metadata", ".hoodie", "metadata");
 
@@ -55,7 +59,7 @@ public record SourceFile(
       if (Arrays.equals(input.readNBytes(4), new byte[] {'P', 'K', 3, 4})) {
         addEntries(path, directories, files);
       } else {
-        files.add(new SourceFile(path, null, directories, sizeBytes));
+        files.add(new SourceFile(path, null, directories, sizeBytes, readModifiedMillis(path)));
       }
     }
   }
@@ -77,12 +81,18 @@ public record SourceFile(
         directories.addAll(0, parents);
         if (!entry.isDirectory()
             && (archive.size() == 1 || names.stream().noneMatch(SourceFile::isHidden))) {
-          files.add(new SourceFile(path, entry.getName(), directories, entry.getSize()));
+          files.add(
+              new SourceFile(
+                  path, entry.getName(), directories, entry.getSize(), readModifiedMillis(path)));
         }
       }
     } catch (IOException e) {
       throw new IOException(path + " is not a readable zip archive: " + e.getMessage(), e);
     }
+  }
+
+  private static long readModifiedMillis(Path path) throws IOException {
+    return Files.getLastModifiedTime(path).toMillis();
   }
 
   /** A data set keeps markers and checksums under names that start with _ or a period. */
@@ -117,6 +127,10 @@ public record SourceFile(
         archive.close();
       }
     };
+  }
+
+  String formatAbsoluteName() {
+    return path.toAbsolutePath().normalize() + (entryName == null ? "" : "/" + entryName);
   }
 
   @Override

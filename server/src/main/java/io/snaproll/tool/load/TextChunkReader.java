@@ -1,6 +1,10 @@
 package io.snaproll.tool.load;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.ingest.parse.CsvHeader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -17,6 +21,7 @@ final class TextChunkReader implements ChunkReader {
   private final PushbackInputStream text;
   private final @Nullable CsvHeader header;
   private final LongSupplier storedBytes;
+  private final Hasher64 rowHasher;
   private final byte[] buffer = new byte[Chunk.MAX_BYTES];
   private boolean started;
   private int size;
@@ -29,6 +34,8 @@ final class TextChunkReader implements ChunkReader {
     text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET);
     header = json ? null : CsvHeader.read(text);
     lineNumber = header == null ? 1 : header.lineNumber() + 1;
+    rowHasher =
+        Hashing.xxh3_64(header == null ? 0 : Hashing.xxh3_64().hashBytesToLong(header.line()));
   }
 
   @Override
@@ -40,9 +47,17 @@ final class TextChunkReader implements ChunkReader {
     }
     started = true;
     long firstLineNumber = lineNumber;
-    int end = skipRows();
+    IntArrayList rowEnds = new IntArrayList();
+    int end = skipRows(rowEnds);
     long lineCount = lineNumber - firstLineNumber;
     byte[] rows = copyRows(end);
+    IntArrayList rowOffsets = new IntArrayList(rowEnds.size());
+    LongArrayList rowHashes = new LongArrayList(rowEnds.size());
+    for (int i = 0; i < rowEnds.size(); i++) {
+      int start = i == 0 ? 0 : rowEnds.getInt(i - 1);
+      rowOffsets.add(rows.length - end + start);
+      rowHashes.add(hashRow(start, rowEnds.getInt(i)));
+    }
     size -= end;
     System.arraycopy(buffer, end, buffer, 0, size);
     long fileOffset = Math.max(0, storedBytes.getAsLong() - size);
@@ -50,6 +65,8 @@ final class TextChunkReader implements ChunkReader {
       return new Chunk(
           rows,
           Chunk.JSON_LINES,
+          rowOffsets,
+          rowHashes,
           line -> formatLine(firstLineNumber + line - 1),
           lineCount,
           fileOffset);
@@ -58,9 +75,21 @@ final class TextChunkReader implements ChunkReader {
     return new Chunk(
         rows,
         Chunk.CSV,
+        rowOffsets,
+        rowHashes,
         line -> formatLine(line == 1 ? headerLineNumber : firstLineNumber + line - 2),
         lineCount + 1,
         fileOffset);
+  }
+
+  /** Ignores the line break, which the last row of a file gets only when another follows. */
+  private long hashRow(int start, int end) {
+    int length = end - start;
+    while (length > 0
+        && (buffer[start + length - 1] == '\n' || buffer[start + length - 1] == '\r')) {
+      length--;
+    }
+    return rowHasher.hashBytesToLong(buffer, start, length);
   }
 
   private byte[] copyRows(int end) {
@@ -71,7 +100,7 @@ final class TextChunkReader implements ChunkReader {
   }
 
   /** Returns the end of the chunk's last row, and advances the line number to the next row. */
-  private int skipRows() {
+  private int skipRows(IntArrayList rowEnds) {
     int end = 0;
     int rowCount = 0;
     int lineCount = 0;
@@ -86,6 +115,7 @@ final class TextChunkReader implements ChunkReader {
           if (!quoted) {
             end = i + 1;
             rowCount++;
+            rowEnds.add(end);
             lineNumber += lineCount;
             lineCount = 0;
           }
@@ -102,6 +132,9 @@ final class TextChunkReader implements ChunkReader {
     }
     if (size < buffer.length && rowCount < Chunk.MAX_ROW_COUNT) {
       lineNumber += size == 0 ? 0 : lineCount + 1;
+      if (size > end) {
+        rowEnds.add(size);
+      }
       return size;
     }
     if (end == 0) {

@@ -130,7 +130,7 @@ final class ChunkReaderTest {
 
   private static ChunkReader openReader(Path file, @Nullable String timeZone) throws IOException {
     return ChunkReader.open(
-        new SourceFile(file, null, List.of(), Files.size(file)),
+        new SourceFile(file, null, List.of(), Files.size(file), 0),
         TABLE,
         new LoadOptions(
             LoadOptions.Columns.UNCHANGED,

@@ -1,0 +1,219 @@
+package io.snaproll.acceptance.cli;
+
+import static io.snaproll.acceptance.Fixtures.NOON;
+import static io.snaproll.acceptance.Fixtures.ORDERS_PATH;
+import static io.snaproll.acceptance.Fixtures.allocateSellerId;
+import static io.snaproll.acceptance.Fixtures.assertTotal;
+import static io.snaproll.acceptance.Fixtures.commitOrders;
+import static io.snaproll.acceptance.Fixtures.formatOrder;
+import static io.snaproll.acceptance.Fixtures.queryDuckDb;
+import static io.snaproll.acceptance.Fixtures.querySellerTotal;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Waiting;
+import io.snaproll.acceptance.upgrade.Release2Lake;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A rerun of {@code load} sends no row twice, and a new load is never skipped. All rows have one
+ * version, so a row that is sent again reverts its correction. The lake is one of release 2.
+ */
+class LoadRerunTest {
+  private static final String HEADER =
+      "order_id,version,seller_id,order_time,currency,status,amount_cents,refund_cents\n";
+  private static final FileTime BEFORE_UPGRADE = FileTime.fromMillis(1_000_000_000_000L);
+
+  @AutoClose private static Cluster cluster;
+  private static ApiClient client;
+
+  @TempDir private Path directory;
+  private final long sellerId = allocateSellerId() + 1_000_000;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = Release2Lake.createBuilder("load-rerun").addNodes(1).startCluster();
+    client = cluster.getClient(0);
+  }
+
+  @Test
+  void loadsAFileThatReturnsToAnEarlierContent() throws IOException {
+    for (int cents : List.of(10, 99, 10)) {
+      assertLoaded(writeOrder("stock.csv", "a", cents));
+      assertSellerTotal(1, cents);
+    }
+  }
+
+  @Test
+  void needsAnOptionForTheSameRowsInAnotherFile() throws IOException {
+    assertLoaded(writeOrder("monday.csv", "a", 10));
+    Path copy = writeOrder("tuesday.csv", "a", 10);
+    assertThat(assertLoaded(copy)).startsWith("an earlier run");
+
+    correctOrder("a", 99);
+    assertRefused("pass --resume to skip those rows as a rerun, or --reload", copy);
+    assertLoaded("--resume", copy);
+    assertSellerTotal(1, 99);
+    assertLoaded("--reload", copy);
+    assertSellerTotal(1, 10);
+  }
+
+  @Test
+  void sendsOnlyAppendedRowsAndFiles() throws IOException {
+    Path file = directory.resolve("a.csv");
+    assertLoaded(Files.writeString(file, HEADER + formatRow("a", 10).strip()));
+    correctOrder("a", 99);
+
+    Files.writeString(file, "\n" + formatRow("b", 100), APPEND);
+    assertThat(assertLoaded(file))
+        .isEqualTo(
+            "loaded all rows up to %s: line 3 (an earlier run, up to %1$s: line 2)\n"
+                .formatted(file));
+    assertLoaded(file, writeOrder("b.csv", "c", 1_000));
+    assertSellerTotal(3, 1_199);
+
+    Files.writeString(file, formatRow("d", 5).replace(",5,", ",x,"), APPEND);
+    assertRefused(file + ": line 4: column amount_cents", file);
+  }
+
+  @Test
+  void skipsARerunAfterAColumnIsAdded() throws IOException {
+    String rows = HEADER.strip() + ",origin\n" + formatRow("a", 10).strip() + ",web\n";
+    Path file = Files.writeString(directory.resolve("a.csv"), rows);
+    assertLoaded("--skip-unknown", file);
+    correctOrder("a", 99);
+
+    addColumn("unrelated");
+    assertThat(assertLoaded("--skip-unknown", file)).startsWith("an earlier run");
+    addColumn("origin");
+    assertRefused("before a column was added", "--skip-unknown", file);
+    assertSellerTotal(1, 99);
+  }
+
+  @Test
+  void separatesDataSetsWithTheSameFirstParts() throws IOException {
+    for (Map.Entry<String, Integer> set : List.of(Map.entry("old", 10), Map.entry("new", 99))) {
+      Path part = writeOrder(set.getKey() + "/1.csv", "a", 100);
+      Files.writeString(part.resolveSibling("0.csv"), HEADER);
+      writeOrder(set.getKey() + "/2.csv", "b", set.getValue());
+      assertLoaded(directory.resolve(set.getKey()));
+    }
+    assertThat(assertLoaded(directory.resolve("old"))).startsWith("an earlier run");
+    assertSellerTotal(2, 199);
+  }
+
+  @Test
+  void refusesADataSetOfWhichOnlyAPartChanged() throws IOException {
+    writeOrder("1.csv", "a", 10);
+    writeOrder("2.csv", "b", 100);
+    assertLoaded(directory);
+    correctOrder("a", 99);
+
+    Path changed = writeOrder("2.csv", "b", 200);
+    assertRefused("name only the new and changed files", directory);
+    assertLoaded(changed);
+    assertSellerTotal(2, 299);
+  }
+
+  @Test
+  void continuesALoadOfRelease2() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("orders.csv"),
+            HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n");
+    assertRefused("written after the upgrade", file);
+    assertThat(assertLoaded(Files.setLastModifiedTime(file, BEFORE_UPGRADE)))
+        .startsWith("an earlier run");
+  }
+
+  /**
+   * Each position is the one that the release sent for this file, when the table had fewer columns.
+   */
+  @Test
+  void recognizesTheParquetLoadsOfBothReleases() throws Exception {
+    for (Map.Entry<String, String> load :
+        Map.of(
+                "release-1",
+                "1-ce3cfa68f81926b38416882b8dd4ea56",
+                "release-2",
+                "1-45d45cb15217b0292212c512560f7e33")
+            .entrySet()) {
+      Path file = directory.resolve(load.getKey() + ".parquet");
+      queryDuckDb(
+          "COPY (SELECT '%s' AS order_id, 1 AS version, 5000 AS seller_id, TIMESTAMPTZ '2027-01-05 12:00:00Z' AS order_time, 'USD' AS currency, 'placed' AS status, 300 AS amount_cents, 0 AS refund_cents) TO '%s'"
+              .formatted(load.getKey(), file),
+          "SELECT 1");
+      client
+          .sendRequest(
+              "POST",
+              ORDERS_PATH,
+              BodyPublishers.noBody(),
+              Map.of("Load-Id", load.getValue(), "Load-Position", load.getValue()),
+              Waiting.DEFAULT_TIMEOUT)
+          .requireStatus(200);
+      assertThat(assertLoaded(Files.setLastModifiedTime(file, BEFORE_UPGRADE)))
+          .startsWith("an earlier run");
+    }
+  }
+
+  private String formatRow(String key, long cents) {
+    return "%d-%s,1,%1$d,%s,USD,placed,%d,0\n".formatted(sellerId, key, NOON, cents);
+  }
+
+  private Path writeOrder(String name, String key, long cents) throws IOException {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, HEADER + formatRow(key, cents));
+  }
+
+  private void correctOrder(String key, long cents) {
+    commitOrders(client, formatOrder(sellerId + "-" + key, 1, sellerId, cents));
+  }
+
+  private void addColumn(String name) throws IOException {
+    Path ddl = directory.resolve(name + ".sql");
+    Files.writeString(ddl, "ALTER TABLE orders ADD COLUMN " + name + " VARCHAR;");
+    Launcher.Result result =
+        Launcher.runCommand("schema", "--url", client.getUrl(), "--apply", ddl);
+    assertThat(result.exitCode()).as("%s", result.getOutput()).isZero();
+  }
+
+  private void assertSellerTotal(int orderCount, long cents) {
+    long snapshotId = client.getPath("/v1/status").getField("committed_snapshot_id").longValue();
+    assertTotal(
+        querySellerTotal(client, sellerId, "min_snapshot=" + snapshotId), orderCount, cents);
+  }
+
+  private static String assertLoaded(Object... arguments) {
+    Launcher.Result result = runLoad(arguments);
+    assertThat(result.exitCode()).as("%s", result.getOutput()).isZero();
+    return result.getOutput();
+  }
+
+  private static void assertRefused(String message, Object... arguments) {
+    Launcher.Result result = runLoad(arguments);
+    assertThat(result.getOutput()).contains(message);
+    assertThat(result.exitCode()).isEqualTo(2);
+  }
+
+  private static Launcher.Result runLoad(Object... arguments) {
+    List<Object> all =
+        new ArrayList<>(List.of("load", "--url", client.getUrl(), "--table", "orders"));
+    all.addAll(List.of(arguments));
+    return Launcher.runCommand(all.toArray());
+  }
+}

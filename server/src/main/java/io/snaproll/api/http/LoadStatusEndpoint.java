@@ -1,0 +1,17 @@
+package io.snaproll.api.http;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.node.IngestPath;
+import io.snaproll.node.Node;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code GET /v1/loads/ID/status}. Stateless. */
+final class LoadStatusEndpoint {
+  private LoadStatusEndpoint() {}
+
+  static CompletableFuture<ApiResponse> getStatus(Node node, ApiRequest request, String loadId) {
+    return ApiResponse.ofJson(
+            HttpResponseStatus.OK, IngestPath.getLoadStatus(node, request.caller(), loadId))
+        .toFuture();
+  }
+}

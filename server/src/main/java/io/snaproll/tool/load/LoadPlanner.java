@@ -1,0 +1,155 @@
+package io.snaproll.tool.load;
+
+import io.snaproll.lake.LoadStatus;
+import io.snaproll.schema.TableDescription;
+import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.load.LoadRequest.Mode;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a command continues an earlier load or is a new one. Between equal versions the
+ * later row wins, so a row that is sent again reverts corrections, and a skipped new row is lost.
+ * Where the files allow both readings and the results could differ, it throws an
+ * IllegalArgumentException that names the options that decide. One thread uses it.
+ */
+final class LoadPlanner {
+  /** The cursor of a command, and its position. */
+  record EarlierLoad(String commandId, LoadPosition position) {}
+
+  /**
+   * @param chunks is behind the rows that are skipped; the caller closes it
+   * @param continued null for a new load, and for one that an earlier release began
+   */
+  record Plan(ChunkSequence chunks, @Nullable EarlierLoad continued) {}
+
+  private final NodeClient client;
+  private final LoadRequest request;
+  private final TableDescription table;
+  private final ChunkSequence chunks;
+
+  /** {@code chunks} is at its start, and becomes the plan's unless rows were read in vain. */
+  LoadPlanner(
+      NodeClient client, LoadRequest request, TableDescription table, ChunkSequence chunks) {
+    this.client = client;
+    this.request = request;
+    this.table = table;
+    this.chunks = chunks;
+  }
+
+  static LoadStatus fetchStatus(NodeClient client, String loadId)
+      throws IOException, InterruptedException {
+    return client.callJson("GET", "/v1/loads/" + loadId + "/status", Map.of(), LoadStatus.class);
+  }
+
+  Plan createPlan(@Nullable String contentId) throws IOException, InterruptedException {
+    if (request.mode() == Mode.RELOAD || contentId == null) {
+      return new Plan(chunks, null);
+    }
+    String commandId = request.computeCommandId();
+    LoadStatus status = fetchRetainedStatus(commandId);
+    boolean sharesFirstFile = true;
+    if (status.position() == null) {
+      String link = fetchRetainedStatus(contentId).position();
+      if (link == null) {
+        return planAfterUpgrade(status.upgradeTimeMillis());
+      }
+      commandId = link.substring(0, link.indexOf('-'));
+      sharesFirstFile = link.endsWith(request.formatFirstFileSuffix());
+      status = fetchRetainedStatus(commandId);
+    }
+    if (status.position() == null) {
+      return new Plan(chunks, null);
+    }
+    EarlierLoad earlier = new EarlierLoad(commandId, LoadPosition.parsePosition(status.position()));
+    if (continuesLoad(earlier, status.onlyWriter(), sharesFirstFile)) {
+      return new Plan(chunks, earlier);
+    }
+    chunks.close();
+    return new Plan(chunks.openCopy(), null);
+  }
+
+  /** With {@code onlyWriter}, skipping equal rows and sending them again have the same result. */
+  private boolean continuesLoad(EarlierLoad earlier, boolean onlyWriter, boolean sharesFirstFile)
+      throws IOException {
+    LoadPosition loaded = earlier.position;
+    chunks.skipRows(loaded.rowCount());
+    boolean sameFiles = chunks.getPosition().filesHash() == loaded.filesHash();
+    boolean resume = request.mode() == Mode.RESUME;
+    if (chunks.getPosition().hasSameRows(loaded)) {
+      if (sameFiles
+          || onlyWriter
+          || resume
+          || (earlier.commandId.equals(request.computeCommandId()) && chunks.peekRows() != null)) {
+        return true;
+      }
+      throw createChoiceError(
+          "an earlier load committed the same rows from other or since rewritten files");
+    }
+    if (sameFiles && chunks.getPosition().rowCount() == loaded.rowCount() && !onlyWriter) {
+      if (resume) {
+        return true;
+      }
+      throw createChoiceError(
+          "an earlier load committed other values from files of the same name, size and"
+              + " modification time, for example before a column was added");
+    }
+    if (!onlyWriter && sharesFirstFile && request.files().size() > 1) {
+      checkModifiedAfter(loaded.modifiedMillis());
+    }
+    return false;
+  }
+
+  /** Earlier releases recorded no files, so only a file that is older than the upgrade is known. */
+  private Plan planAfterUpgrade(@Nullable Long upgradeTimeMillis)
+      throws IOException, InterruptedException {
+    LegacyLoads.Match match =
+        upgradeTimeMillis == null
+            ? null
+            : new LegacyLoads(request, table, chunks).findMatch(this::fetchRetainedStatus);
+    if (upgradeTimeMillis == null || match == null) {
+      return new Plan(chunks, null);
+    }
+    if (!match.hasSameRows()) {
+      checkModifiedAfter(upgradeTimeMillis);
+      return new Plan(chunks, null);
+    }
+    chunks.skipRows(match.rowCount());
+    if (chunks.getPosition().modifiedMillis() > upgradeTimeMillis
+        && request.mode() != Mode.RESUME) {
+      throw createChoiceError(
+          "an earlier release loaded the same rows, and the files were written after the upgrade");
+    }
+    return new Plan(chunks, null);
+  }
+
+  private void checkModifiedAfter(long loadedMillis) {
+    for (SourceFile file : request.files()) {
+      if (file.modifiedMillis() <= loadedMillis) {
+        throw new IllegalArgumentException(
+            "the files differ from those of an earlier load, which may have committed the rows of %s, and the table has had other writes; name only the new and changed files, or pass --reload to send all rows again, which replace later rows of an equal version"
+                .formatted(file));
+      }
+    }
+  }
+
+  private LoadStatus fetchRetainedStatus(String loadId) throws IOException, InterruptedException {
+    LoadStatus status = fetchStatus(client, loadId);
+    if (status.expired()) {
+      throw new IllegalArgumentException(
+          "an earlier load probably had these files or rows, but later loads have displaced its"
+              + " position; pass --reload to send all rows, which replace later rows of an equal"
+              + " version");
+    }
+    return status;
+  }
+
+  private static IllegalArgumentException createChoiceError(String cause) {
+    return new IllegalArgumentException(
+        cause
+            + ", and the table has had other writes; pass --resume to skip those rows as a rerun,"
+            + " or --reload to send them as a new load, which replaces later rows of an equal"
+            + " version");
+  }
+}

@@ -1,0 +1,75 @@
+package io.snaproll.tool.load;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.base.Splitter;
+import io.snaproll.lake.LoadHistory;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * What a load has committed. Its text is the position of the load's cursor, so it is a stored
+ * format. The text of a position without rows starts with {@link LoadHistory#START_PREFIX}.
+ *
+ * @param filesHash of the path, size and modification time of each file that had those rows
+ * @param modifiedMillis the latest of those modification times
+ * @param runId random, so that a request of an earlier start cannot commit in this one
+ */
+record LoadPosition(long rowCount, long rowsHash, long filesHash, long modifiedMillis, long runId) {
+  private static final int RADIX = Character.MAX_RADIX;
+  private static final long RUN_ID_LIMIT = 1L << 40;
+
+  static LoadPosition createStart() {
+    return new LoadPosition(0, 0, 0, 0, ThreadLocalRandom.current().nextLong(RUN_ID_LIMIT));
+  }
+
+  static LoadPosition parsePosition(String text) {
+    List<String> parts = Splitter.on('-').splitToList(text);
+    long[] fields = parts.stream().mapToLong(part -> Long.parseUnsignedLong(part, RADIX)).toArray();
+    return new LoadPosition(fields[0], fields[1], fields[2], fields[3], fields[4]);
+  }
+
+  static String formatNumber(long value) {
+    return Long.toUnsignedString(value, RADIX);
+  }
+
+  String formatPosition() {
+    return String.join(
+        "-",
+        formatNumber(rowCount),
+        formatNumber(rowsHash),
+        formatNumber(filesHash),
+        formatNumber(modifiedMillis),
+        formatNumber(runId));
+  }
+
+  LoadPosition withRunId(long newRunId) {
+    return new LoadPosition(rowCount, rowsHash, filesHash, modifiedMillis, newRunId);
+  }
+
+  boolean hasSameRows(LoadPosition other) {
+    return rowCount == other.rowCount && rowsHash == other.rowsHash;
+  }
+
+  /** Precedes the first row of {@code file}. */
+  LoadPosition addFile(SourceFile file) {
+    long hash =
+        Hashing.xxh3_64()
+            .hashStream()
+            .putLong(filesHash)
+            .putString(file.formatAbsoluteName())
+            .putLong(file.sizeBytes())
+            .putLong(file.modifiedMillis())
+            .getAsLong();
+    return new LoadPosition(
+        rowCount, rowsHash, hash, Math.max(modifiedMillis, file.modifiedMillis()), runId);
+  }
+
+  /** The result does not depend on how the rows are divided into chunks. */
+  LoadPosition addRows(Chunk chunk) {
+    long hash = rowsHash;
+    for (int i = 0; i < chunk.countRows(); i++) {
+      hash = Hashing.xxh3_64().hashLongLongToLong(hash, chunk.rowHashes().getLong(i));
+    }
+    return new LoadPosition(rowCount + chunk.countRows(), hash, filesHash, modifiedMillis, runId);
+  }
+}

@@ -1,0 +1,54 @@
+package io.snaproll.tool.load;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.snaproll.schema.TableDescription;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * One {@code load} command. The ids that it computes name cursors, so they are a stored format.
+ *
+ * @param paths as the command names them
+ * @param files those of {@code paths}
+ */
+public record LoadRequest(
+    String table, List<Path> paths, List<SourceFile> files, LoadOptions options, Mode mode) {
+  /** What happens to rows that an earlier run may have loaded. */
+  public enum Mode {
+    /** A rerun skips them and a new load sends them; a command that may be either is refused. */
+    DETECT,
+    RESUME,
+    RELOAD
+  }
+
+  ChunkSequence openChunks(TableDescription description) {
+    return new ChunkSequence(description, files, options);
+  }
+
+  /** Returns the id of the cursor that has the {@link LoadPosition} of this command. */
+  String computeCommandId() {
+    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table).putInt(paths.size());
+    paths.forEach(path -> hash.putString(path.toAbsolutePath().normalize().toString()));
+    options.listSettings().forEach(hash::putString);
+    return "command." + HexFormat.of().formatHex(hash.get().toByteArray());
+  }
+
+  /** Returns the id of the cursor that names the last command that began with these rows. */
+  String computeContentId(Chunk firstRows) {
+    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table);
+    hash.putLongs(firstRows.rowHashes().toLongArray());
+    return "content." + HexFormat.of().formatHex(hash.get().toByteArray());
+  }
+
+  /** Returns the position of that cursor for this command: its id and its first file. */
+  String formatContentPosition() {
+    return computeCommandId() + formatFirstFileSuffix();
+  }
+
+  String formatFirstFileSuffix() {
+    String name = files.getFirst().formatAbsoluteName();
+    return "-" + LoadPosition.formatNumber(Hashing.xxh3_64().hashCharsToLong(name));
+  }
+}

@@ -1,0 +1,68 @@
+package io.snaproll.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.common.Json;
+import io.snaproll.lake.Command.CommitEvents;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class CursorsTest {
+  private static final LogRules RULES = new LogRules(3, 0, 0, 0, 10, 0, List.of());
+
+  private Cursors cursors = new Cursors(Map.of(), LoadHistory.EMPTY);
+
+  @Test
+  void reportsEveryDisplacedLoadAsExpired() {
+    for (int i = 0; i < 20_000; i++) {
+      commitEvents(0, new CursorUpdate("load/" + i, null, "1"));
+    }
+    reloadCursors();
+
+    for (int i = 0; i < 19_990; i++) {
+      assertThat(getStatus("load/" + i).expired()).isTrue();
+      assertThat(getStatus("load/new" + i).expired()).isFalse();
+    }
+    assertThat(getStatus("load/19990")).isEqualTo(new LoadStatus("1", false, false, null));
+  }
+
+  @Test
+  void endsTheOnlyWriterAtAnotherWriteToItsTable() {
+    commitEvents(0, new CursorUpdate("load/a", "0-x", "1"));
+    commitEvents(1);
+    commitEvents(0, new CursorUpdate("load/a", "1", "2"));
+    reloadCursors();
+    assertThat(getStatus("load/a").onlyWriter()).isTrue();
+
+    commitEvents(0);
+    commitEvents(0, new CursorUpdate("load/a", "2", "3"));
+    assertThat(getStatus("load/a").onlyWriter()).isFalse();
+  }
+
+  @Test
+  void recordsTheUpgradeOfALakeWithLoads() {
+    cursors.applyRules(LogRules.INITIAL, RULES, 5);
+    assertThat(getStatus("load/a").upgradeTimeMillis()).isNull();
+
+    cursors = new Cursors(Map.of("load/a", "1"), LoadHistory.EMPTY);
+    cursors.applyRules(LogRules.INITIAL, RULES, 7);
+    cursors.applyRules(RULES, RULES, 9);
+    reloadCursors();
+    assertThat(getStatus("load/b").upgradeTimeMillis()).isEqualTo(7);
+  }
+
+  private LoadStatus getStatus(String name) {
+    return cursors.getLoadStatus(name, RULES);
+  }
+
+  private void commitEvents(int tableId, CursorUpdate... updates) {
+    List<EventFile> files = List.of(new EventFile(tableId, "data/file", 10, 100, 0, 1));
+    cursors.applyCommit(new CommitEvents(files, 1, List.of(), List.of(updates), 0), RULES);
+  }
+
+  private void reloadCursors() {
+    byte[] json = Json.MAPPER.writeValueAsBytes(cursors.copyHistory());
+    cursors = new Cursors(cursors.copyPositions(), Json.MAPPER.readValue(json, LoadHistory.class));
+  }
+}
