@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import io.snaproll.schema.ValueText;
 import java.io.IOException;
 import java.io.PushbackInputStream;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -77,12 +80,28 @@ public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
     text.unread(prefix);
     String unquoted = new String(prefix, ISO_8859_1).replaceAll("\"[^\"]*+\"", "");
     String line = unquoted.lines().filter(row -> !row.isEmpty()).findFirst().orElse("");
-    char delimiter =
-        DELIMITERS.stream()
-            .filter(candidate -> CharMatcher.is(candidate).countIn(line) == names.size() - 1)
-            .findFirst()
-            .orElse(selectDelimiter(line));
+    List<Character> candidates = new ArrayList<>(DELIMITERS);
+    candidates.removeIf(candidate -> countFields(line, candidate) != names.size());
+    if (candidates.size() > 1 && names.size() > 1) {
+      String description = ValueText.quote(Joiner.on("").join(candidates));
+      List<String> rows = unquoted.lines().filter(row -> !row.isBlank()).toList();
+      // The prefix may end within its last row.
+      for (int i = 0; i < rows.size() - (prefix.length == MAX_END_OFFSET ? 1 : 0); i++) {
+        String row = rows.get(i);
+        candidates.removeIf(candidate -> countFields(row, candidate) != names.size());
+      }
+      if (candidates.size() != 1) {
+        throw new IllegalArgumentException(
+            "each character of %s may separate the fields; add a header line instead of --columns"
+                .formatted(description));
+      }
+    }
+    char delimiter = candidates.isEmpty() ? selectDelimiter(line) : candidates.getFirst();
     return new CsvHeader(0, (String.join("" + delimiter, names) + "\n").getBytes(UTF_8), delimiter);
+  }
+
+  private static int countFields(String line, char delimiter) {
+    return CharMatcher.is(delimiter).countIn(line) + 1;
   }
 
   private static char selectDelimiter(String line) {

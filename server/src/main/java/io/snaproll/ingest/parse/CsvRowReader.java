@@ -31,6 +31,11 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private static final int DIGIT_GROUP_LENGTH = 3;
 
   private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)(grand )?totals?:?");
+
+  /** A spreadsheet writes an integer of 12 or more digits in this notation. */
+  private static final Pattern ROUNDED_ID =
+      Pattern.compile("\\d([.,]\\d+)?E\\+0?(1[1-9]|[2-9]\\d)");
+
   private static final Pattern ESCAPED = Pattern.compile("[^\\\\]*+(?:\\\\[\\\\tnr'][^\\\\]*+)++");
 
   private final Sink sink;
@@ -51,9 +56,10 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private boolean headerRead;
   private boolean rowBegun;
   private boolean hasTotalsLabel;
+  private boolean hasEarlierRow;
   private int valueCount;
 
-  /** Of the last row, if it has that label and an empty field; otherwise 0. */
+  /** Of the last row, if it has that label, and an empty field or an earlier row; otherwise 0. */
   private long totalsLineNumber;
 
   /**
@@ -137,6 +143,21 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     }
     valueCount++;
     setField(position, text, offset, length);
+    if (!quoted
+        && hasExponent(text, offset, offset + length)
+        && ROUNDED_ID.matcher(CharBuffer.wrap(text, offset, length)).matches()
+        && sink.isText(fieldIndexes.getInt(position))) {
+      throw new IllegalArgumentException(
+          "field %d is %s, and a spreadsheet drops digits in this notation; format the column as text, or put the field in quotes"
+              .formatted(position + 1, ValueText.quote(new String(text, offset, length))));
+    }
+  }
+
+  /** Excel writes an exponent of two digits, and LibreOffice one of three. */
+  private static boolean hasExponent(char[] text, int start, int end) {
+    return end - start > 4
+        && ((text[end - 4] == 'E' && text[end - 3] == '+')
+            || (text[end - 5] == 'E' && text[end - 4] == '+'));
   }
 
   /** Throws for an unquoted field that has two readings. */
@@ -216,7 +237,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
       return null;
     }
     char marker = text[end - DIGIT_GROUP_LENGTH - 1];
-    if (marker == 'E' && text[end - DIGIT_GROUP_LENGTH] == '+') {
+    if (hasExponent(text, start, end)) {
       return "a spreadsheet drops digits in this notation; format the column as a number";
     }
     if (marker == '.' && delimiter != ',' && scale < DIGIT_GROUP_LENGTH) {
@@ -238,7 +259,9 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   protected Boolean buildRecord() {
     boolean isRow = rowBegun;
     if (rowBegun) {
-      totalsLineNumber = hasTotalsLabel && valueCount < getFieldCount() ? getLineNumber() : 0;
+      totalsLineNumber =
+          hasTotalsLabel && (hasEarlierRow || valueCount < getFieldCount()) ? getLineNumber() : 0;
+      hasEarlierRow = true;
       if (getFieldCount() != fieldIndexes.size()) {
         throw createFieldCountError(getFieldCount() < fieldIndexes.size() ? "fewer" : "more");
       }

@@ -31,6 +31,11 @@ record CsvRowSink(RequestRows rows, RowBuilder builder, char delimiter)
   }
 
   @Override
+  public boolean isText(int fieldIndex) {
+    return builder.getType(fieldIndex).isVarchar();
+  }
+
+  @Override
   public void beginRow() {
     rows.countRow();
     builder.beginRow();

@@ -9,6 +9,9 @@ public interface DelimitedReader {
     /** Returns the index with which the column's fields are set. */
     int claimField(String name);
 
+    /** Returns whether the field loads into a VARCHAR column. */
+    boolean isText(int fieldIndex);
+
     void beginRow();
 
     void setField(int fieldIndex, char[] text, int offset, int length);

@@ -49,10 +49,7 @@ final class RowBuilder {
   /** The fields that have had another spelling, and skip the exception of a first attempt. */
   private final boolean[] normalized;
 
-  /** The fields that have had a number such as 1.000, and one that needs a decimal comma. */
-  private final boolean[] hadAmbiguousPoint;
-
-  private final boolean[] hadCommaNotation;
+  private final NumberNotations[] notations;
 
   private int previousFieldIndex = -1;
   private int rowIndex;
@@ -69,8 +66,8 @@ final class RowBuilder {
     fields = columns.toArray(Column[]::new);
     claimed = new boolean[fields.length];
     normalized = new boolean[fields.length];
-    hadAmbiguousPoint = new boolean[fields.length];
-    hadCommaNotation = new boolean[fields.length];
+    notations = new NumberNotations[fields.length];
+    Arrays.setAll(notations, _ -> new NumberNotations());
     fieldNames = new byte[fields.length][];
     successors = new int[fields.length + 1];
     for (int i = 0; i < fields.length; i++) {
@@ -208,9 +205,8 @@ final class RowBuilder {
         batch.setBytes(fieldIndex, rowIndex, encodeUtf8(text, offset, length));
       } else if (normalized[fieldIndex] || !trySetValue(fieldIndex, text, offset, length)) {
         setNormalizedValue(fieldIndex, new String(text, offset, length));
-      } else if (!hadAmbiguousPoint[fieldIndex]
-          && ValueFormat.hasAmbiguousPoint(text, offset, length)) {
-        hadAmbiguousPoint[fieldIndex] = true;
+      } else {
+        notations[fieldIndex].addPlainNumber(text, offset, length);
       }
     } catch (IllegalArgumentException e) {
       throw createValueError(
@@ -234,20 +230,8 @@ final class RowBuilder {
     if (value != null) {
       setLong(fieldIndex, ValueText.parse(type, value));
       if (type.isNumeric()) {
-        checkSingleNotation(fieldIndex, text, value);
+        notations[fieldIndex].checkNumber(text, value);
       }
-    }
-  }
-
-  private void checkSingleNotation(int fieldIndex, String text, String value) {
-    if (ValueFormat.needsDecimalComma(text)) {
-      hadCommaNotation[fieldIndex] = true;
-    } else if (ValueFormat.hasAmbiguousPoint(value.toCharArray(), 0, value.length())) {
-      hadAmbiguousPoint[fieldIndex] = true;
-    }
-    if (hadCommaNotation[fieldIndex] && hadAmbiguousPoint[fieldIndex]) {
-      throw new IllegalArgumentException(
-          "the column has decimal commas, and a number whose point may separate thousands");
     }
   }
 

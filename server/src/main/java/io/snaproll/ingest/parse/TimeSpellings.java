@@ -87,7 +87,7 @@ public final class TimeSpellings {
               ? "it may be a spreadsheet's day number; format the column as a date"
               : "a time since 1970 needs a unit");
     }
-    BigDecimal seconds = count.movePointLeft(format.epochUnit().digitCount);
+    BigDecimal seconds = format.epochUnit().convertToSeconds(count);
     BigDecimal wholeSeconds = seconds.setScale(0, RoundingMode.FLOOR);
     int nanos = seconds.subtract(wholeSeconds).movePointRight(9).intValueExact();
     return formatTime(

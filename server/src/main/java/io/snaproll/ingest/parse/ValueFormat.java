@@ -3,6 +3,7 @@ package io.snaproll.ingest.parse;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.snaproll.schema.ColumnType.Kind;
+import java.math.BigDecimal;
 import java.nio.CharBuffer;
 import java.time.ZoneId;
 import java.util.regex.Matcher;
@@ -36,10 +37,14 @@ public record ValueFormat(
     MICROSECONDS(6),
     NANOSECONDS(9);
 
-    final int digitCount;
+    private final int digitCount;
 
     EpochUnit(int digitCount) {
       this.digitCount = digitCount;
+    }
+
+    public BigDecimal convertToSeconds(BigDecimal count) {
+      return count.movePointLeft(digitCount);
     }
   }
 
@@ -126,6 +131,10 @@ public record ValueFormat(
         throw new IllegalArgumentException("expected a number with a decimal comma");
       }
       number = withComma;
+    } else if (decimalSeparator == DecimalSeparator.POINT
+        && withPoint == null
+        && withComma != null) {
+      throw new IllegalArgumentException("expected a number with a decimal point");
     } else if (decimalSeparator == DecimalSeparator.POINT || withComma == null) {
       number = withPoint;
     } else if (withPoint == null) {

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Matches the names of one file to the columns of the table, in any case. One thread uses it. */
 final class ColumnMapping {
@@ -40,7 +41,12 @@ final class ColumnMapping {
     for (String directory : directories) {
       List<String> parts = Splitter.on('=').limit(2).splitToList(directory);
       if (parts.size() == 2) {
-        for (TargetColumn target : matchName(parts.getFirst())) {
+        List<TargetColumn> matches = matchName(parts.getFirst());
+        if (matches.isEmpty()) {
+          matches = matchName(PartitionValues.decodeName(parts.getFirst()));
+        }
+        for (TargetColumn target : matches) {
+          target.isPartition = true;
           target.defaultText = PartitionValues.decodeText(target.getField(), parts.getLast());
         }
       }
@@ -102,7 +108,25 @@ final class ColumnMapping {
     return found;
   }
 
-  private List<TargetColumn> matchName(String name) {
+  /** Throws IllegalArgumentException if an option reads a column that has no source. */
+  void checkSources(Predicate<TargetColumn> hasColumn) {
+    Predicate<TargetColumn> lacksSource =
+        target -> !hasColumn.test(target) && !target.isPartition && target.defaultText == null;
+    for (Map.Entry<String, String> rename : options.columns().renames()) {
+      if (lacksSource.test(getTarget("--rename", rename.getValue()))) {
+        throw new IllegalArgumentException(
+            "--rename names " + ValueText.quote(rename.getKey()) + ", which the file lacks");
+      }
+    }
+    if (findRequiredTarget().filter(lacksSource).isPresent()) {
+      throw new IllegalArgumentException(
+          "--skip-rows-without names '%s', which the file lacks"
+              .formatted(options.columns().requiredColumn()));
+    }
+  }
+
+  /** Returns no column for a skipped or an unknown name. */
+  List<TargetColumn> matchName(String name) {
     List<TargetColumn> found =
         options.columns().renames().stream()
             .filter(rename -> rename.getKey().equalsIgnoreCase(name))

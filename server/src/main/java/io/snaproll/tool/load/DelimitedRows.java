@@ -7,6 +7,7 @@ import io.snaproll.ingest.parse.CsvHeader;
 import io.snaproll.ingest.parse.CsvRowReader;
 import io.snaproll.ingest.parse.DelimitedReader;
 import io.snaproll.ingest.parse.StrictUtf8Reader;
+import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.tool.load.LoadOptions.Dialect;
 import io.snaproll.tool.load.LoadOptions.Layout;
 import io.snaproll.tool.load.TargetColumn.Notation;
@@ -31,6 +32,7 @@ final class DelimitedRows implements SourceRows, DelimitedReader.Sink {
   private final List<List<TargetColumn>> targetsByField = new ArrayList<>();
   private final @Nullable String[] values;
   private final boolean[] claimed;
+  private boolean sourcesChecked;
 
   /** A comma if the user has said what a point means. */
   private final char numberDelimiter;
@@ -76,6 +78,12 @@ final class DelimitedRows implements SourceRows, DelimitedReader.Sink {
   }
 
   @Override
+  public boolean isText(int fieldIndex) {
+    return targetsByField.get(fieldIndex).stream()
+        .anyMatch(target -> target.getField().type() == Kind.VARCHAR);
+  }
+
+  @Override
   public void beginRow() {
     Arrays.fill(values, null);
   }
@@ -103,7 +111,12 @@ final class DelimitedRows implements SourceRows, DelimitedReader.Sink {
 
   @Override
   public boolean advanceRow() throws IOException {
-    return reader.readRow();
+    boolean hasRow = reader.readRow();
+    if (hasRow && !sourcesChecked) {
+      mapping.checkSources(this::hasColumn);
+      sourcesChecked = true;
+    }
+    return hasRow;
   }
 
   @Override

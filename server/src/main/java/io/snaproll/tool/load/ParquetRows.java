@@ -35,6 +35,7 @@ final class ParquetRows implements SourceRows {
   private final Closer closer;
   private final ColumnReaders batches;
   private final @Nullable ParquetColumn[] columns;
+  private final PandasMetadata.@Nullable RangeIndex[] rangeIndexes;
   private final long totalRowCount;
   private long rowCount;
   private int batchRowIndex;
@@ -70,7 +71,9 @@ final class ParquetRows implements SourceRows {
     ZoneId int96Zone =
         selectInt96Zone(reader.getFileMetaData().keyValueMetadata().keySet(), timeZone);
     columns = new ParquetColumn[mapping.getTargets().size()];
+    PandasMetadata pandas = new PandasMetadata(reader.getFileMetaData().keyValueMetadata());
     for (String name : names) {
+      pandas.checkNotPeriod(name);
       for (TargetColumn target : mapping.findTargets(name)) {
         target.checkUnclaimed(columns[target.getIndex()] != null);
         columns[target.getIndex()] =
@@ -78,6 +81,16 @@ final class ParquetRows implements SourceRows {
                 batches.getColumnReader(name), target.describeSource(), timeZone, int96Zone);
       }
     }
+    rangeIndexes = new PandasMetadata.RangeIndex[columns.length];
+    for (PandasMetadata.RangeIndex index : pandas.listRangeIndexes()) {
+      for (TargetColumn target : mapping.matchName(index.name())) {
+        if (columns[target.getIndex()] == null) {
+          index.checkRowCount(totalRowCount);
+          rangeIndexes[target.getIndex()] = index;
+        }
+      }
+    }
+    mapping.checkSources(this::hasColumn);
   }
 
   /** Parquet needs random access, so {@code decompressed}, if given, is copied to a file. */
@@ -118,7 +131,7 @@ final class ParquetRows implements SourceRows {
 
   @Override
   public boolean hasColumn(TargetColumn target) {
-    return columns[target.getIndex()] != null;
+    return columns[target.getIndex()] != null || rangeIndexes[target.getIndex()] != null;
   }
 
   @Override
@@ -141,6 +154,11 @@ final class ParquetRows implements SourceRows {
 
   @Override
   public void writeField(TargetColumn target, ByteWriter csv) {
+    PandasMetadata.RangeIndex index = rangeIndexes[target.getIndex()];
+    if (index != null) {
+      target.writeValue(index.formatValue(rowCount - 1), TargetColumn.Notation.STANDARD, csv);
+      return;
+    }
     ParquetColumn column = requireNonNull(columns[target.getIndex()]);
     if (target.needsConversion(column.getNotation())) {
       target.writeValue(column.findText(batchRowIndex), column.getNotation(), csv);

@@ -16,9 +16,18 @@ final class PartitionValues {
 
   private PartitionValues() {}
 
+  /** Some writers encode a column's name, and others leave even its percent signs as they are. */
+  static String decodeName(String name) {
+    return decodeEscapes(name.replaceAll("%(?!\\p{XDigit}{2})", "%25"));
+  }
+
+  private static String decodeEscapes(String encoded) {
+    return URLDecoder.decode(encoded.replace("+", "%2B"), UTF_8);
+  }
+
   /** Returns null for NULL. */
   static @Nullable String decodeText(Field column, String encoded) {
-    String text = URLDecoder.decode(encoded.replace("+", "%2B"), UTF_8);
+    String text = decodeEscapes(encoded);
     if (Ascii.equalsIgnoreCase(encoded, "NULL") || text.contains("\uFFFD")) {
       throw new IllegalArgumentException(
           "the directory %s=%s has no single meaning; name it with percent-encoded UTF-8, or with %s for NULL"

@@ -2,6 +2,7 @@ package io.snaproll.tool.load;
 
 import com.google.common.base.Ascii;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.ingest.parse.NumberNotations;
 import io.snaproll.ingest.parse.ValueFormat;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ColumnType.Kind;
@@ -24,6 +25,9 @@ final class TargetColumn {
   /** No currency has more. */
   private static final int MAX_MINOR_DIGIT_COUNT = 4;
 
+  /** The year 2000 in seconds since 1970. A smaller version is a counter. */
+  private static final BigDecimal MIN_VERSION_SECONDS = BigDecimal.valueOf(946_684_800);
+
   enum Notation {
     /** The file has a typed value, whose text has a decimal point. */
     STANDARD,
@@ -34,9 +38,13 @@ final class TargetColumn {
   private final int index;
   private final Field field;
   private final ValueFormat format;
+  private final NumberNotations notations = new NumberNotations();
 
   /** The value of rows that lack the column. */
   @Nullable String defaultText;
+
+  /** Whether a directory supplies {@link #defaultText}, which may be NULL. */
+  boolean isPartition;
 
   Map<String, String> replacements = Map.of();
 
@@ -114,7 +122,7 @@ final class TargetColumn {
 
   private @Nullable String convertValue(String original, Notation notation) {
     String text = replacements.getOrDefault(original, original);
-    if (acceptsTimestamps && text.contains(":")) {
+    if (acceptsTimestamps && (text.contains(":") || isEpochTime(text.strip()))) {
       String timestamp = String.valueOf(format.normalizeValue(Kind.TIMESTAMPTZ, text));
       return Long.toString(ValueText.parse(ColumnType.TIMESTAMPTZ, timestamp));
     }
@@ -122,6 +130,12 @@ final class TargetColumn {
         isNumeric() && notation == Notation.STANDARD
             ? text
             : format.normalizeValue(field.type(), text);
+    if (value != null
+        && isNumeric()
+        && notation == Notation.LOCAL
+        && format.decimalSeparator() == null) {
+      notations.checkNumber(text, value);
+    }
     if (value == null || !isScaled()) {
       return value;
     }
@@ -135,6 +149,13 @@ final class TargetColumn {
           "it has more than " + (digitCount + field.scale()) + " fraction digits");
     }
     return minorUnits.toPlainString();
+  }
+
+  private boolean isEpochTime(String text) {
+    ValueFormat.EpochUnit unit = format.epochUnit();
+    return unit != null
+        && NUMBER.matcher(text).matches()
+        && unit.convertToSeconds(new BigDecimal(text)).compareTo(MIN_VERSION_SECONDS) >= 0;
   }
 
   private boolean isScaled() {
