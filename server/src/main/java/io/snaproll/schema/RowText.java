@@ -25,7 +25,8 @@ public final class RowText {
       int columnIndex = table.keyColumnIndexes().get(i);
       Column column = table.columns().get(columnIndex);
       if (column.type().isVarchar()) {
-        rows.setBytes(columnIndex, 0, texts.get(i).getBytes(UTF_8));
+        rows.setBytes(
+            columnIndex, 0, table.toStoredText(columnIndex, texts.get(i)).getBytes(UTF_8));
       } else {
         rows.setLong(columnIndex, 0, parseNumber(column, texts.get(i)));
       }

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 
 /** A table of keyed, versioned rows. Key and version columns are NOT NULL. Immutable. */
@@ -79,6 +80,13 @@ public final class Table {
   /** Returns the version column, which is an integer or a TIMESTAMPTZ. */
   public int versionColumnIndex() {
     return versionColumnIndex;
+  }
+
+  /** Returns {@code text} as the column stores it: without trailing spaces, if it is a CHAR(n). */
+  String toStoredText(int columnIndex, String text) {
+    return constraints.paddedColumnIndexes().contains(columnIndex)
+        ? CharMatcher.is(' ').trimTrailingFrom(text)
+        : text;
   }
 
   Constraints constraints() {

@@ -70,6 +70,13 @@ public final class View {
     return name;
   }
 
+  /** Returns {@code text} without trailing spaces if the dimension is a CHAR(n) column. */
+  public String toStoredText(int dimensionIndex, String text) {
+    return formula().dimensions().get(dimensionIndex) instanceof Formula.ColumnValue column
+        ? table().toStoredText(table().findColumnIndex(column.name()), text)
+        : text;
+  }
+
   /** Returns the table as it was when the view was created. */
   public Table table() {
     return query.table();

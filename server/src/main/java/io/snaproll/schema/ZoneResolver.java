@@ -2,6 +2,7 @@ package io.snaproll.schema;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * thread uses it for new DDL; for stored DDL it is immutable.
  */
 final class ZoneResolver {
+  private static final Set<String> AMBIGUOUS_NAMES = Set.of("CET", "EET", "MET", "WET");
+
   private final boolean canCapture;
   private final Map<String, ZoneDefinition> zones = new TreeMap<>();
   private final Map<String, ZoneDefinition> capturedZones = new TreeMap<>();
@@ -31,6 +34,11 @@ final class ZoneResolver {
   }
 
   ZoneDefinition resolveZone(String name) {
+    if (canCapture && AMBIGUOUS_NAMES.contains(name)) {
+      throw new SchemaException(
+          "time zone '%s' is a fixed offset in SQL queries, but has daylight saving time in IANA's rules; use a name such as 'Europe/Paris' or 'Etc/GMT-1'"
+              .formatted(name));
+    }
     ZoneDefinition zone = zones.get(name);
     if (zone != null) {
       return zone;

@@ -226,6 +226,7 @@ final class Http1Connection extends HttpConnection
       if (!request.uri().startsWith("/")) {
         convertAbsoluteTarget(request);
       }
+      request.setUri(RequestTarget.decodeRawBytes(request.uri()));
       exchange = new Http1Exchange(request);
       exchange.beginRequest(getContentLength(request));
     }

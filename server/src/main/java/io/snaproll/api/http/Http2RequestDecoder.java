@@ -82,7 +82,11 @@ final class Http2RequestDecoder extends DefaultHttp2HeadersDecoder {
       headers.set(HttpHeaderNames.HOST, decodeValue(authority));
     }
     return new DefaultHttpRequest(
-        HttpVersion.HTTP_1_1, HttpMethod.valueOf(method.toString()), target, headers, false);
+        HttpVersion.HTTP_1_1,
+        HttpMethod.valueOf(method.toString()),
+        RequestTarget.decodeRawBytes(target),
+        headers,
+        false);
   }
 
   /** Returns {@link Exchange#UNKNOWN_LENGTH} without a Content-Length header. */

@@ -7,6 +7,7 @@ import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.rollup.DimensionFilter.Bound;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
+import io.snaproll.schema.View;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * of alternatives; every other condition narrows the selection.
  */
 final class FilterBuilder {
+  private final View view;
+  private final int dimensionIndex;
   private final ColumnType type;
   private DimensionValue[] values = new DimensionValue[1];
   private int valueCount;
@@ -23,8 +26,10 @@ final class FilterBuilder {
   private @Nullable Bound lower;
   private @Nullable Bound upper;
 
-  FilterBuilder(ColumnType type) {
-    this.type = type;
+  FilterBuilder(View view, ResultColumn dimension) {
+    this.view = view;
+    dimensionIndex = dimension.index();
+    type = dimension.type();
   }
 
   /**
@@ -135,7 +140,8 @@ final class FilterBuilder {
 
   private DimensionValue parseValue(char[] text, int start, int end) {
     return type.isVarchar()
-        ? DimensionValue.ofText(new String(text, start, end - start).getBytes(UTF_8))
+        ? DimensionValue.ofText(
+            view.toStoredText(dimensionIndex, new String(text, start, end - start)).getBytes(UTF_8))
         : DimensionValue.ofNumber(ValueText.parse(type, text, start, end - start));
   }
 }

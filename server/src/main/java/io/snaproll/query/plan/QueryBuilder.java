@@ -96,7 +96,7 @@ public final class QueryBuilder {
           "view=%s has no dimension for the token's filter %s"
               .formatted(columns.view().name(), filter));
     }
-    FilterBuilder admitted = new FilterBuilder(dimension.type());
+    FilterBuilder admitted = new FilterBuilder(view(), dimension);
     try {
       char[] value = filter.valueText().toCharArray();
       admitted.addCondition(FilterOperator.EQUAL, value, 0, value.length);
@@ -155,7 +155,7 @@ public final class QueryBuilder {
   private FilterBuilder getFilterBuilder(ResultColumn dimension) {
     FilterBuilder builder = filterBuilders[dimension.index()];
     if (builder == null) {
-      builder = new FilterBuilder(dimension.type());
+      builder = new FilterBuilder(view(), dimension);
       filterBuilders[dimension.index()] = builder;
     }
     return builder;
