@@ -2,6 +2,7 @@ package io.snaproll.query.coordinate;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.query.execute.RowSource;
 import io.snaproll.query.execute.SpillFile;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.KeyPartition;
@@ -21,9 +22,13 @@ import java.util.concurrent.Executor;
  * Reads a query with format=csv, of any size. If its rows do not fit in memory, it is divided by
  * the hash of their keys until each partition does. The partitions are read in turn at the snapshot
  * of the first, each on whichever nodes have the shards, and are sorted through a {@link
- * SpillFile}. State belongs to the caller's single-threaded executor.
+ * SpillFile}. Rows that the shards can stream are also copied to that file first, so a slow client
+ * retains no rollups. State belongs to the caller's single-threaded executor.
  */
 final class Export {
+  /** The rows of a stream that one task copies, after which other scans get a turn. */
+  private static final long STREAMED_RUN_ROW_COUNT = 1_000_000;
+
   /** Reads one query, and fails with UNPROCESSABLE if it has too many rows. */
   interface Reader {
     CompletableFuture<Answer> read(Query query, ReadOptions options, RequestContext context);
@@ -72,8 +77,15 @@ final class Export {
                     partitionContext.close();
                     splitOrFail(partition, RequestException.from(failure));
                   } else if (partition.isWhole()) {
-                    result.complete(answer);
+                    RowSource source = answer.results().getFirst().getSource();
+                    if (source == null) {
+                      result.complete(answer);
+                    } else {
+                      selectSnapshot(answer);
+                      spillStream(answer, source, query.limit(), partitionContext);
+                    }
                   } else {
+                    selectSnapshot(answer);
                     spillPartition(answer, partitionContext);
                   }
                 },
@@ -82,17 +94,60 @@ final class Export {
 
   private void splitOrFail(KeyPartition partition, RequestException refusal) {
     if (refusal.code() == ErrorCode.UNPROCESSABLE && partition.canSplit()) {
-      partition.split().forEach(remainingPartitions::push);
-      readPartition(remainingPartitions.pop());
+      splitPartition(partition);
     } else {
       result.completeExceptionally(refusal);
     }
   }
 
-  private void spillPartition(Answer answer, RequestContext partitionContext) {
+  private void splitPartition(KeyPartition partition) {
+    partition.split().forEach(remainingPartitions::push);
+    readPartition(remainingPartitions.pop());
+  }
+
+  private void selectSnapshot(Answer answer) {
     options =
         new ReadOptions(
             0, OptionalLong.of(answer.snapshotId()), Optional.empty(), OptionalLong.empty(), true);
+  }
+
+  /**
+   * Partitions replace a stream that has lost a shard, because each of them finds its shards anew.
+   */
+  private void spillStream(
+      Answer answer, RowSource source, long maxRowCount, RequestContext streamContext) {
+    long runRowCount = Math.min(maxRowCount, STREAMED_RUN_ROW_COUNT);
+    var _ =
+        scanPool
+            .runLongScan(context, _ -> spillFile.appendRun(source, runRowCount))
+            .whenCompleteAsync(
+                (rowCount, failure) -> {
+                  if (failure == null && rowCount >= runRowCount && rowCount < maxRowCount) {
+                    spillStream(answer, source, maxRowCount - rowCount, streamContext);
+                    return;
+                  }
+                  streamContext.close();
+                  if (failure == null) {
+                    completeFromSpillFile(answer);
+                  } else if (RequestException.from(failure).code() == ErrorCode.UNAVAILABLE) {
+                    splitPartition(KeyPartition.WHOLE);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                },
+                executor);
+  }
+
+  private void completeFromSpillFile(Answer answer) {
+    result.complete(
+        new Answer(
+            answer.snapshotId(),
+            answer.commitTimeMillis(),
+            answer.stalenessMillis(),
+            List.of(QueryResult.ofSource(query, spillFile))));
+  }
+
+  private void spillPartition(Answer answer, RequestContext partitionContext) {
     var _ =
         scanPool
             .runLongScan(
@@ -107,12 +162,7 @@ final class Export {
                   if (failure != null) {
                     result.completeExceptionally(failure);
                   } else if (remainingPartitions.isEmpty()) {
-                    result.complete(
-                        new Answer(
-                            answer.snapshotId(),
-                            answer.commitTimeMillis(),
-                            answer.stalenessMillis(),
-                            List.of(QueryResult.ofSource(query, spillFile))));
+                    completeFromSpillFile(answer);
                   } else {
                     readPartition(remainingPartitions.pop());
                   }

@@ -74,7 +74,7 @@ final class QueryExecutor {
                 query.limit(),
                 Arrays.stream(readers).mapToLong(TableReader::estimateCellCount).sum())
             >= minStreamedCount) {
-      RowStream stream = RowStream.tryOpen(query, filter, readers, limits);
+      RowStream stream = RowStream.tryOpen(query, filter, shards, snapshotId, readers, limits);
       if (stream != null) {
         return new PartialResult(stream);
       }

@@ -3,13 +3,15 @@ package io.snaproll.query.execute;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.snaproll.change.DimensionValue;
-import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.SeriesFilter;
+import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
+import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.runtime.WorkLimits;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -18,22 +20,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of an export that would not fit in memory, computed for one value of the shard dimension
- * at a time. Its readers stay open, so the snapshot must be retained until the last row. One thread
- * at a time uses it.
+ * at a time. Between two parts it keeps no table or shard reachable, because one that the node
+ * replaces would stay on the heap outside every memory pool. One thread at a time uses it.
  */
 final class RowStream implements RowSource {
   private static final long MAX_PART_ROW_COUNT = 50_000;
   private static final long MAX_PART_SERIES_COUNT = 64;
   private static final int PART_BYTES = 80;
 
-  private record Part(DimensionValue value, TableReader reader) {}
+  private record Part(DimensionValue value, WeakReference<Shard> shard) {}
 
   private final Query query;
   private final SeriesFilter filter;
+  private final long snapshotId;
   private final Part[] parts;
   private int nextPartIndex;
 
-  private RowStream(Query query, SeriesFilter filter, Part[] parts) {
+  private RowStream(Query query, SeriesFilter filter, long snapshotId, Part[] parts) {
+    this.snapshotId = snapshotId;
     this.query = query;
     this.filter = filter;
     this.parts = parts;
@@ -41,12 +45,19 @@ final class RowStream implements RowSource {
 
   /**
    * Returns null if a part may be large. The query {@link #canStream}, and {@code readers} are open
-   * for {@code filter}.
+   * for {@code filter}, one for each of {@code shards}.
    */
   static @Nullable RowStream tryOpen(
-      Query query, SeriesFilter filter, TableReader[] readers, WorkLimits limits) {
+      Query query,
+      SeriesFilter filter,
+      List<Shard> shards,
+      long snapshotId,
+      TableReader[] readers,
+      WorkLimits limits) {
     List<Part> parts = new ArrayList<>();
-    for (TableReader reader : readers) {
+    for (int i = 0; i < readers.length; i++) {
+      TableReader reader = readers[i];
+      WeakReference<Shard> shard = new WeakReference<>(shards.get(i));
       limits.checkActive();
       int[] series = reader.selectSeries(filter);
       limits.reserve((long) series.length * PART_BYTES);
@@ -61,11 +72,11 @@ final class RowStream implements RowSource {
         if (counts.count(value) > maxSeriesCount) {
           return null;
         }
-        parts.add(new Part(value, reader));
+        parts.add(new Part(value, shard));
       }
     }
     parts.sort(Comparator.comparing(Part::value));
-    return new RowStream(query, filter, parts.toArray(Part[]::new));
+    return new RowStream(query, filter, snapshotId, parts.toArray(Part[]::new));
   }
 
   /** Returns whether a query is an export by time whose order starts with the shard dimension. */
@@ -83,7 +94,7 @@ final class RowStream implements RowSource {
   /**
    * Returns the rows of the next part.
    *
-   * @throws RequestException if the snapshot has expired meanwhile
+   * @throws RequestException UNAVAILABLE if a shard has been replaced or has released the snapshot
    */
   @Override
   public @Nullable OrderedRows readBatch() {
@@ -105,13 +116,16 @@ final class RowStream implements RowSource {
     QueryExecutor executor = new QueryExecutor(query, filter, rows, limits);
     try {
       for (int i = fromIndex; i < toIndex; i++) {
-        TableReader reader = parts[i].reader;
+        Shard shard = parts[i].shard.get();
+        if (shard == null) {
+          throw RequestException.unavailable("a shard was replaced during the export; retry");
+        }
+        TableReader reader = TableReader.openAll(List.of(shard), filter, snapshotId)[0];
         executor.addRows(reader, reader.selectSeries(filter, parts[i].value));
       }
       return rows;
-    } catch (SnapshotUnavailableException e) {
-      throw new RequestException(
-          ErrorCode.SNAPSHOT_EXPIRED, e.getMessage() + ". Pin the snapshot of a long export.");
+    } catch (SnapshotUnavailableException | MissingExtentException e) {
+      throw RequestException.unavailable(e.getMessage() + "; retry the export");
     }
   }
 }

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,14 @@ public final class SpillFile implements RowSource, AutoCloseable {
 
   /** Copies the rows of one partition of the query. */
   public void appendRun(OrderedRows batch) {
+    var _ = appendRun(new ArrayDeque<>(List.of(batch))::poll, Long.MAX_VALUE);
+  }
+
+  /**
+   * Copies batches until {@code source} ends or they have {@code minRowCount} rows, and returns
+   * their row count.
+   */
+  public long appendRun(RowSource source, long minRowCount) {
     try {
       RandomAccessFile target = openFile();
       if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_DISK_BYTES) {
@@ -55,15 +65,23 @@ public final class SpillFile implements RowSource, AutoCloseable {
       }
       long startOffset = target.length();
       target.seek(startOffset);
-      for (int index = 0; index < batch.order().length; ) {
-        Rows block = new Rows(query, WorkLimits.NONE);
-        while (index < batch.order().length && block.sizeBytes() < BLOCK_BYTES) {
-          block.copyRow(batch.rows(), batch.order()[index++]);
+      long rowCount = 0;
+      Rows block = new Rows(query, WorkLimits.NONE);
+      OrderedRows batch;
+      while (rowCount < minRowCount && (batch = source.readBatch()) != null) {
+        limits.checkActive();
+        for (int row : batch.order()) {
+          if (block.sizeBytes() >= BLOCK_BYTES) {
+            writeBlock(block, target);
+            block = new Rows(query, WorkLimits.NONE);
+          }
+          block.copyRow(batch.rows(), row);
         }
-        byte[] encoded = new PartialResult(block).encode(WorkLimits.NONE);
-        target.write(Bytes.concat(Ints.toByteArray(encoded.length), encoded));
+        rowCount += batch.order().length;
       }
+      writeBlock(block, target);
       addIfRemaining(new Run(startOffset, target.length()));
+      return rowCount;
     } catch (IOException e) {
       throw refuse(e);
     }
@@ -91,6 +109,11 @@ public final class SpillFile implements RowSource, AutoCloseable {
     } catch (IOException e) {
       LOG.warn("Cannot close the file of an export", e);
     }
+  }
+
+  private static void writeBlock(Rows block, RandomAccessFile target) throws IOException {
+    byte[] encoded = new PartialResult(block).encode(WorkLimits.NONE);
+    target.write(Bytes.concat(Ints.toByteArray(encoded.length), encoded));
   }
 
   private RandomAccessFile openFile() throws IOException {

@@ -71,6 +71,11 @@ public final class QueryResult {
         : ofRows(query, OrderedRows.merge(query, partials, limits));
   }
 
+  /** Returns null if the rows are in memory. */
+  public @Nullable RowSource getSource() {
+    return stream;
+  }
+
   public boolean isTransient() {
     return bufferedJson != null && retainedJson == null;
   }

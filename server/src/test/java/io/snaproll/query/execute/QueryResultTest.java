@@ -2,6 +2,7 @@ package io.snaproll.query.execute;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.netty.buffer.ByteBuf;
@@ -13,10 +14,12 @@ import io.snaproll.query.coordinate.ManualEnvironment;
 import io.snaproll.query.format.CsvWriter;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
+import io.snaproll.rollup.Shard;
 import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.runtime.WorkLimits;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -113,7 +116,25 @@ final class QueryResultTest {
     fixture.release(newestId);
     RequestException error =
         catchThrowableOfType(RequestException.class, () -> RollupFixture.formatCsv(expiring));
-    assertThat(error.code()).isEqualTo(ErrorCode.SNAPSHOT_EXPIRED);
+    assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void streamedExportRetainsNoReplacedShard() {
+    for (int seller = 0; seller < 500; seller++) {
+      fixture.addRow(seller, 0, "USD", seller);
+    }
+    long id = fixture.commitSnapshot();
+    Query query = fixture.parser.parse("daily?format=csv");
+    PartialResult streamed =
+        QueryExecutor.execute(query, List.of(fixture.shards), id, WorkLimits.NONE, 0);
+    WeakReference<Shard> replaced = new WeakReference<>(fixture.shards[0]);
+
+    fixture.shards[0] = fixture.shards[1];
+    System.gc();
+
+    assertThat(replaced.get()).isNull();
+    assertThatThrownBy(() -> streamed.readRows(WorkLimits.NONE)).hasMessageContaining("replaced");
   }
 
   @Test
