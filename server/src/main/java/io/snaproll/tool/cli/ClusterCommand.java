@@ -99,7 +99,7 @@ final class ClusterCommand extends BaseCommand {
 
   private static List<String> listDefinitions(String ddl) {
     return Lexer.split(ddl).stream()
-        .filter(statement -> !statement.tokens().getFirst().is("GRANT"))
+        .filter(statement -> !statement.tokens().getFirst().is("grant"))
         .map(
             statement ->
                 statement.tokens().stream().map(statement::getSource).collect(joining(" ")))
