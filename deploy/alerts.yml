@@ -110,7 +110,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A lake holds at most 10,000 pins.
+          summary: Each role holds at most 3,000 pins.
       - alert: SnaprollDiskFilling
         expr: predict_linear(snaproll_data_directory_free_bytes[6h], 7 * 86400) < 0
         for: 6h

@@ -103,6 +103,8 @@ paths:
       responses:
         "200":
           description: One row, or none if the key has no live row.
+          headers:
+            Snapshot-Id: { $ref: "#/components/headers/SnapshotId" }
           content:
             application/json:
               schema:
@@ -587,11 +589,12 @@ components:
         application/json:
           schema:
             type: object
-            required: [erasure_count, phase, phase_percent]
+            required: [erasure_count, phase, phase_percent, blocking_pin_ids]
             properties:
               erasure_count: { type: integer }
               phase: { type: string, enum: [key_index, event_files, replaced_files, complete] }
               phase_percent: { type: integer }
+              blocking_pin_ids: { type: array, items: { type: string }, description: The pins that keep files with the erased values. }
     Schema:
       description: The newest schema that the node knows.
       content:

@@ -6,8 +6,9 @@
 
 **Cause.** `Restorer` added 2^40 ids for each generation to the time.
 
-**Fix.** The first id is 100 times the time in milliseconds, as documented. Only a backup whose ids are already ahead of the clock gets the gap of 2^40.
+**Fix.** The first id is 100 times the time in milliseconds, as documented. Only a backup whose ids are already ahead of the clock gets a gap, which grows with the time.
+The first fix used a constant gap, and a second independent tester showed that two restores of such a backup then had the same ids.
 
-**Test.** `LocationTest.everyRestoreContinuesAboveTheEarlierOnes`.
+**Test.** `LocationTest.everyRestoreContinuesAboveTheEarlierOnes` and `restoresOfABackupThatIsAheadOfTheClockHaveAscendingIds`.
 
 **Cost.** None. A lake that release 2 restored in its second generation stays ahead until the clock has caught up.

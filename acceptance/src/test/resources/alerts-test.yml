@@ -240,7 +240,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: snaproll, severity: warning}
             exp_annotations:
-              summary: A lake holds at most 10,000 pins.
+              summary: Each role holds at most 3,000 pins.
 
   - interval: 5m
     input_series:

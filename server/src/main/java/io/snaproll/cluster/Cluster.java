@@ -149,6 +149,15 @@ public final class Cluster {
     return follower.getState();
   }
 
+  /** Returns whether {@link #state} may lack an entry that is older than {@code ageMillis}. */
+  public boolean mayLackEntries(long ageMillis) {
+    return follower.getLogStalenessMillis() > ageMillis && !isCommitImpossible();
+  }
+
+  private boolean isCommitImpossible() {
+    return health.isLakeDown() && !health.isPartitioned();
+  }
+
   /**
    * Completes once {@link #state} includes every entry that was committed before this call, for a
    * read that no snapshot id describes. If this node has contact with a majority of the core and
@@ -159,7 +168,7 @@ public final class Cluster {
         .syncOrFail()
         .exceptionallyCompose(
             failure ->
-                health.isLakeDown() && !health.isPartitioned()
+                isCommitImpossible()
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(failure));
   }

@@ -37,6 +37,11 @@ public record Backfill(
     return Math.toIntExact(totalRowCount / STEP_ROW_COUNT + 1);
   }
 
+  /** Returns the description of an overflow without the row's values, with which it ends. */
+  public static String removeValues(String failure) {
+    return failure.replaceFirst("(?s)( overflows [^=]*?) for .*", "$1");
+  }
+
   /** Counts the steps up to and including {@code snapshotId}. */
   public int countSteps(long snapshotId) {
     if (stepSnapshotIds.isEmpty() || snapshotId >= stepSnapshotIds.getLast()) {

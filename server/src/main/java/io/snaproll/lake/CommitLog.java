@@ -141,6 +141,17 @@ public final class CommitLog {
     return expiredKeys;
   }
 
+  /** Returns whether an entry or a manifest before {@code snapshotId} still exists. */
+  public boolean hasObjectBefore(long snapshotId) throws IOException {
+    for (String prefix : List.of(MANIFEST_PREFIX, ENTRY_PREFIX)) {
+      if (SnapshotKeys.list(store, prefix).stream()
+          .anyMatch(key -> SnapshotKeys.parse(key) < snapshotId)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private long readBoundary() throws IOException {
     String markerKey = store.findLastMarker(BOUNDARY_PREFIX);
     return markerKey.isEmpty() ? 0 : SnapshotKeys.parse(markerKey);

@@ -43,9 +43,14 @@ final class ErasureRules {
 
   /**
    * A proposer checks that no held snapshot has a view of an erased column, which needs compiled
-   * schemas. Returns a refusal if an entry after the proposal's base has outdated that check.
+   * schemas. Returns a refusal if an entry after the proposal's base has outdated that check. An
+   * equal erasure after the cutoff is no retry either: later events may have stored the value.
    */
   Outcome.@Nullable Refused findOutdatedCheck(Proposal proposal, Supplier<Retention> retention) {
+    if (proposal.command() instanceof Command.StartErasure
+        && erasures.phase() == Phase.EVENT_FILES) {
+      return createConflict();
+    }
     long baseId = proposal.baseSnapshotId();
     boolean isOutdated =
         switch (proposal.command()) {

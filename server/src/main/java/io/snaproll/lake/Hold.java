@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import io.snaproll.access.AccessRole;
 import io.snaproll.access.Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -20,4 +21,11 @@ public record Hold(
     long createSnapshotId,
     long expiryLogTimeMillis,
     long expiryTimeMillis,
-    @Nullable Principal owner) {}
+    @Nullable Principal owner) {
+  public static final String SQL_PIN_PREFIX = "sql-";
+
+  /** A SQL transaction and a seller read only rollups. */
+  boolean protectsEventFiles() {
+    return !name.startsWith(SQL_PIN_PREFIX) && (owner == null || owner.role() != AccessRole.SELLER);
+  }
+}

@@ -102,6 +102,19 @@ public final class LakeState {
     return erasureRules.getErasures();
   }
 
+  public synchronized List<String> listPinsBlockingErasure() {
+    return listFilePins().stream()
+        .filter(pin -> packs.blocksErasure(pin, getErasures()))
+        .map(Hold::name)
+        .toList();
+  }
+
+  private List<Hold> listFilePins() {
+    return pins.list().stream()
+        .filter(pin -> rules.featureLevel() < 3 || pin.protectsEventFiles())
+        .toList();
+  }
+
   public LogRules getRules() {
     return rules;
   }
@@ -268,6 +281,11 @@ public final class LakeState {
         outcomes.put(
             proposal.id(), refusal != null ? refusal : execute(proposal.command(), entry, files));
       }
+    }
+    if (rules.featureLevel() >= 3
+        && getErasures().updateSnapshotId() == entry.snapshotId()
+        && getErasures().rewritesData()) {
+      schemaChanges.removeFailureValues(entry.snapshotId());
     }
     schemaChanges.publish();
     long rowCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();
@@ -524,7 +542,7 @@ public final class LakeState {
     long boundary = Math.max(orphanBoundary.snapshotId(), snapshotId);
     orphanBoundary = new OrphanBoundary(boundary, entry.snapshotId(), entry.logTimeMillis());
     appliedProposals.values().removeIf(baseSnapshotId -> baseSnapshotId < boundary);
-    packs.expire(entry.logTimeMillis(), boundary, pins.list(), erasureRules.getErasures());
+    packs.expire(entry.logTimeMillis(), boundary, listFilePins(), erasureRules.getErasures());
     return new Outcome.Applied();
   }
 

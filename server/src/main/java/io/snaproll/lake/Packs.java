@@ -93,6 +93,13 @@ final class Packs {
     return true;
   }
 
+  /** Returns whether {@code pin} keeps a file for whose deletion the last erasure waits. */
+  boolean blocksErasure(Hold pin, Erasures erasures) {
+    return replacedFiles.stream()
+        .anyMatch(
+            files -> erasures.awaitsDeletion(files) && files.selectPinned(List.of(pin)) != null);
+  }
+
   /**
    * Forgets the replaced files that cleanup can now delete. For those with erased values, the grace
    * period ends when the orphan boundary passes the last rewrite.

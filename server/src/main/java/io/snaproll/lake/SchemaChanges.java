@@ -112,6 +112,15 @@ final class SchemaChanges {
     return new Outcome.Applied();
   }
 
+  void removeFailureValues(long entryId) {
+    for (Backfill backfill : history.backfills().values()) {
+      if (backfill.failure() != null) {
+        history =
+            history.putBackfill(backfill.fail(Backfill.removeValues(backfill.failure())), entryId);
+      }
+    }
+  }
+
   boolean tryStartSplit(int newBucketId, long entryId) {
     BucketLayout layout = getBucketLayout();
     if (newBucketId != layout.countBuckets() || !layout.canStartSplit()) {

@@ -1,7 +1,9 @@
 package io.snaproll.merge;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.SchemaCatalog;
@@ -70,6 +72,9 @@ final class BucketEraser {
     keyRows.addRow();
     Overlay newDictionaries = new Overlay();
     return (key, value) -> {
+      if (ViewProjector.isOverflowKey(key)) {
+        return Backfill.removeValues(new String(value, UTF_8)).getBytes(UTF_8);
+      }
       if (!keyEncoder.tryDecode(key, keyRows, 0)) {
         return key[0] == 0 && dictionaryKeys.stream().anyMatch(other -> Arrays.equals(key, other))
             ? null

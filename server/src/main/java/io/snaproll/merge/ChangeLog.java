@@ -61,6 +61,11 @@ public final class ChangeLog {
         .toList();
   }
 
+  public static boolean hasSegmentBefore(Lake lake, long snapshotId) throws IOException {
+    return listSegments(lake, "changelog/").stream()
+        .anyMatch(segment -> segment.start().snapshotId() < snapshotId);
+  }
+
   void write(ChangeRange range) throws IOException {
     String key =
         prefix

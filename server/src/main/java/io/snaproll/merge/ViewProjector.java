@@ -3,6 +3,7 @@ package io.snaproll.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.SchemaHistory;
@@ -85,6 +86,15 @@ final class ViewProjector {
     writer.writeByte(0);
     writer.writeUnsigned(viewId);
     return KeyBatch.of(writer.toByteArray());
+  }
+
+  static boolean isOverflowKey(byte[] key) {
+    ByteReader reader = new ByteReader(key);
+    if (reader.readByte() != 0 || !reader.hasRemaining()) {
+      return false;
+    }
+    var _ = reader.readUnsigned();
+    return !reader.hasRemaining();
   }
 
   int getSchemaVersion() {

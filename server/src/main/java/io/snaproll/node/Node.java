@@ -16,6 +16,7 @@ import io.snaproll.query.coordinate.SchemaRetry;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.rollup.replica.CheckpointExpiry;
 import io.snaproll.rollup.replica.DiskReserve;
+import io.snaproll.rollup.replica.ErasedRollups;
 import io.snaproll.rollup.replica.RollupStorage;
 import java.util.List;
 import java.util.Locale;
@@ -80,7 +81,8 @@ public final class Node {
             List.of(
                 new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer()),
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())),
-            number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number));
+            number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number),
+            () -> new ErasedRollups(cluster.lake()).existInLake());
   }
 
   public void start() {

@@ -8,6 +8,7 @@ import io.snaproll.rollup.segment.SegmentTable;
 import io.snaproll.rollup.segment.SegmentWriter;
 import io.snaproll.rollup.segment.TableSource;
 import io.snaproll.schema.Schema;
+import io.snaproll.schema.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,11 @@ public final class ShardEncoder {
         .map(TableLayout::tableId)
         .toList()
         .containsAll(segment.tableIds());
+  }
+
+  public static boolean hasView(SegmentReference segment, View view) {
+    return segment.tableIds().contains(TableLayout.of(view, false).tableId())
+        || segment.tableIds().contains(TableLayout.of(view, true).tableId());
   }
 
   static void writeTable(

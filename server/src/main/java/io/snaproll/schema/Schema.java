@@ -121,7 +121,7 @@ public final class Schema {
 
   /**
    * Returns this version with the grant that each view has in the last of {@code versions} that has
-   * the view.
+   * the view. A dropped view keeps it only while a view of its name is granted.
    */
   public Schema withLastGrants(List<Schema> versions) {
     Set<DeclaredView> granted = new HashSet<>();
@@ -129,6 +129,12 @@ public final class Schema {
       schema.declaredViews.forEach(granted::remove);
       granted.addAll(schema.declaredSellerViews);
     }
+    List<String> grantedNames =
+        versions.getLast().declaredViews.stream()
+            .filter(granted::contains)
+            .map(DeclaredView::name)
+            .toList();
+    granted.removeIf(view -> !grantedNames.contains(view.name()));
     return new Schema(this, granted);
   }
 

@@ -4,6 +4,7 @@ import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Hold;
 import io.snaproll.lake.Outcome;
 import java.time.Duration;
 import java.util.UUID;
@@ -50,7 +51,7 @@ final class SnapshotPin {
     if (isProposing || cluster.environment().monotonicMillis() < dueMillis) {
       return;
     }
-    String id = pinId != null ? pinId : "sql-" + UUID.randomUUID();
+    String id = pinId != null ? pinId : Hold.SQL_PIN_PREFIX + UUID.randomUUID();
     pinId = id;
     isProposing = true;
     Command command =

@@ -2,12 +2,14 @@ package io.snaproll.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.AccessRole;
+import io.snaproll.access.Principal;
 import io.snaproll.common.ErrorCode;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** An erasure and a past tag whose proposers have not seen each other's command. */
+/** An erasure beside past tags, pins and its own repetition. */
 class ErasureRulesTest {
   private static final LakeConfig CONFIG = LakeConfigs.create(LakeConfig.ALL_REPLICAS);
   private static final Command START_ERASURE =
@@ -59,6 +61,45 @@ class ErasureRulesTest {
 
     assertUnavailable(apply(baseId, CREATE_PAST_TAG));
     assertThat(apply(CREATE_PAST_TAG)).isInstanceOf(Outcome.Held.class);
+  }
+
+  @Test
+  void takesAnEqualErasureForARetryOnlyBeforeTheCutoff() {
+    apply(new Command.SetRules(LogRules.CURRENT));
+    apply(START_ERASURE);
+    assertThat(apply(START_ERASURE)).isInstanceOf(Outcome.Applied.class);
+
+    apply(new Command.ReportErasedBuckets(1, CONFIG.bucketCount()));
+
+    assertThat(apply(START_ERASURE))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.CONFLICT));
+  }
+
+  @Test
+  void waitsOnlyForThePinsOfFileReadersAndListsThem() {
+    apply(new Command.SetRules(LogRules.CURRENT));
+    Principal analyst = new Principal(AccessRole.ANALYST, "a");
+    apply(new Command.CreatePin("report", null, 600_000, analyst));
+    apply(new Command.CreatePin(Hold.SQL_PIN_PREFIX + 1, null, 600_000, analyst));
+    apply(new Command.CreatePin("tiles", null, 600_000, new Principal(AccessRole.SELLER, "s")));
+    apply(START_ERASURE);
+    apply(new Command.ReportErasedBuckets(1, CONFIG.bucketCount()));
+    long cutoffId = state.getLatest().id();
+    Pack pack = createPack(cutoffId, "a");
+    apply(new Command.AddPack(pack));
+    apply(
+        new Command.RewritePack(
+            1, pack.indexKey(), createPack(cutoffId, "b"), pack.listKeys(), cutoffId));
+    apply(new Command.Barrier());
+    apply(new Command.RaiseOrphanBoundary(state.getLatest().id()));
+    assertThat(state.listPinsBlockingErasure()).containsExactly("report");
+
+    apply(new Command.DeletePin("report", analyst));
+    apply(new Command.RaiseOrphanBoundary(state.getLatest().id()));
+
+    assertThat(state.getDataReferences().replacedFiles()).isEmpty();
   }
 
   private long expireFirstSnapshots(LogRules rules) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node implements Endpoint, AutoCloseable {
   private final String id;
-  private final String roles;
+  private String roles;
   private final Path dataDirectory;
   private final Path logFile;
   private final List<String> javaOptions;
@@ -51,6 +51,12 @@ public final class Node implements Endpoint, AutoCloseable {
   @Override
   public boolean hasRole(String role) {
     return roles.contains(role);
+  }
+
+  /** Takes effect at the next start. */
+  public void setRoles(String roles) {
+    this.roles = roles;
+    arguments.set(arguments.indexOf("--roles") + 1, roles);
   }
 
   public Path getDataDirectory() {

@@ -101,6 +101,25 @@ class GrantTest {
   }
 
   @Test
+  void aDroppedViewIsReadableAtATagOnlyWhileItsNameIsGranted() {
+    String ddl = formatView("bonuses") + "GRANT SELECT ON bonuses TO seller";
+    changeSchema(ddl);
+    String body = formatJson("{'snapshot_id':%d}", analyst.queryRollup("bonuses").getSnapshotId());
+    admin.sendWithRetries("PUT", "/v1/tags/with-bonuses", body).requireStatus(201);
+    String query = "bonuses?tag=with-bonuses";
+
+    changeSchema("DROP MATERIALIZED VIEW bonuses");
+    assertThat(analyst.queryRollup(query).requireStatus(200).body()).contains(OWN_CENTS);
+    assertProblem(seller.queryRollup(query), 404);
+
+    changeSchema(ddl);
+    assertThat(seller.queryRollup(query).requireStatus(200).body()).contains(OWN_CENTS);
+
+    changeSchema("REVOKE SELECT ON bonuses FROM seller");
+    assertProblem(seller.queryRollup(query), 404);
+  }
+
+  @Test
   void aRevokeReachesPreparedStatementsAndOpenTransactions() throws SQLException {
     changeSchema(formatView("fees") + "GRANT SELECT ON fees TO seller");
     seller.queryRollup("fees").requireStatus(200);

@@ -78,10 +78,8 @@ class IcebergTest {
       }
       assertThat(cluster.getLakeDirectory().resolve("data/orders/packed/2")).isDirectory();
       assertThat(Directories.listFiles(cluster.getLakeDirectory().resolve("iceberg")))
-          .noneMatch(
-              file ->
-                  file.getFileName().toString().matches("v1[-.].*")
-                      || file.toString().endsWith(".parquet"));
+          .anyMatch(file -> file.endsWith("v1.metadata.json"))
+          .noneMatch(file -> file.toString().endsWith(".parquet"));
     }
   }
 

@@ -17,6 +17,7 @@ import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,11 +28,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
-/** An erasure under ingest, with every node killed twice during it. */
+/** An erasure under ingest, with every node killed twice during it, and on a quiet lake. */
 @Order(3)
 class EraseTest {
   private static final String EMAIL = "ada@example.com";
@@ -135,6 +137,57 @@ class EraseTest {
         otherOrderCount);
     Launcher.Result verification = cluster.runVerify();
     assertThat(verification.exitCode()).as("%s", verification).isZero();
+  }
+
+  @Test
+  void valueLeavesDroppedViewsFailureTextsAndFormerRolesOnAQuietLake() {
+    changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
+    commitOrders(client, formatBuyer("old", 1, EMAIL));
+    changeSchema(
+        client,
+        "CREATE MATERIALIZED VIEW buyers AS SELECT email, COUNT(*) AS n FROM orders GROUP BY 1;"
+            + "CREATE MATERIALIZED VIEW failed AS SELECT seller_id, SUM(amount_cents * CASE WHEN"
+            + " email IS NULL THEN 1 ELSE 9223372036854775807 END) AS n FROM orders GROUP BY 1");
+    commitUntil(() -> client.getPath("/v1/schema").body().contains(EMAIL));
+    Node node = cluster.getNode(1);
+    for (Path directory :
+        List.of(
+            cluster.getLakeDirectory().resolve("rollups"),
+            node.getDataDirectory().resolve("rollups"),
+            node.getDataDirectory().resolve("index"))) {
+      commitUntil(() -> listFilesWithEmail().stream().anyMatch(file -> file.startsWith(directory)));
+    }
+    node.killProcess();
+    changeSchema(client, "DROP MATERIALIZED VIEW buyers");
+    long dropSnapshotId = commitOrders(client, formatOrder("last", 1, 1, 1));
+    commitUntil(() -> querySellerTotal(client, 1, "snapshot=" + dropSnapshotId).status() == 410);
+    node.setRoles("ingest");
+    node.startProcess();
+    node.waitUntilReady();
+
+    assertThat(Launcher.runCommand(listArguments("email").toArray()).standardOutput())
+        .isEqualTo("Erased [email] of 1 rows of orders\n");
+
+    assertThat(client.getPath("/v1/schema").body()).contains("overflows").doesNotContain(EMAIL);
+    runBackup();
+    Path localSegments = cluster.getNode(0).getDataDirectory().resolve("rollups");
+    assertThat(listFilesWithEmail()).filteredOn(file -> !file.startsWith(localSegments)).isEmpty();
+    Waiting.waitUntil("the local segments are deleted", () -> listFilesWithEmail().isEmpty());
+    assertTotal(querySellerTotal(client, 1, "min_snapshot=" + lastSnapshotId), 2, 101);
+  }
+
+  @Test
+  void commandSplitsKeysThatExceedOneRequest() {
+    changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
+    commitOrders(
+        client,
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> formatBuyer("k".repeat(110) + index, 1, EMAIL))
+            .toArray(String[]::new));
+
+    assertThat(Launcher.runCommand(listArguments("email").toArray()).standardOutput())
+        .isEqualTo("Erased [email] of 10,000 rows of orders\n");
+    assertThat(listFilesWithEmail()).isEmpty();
   }
 
   private void restartFirstNode() {

@@ -22,7 +22,8 @@ import tools.jackson.databind.JsonNode;
 
 /** {@code POST} and {@code GET /v1/erasure}, on any node. */
 final class ErasureEndpoints {
-  record ErasureBody(int erasureCount, String phase, int phasePercent) {}
+  record ErasureBody(
+      int erasureCount, String phase, int phasePercent, List<String> blockingPinIds) {}
 
   private final Cluster cluster;
 
@@ -72,7 +73,10 @@ final class ErasureEndpoints {
     return ApiResponse.ofJson(
         HttpResponseStatus.OK,
         new ErasureBody(
-            erasures.count(), erasures.phase().name().toLowerCase(Locale.ROOT), (int) percent));
+            erasures.count(),
+            erasures.phase().name().toLowerCase(Locale.ROOT),
+            (int) percent,
+            state.listPinsBlockingErasure()));
   }
 
   private int getErasableIndex(SchemaCatalog.Versions versions, Table table, String name) {

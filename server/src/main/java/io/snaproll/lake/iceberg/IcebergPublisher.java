@@ -6,7 +6,9 @@ import io.snaproll.lake.Pack;
 import io.snaproll.lake.PackIndex;
 import io.snaproll.schema.Table;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Keeps Iceberg metadata over the packed event files current: four times in each grace period of
@@ -20,6 +22,7 @@ public final class IcebergPublisher {
   private static final long MIN_GRACE_MILLIS = 60_000;
 
   private final Cluster cluster;
+  private final Map<Integer, VersionExpiry> expiriesByTableId = new HashMap<>();
   private Publication published = new Publication(0, List.of(), List.of());
   private long publishedRewriteId;
   private long nextVersionMillis = Long.MIN_VALUE;
@@ -47,7 +50,12 @@ public final class IcebergPublisher {
           PackIndex.listRecursively(lake.store(), publication.packs(), Long.MAX_VALUE);
       for (Table table : lake.schema().tables()) {
         try {
-          new MetadataWriter(lake, table).writeVersion(publication, packs);
+          MetadataWriter writer = new MetadataWriter(lake, table);
+          int version = writer.writeVersion(publication, packs);
+          writer.deleteVersions(
+              expiriesByTableId
+                  .computeIfAbsent(table.id(), _ -> new VersionExpiry(graceMillis))
+                  .recordVersion(version, cluster.environment().monotonicMillis()));
         } catch (RuntimeException e) {
           // Unchecked, it would stop every leader in turn.
           throw new IOException("cannot describe table " + table.name() + " in Iceberg: " + e, e);

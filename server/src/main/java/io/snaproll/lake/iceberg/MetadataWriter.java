@@ -42,9 +42,6 @@ import org.apache.iceberg.types.Types;
  * Two writers may run at once: each version number has one winner.
  */
 final class MetadataWriter {
-  /** The older ones serve readers that are still planning. */
-  private static final int RETAINED_VERSION_COUNT = 8;
-
   private static final Pattern VERSIONED_KEY = Pattern.compile(".*/v(\\d{1,9})[-.][^/]*");
   private static final String METADATA_SUFFIX = ".metadata.json";
 
@@ -62,8 +59,11 @@ final class MetadataWriter {
     directory = tableKey + "/metadata/";
   }
 
-  /** {@code packs} are those of {@code publication} and their descendants, in snapshot order. */
-  void writeVersion(Publication publication, List<Pack> packs) throws IOException {
+  /**
+   * {@code packs} are those of {@code publication} and their descendants, in snapshot order.
+   * Returns the newest version.
+   */
+  int writeVersion(Publication publication, List<Pack> packs) throws IOException {
     String keyPrefix = directory + "v" + (findLastVersion(store.list(directory)) + 1);
     String locationPrefix = store.locate(keyPrefix);
     MemoryTableOperations operations =
@@ -77,14 +77,15 @@ final class MetadataWriter {
         TableMetadataParser.toJson(operations.current()).getBytes(UTF_8))) {
       throw new IOException("another node has written " + keyPrefix + METADATA_SUFFIX);
     }
-    List<String> keys = store.list(directory);
-    int lastVersion = findLastVersion(keys);
+    int lastVersion = findLastVersion(store.list(directory));
     store.put(directory + "version-hint.text", Integer.toString(lastVersion).getBytes(UTF_8));
-    for (String key : keys) {
+    return lastVersion;
+  }
+
+  void deleteVersions(int lastExpiredVersion) throws IOException {
+    for (String key : store.list(directory)) {
       int version = parseVersion(key);
-      if (StoreKeys.isOwned(key)
-          && version > 0
-          && version <= lastVersion - RETAINED_VERSION_COUNT) {
+      if (StoreKeys.isOwned(key) && version > 0 && version <= lastExpiredVersion) {
         store.delete(key);
       }
     }

@@ -2,6 +2,7 @@ package io.snaproll.lake.maintenance;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.DataReferences;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.LakeState;
@@ -19,12 +20,23 @@ public final class Eraser implements Job {
     int countErasedBuckets(int erasureNumber) throws IOException;
   }
 
+  /** Searches the lake for the groups and changes of dropped views that read the erased columns. */
+  public interface RollupSearch {
+    boolean hasErasedValues() throws IOException;
+  }
+
   private final Cluster cluster;
   private final BucketCounter bucketCounter;
+  private final RollupSearch rollupSearch;
   private final StorePool deletePool;
   private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
 
-  Eraser(Cluster cluster, BucketCounter bucketCounter, StorePool deletePool) {
+  Eraser(
+      Cluster cluster,
+      BucketCounter bucketCounter,
+      RollupSearch rollupSearch,
+      StorePool deletePool) {
+    this.rollupSearch = rollupSearch;
     this.cluster = cluster;
     this.bucketCounter = bucketCounter;
     this.deletePool = deletePool;
@@ -74,6 +86,11 @@ public final class Eraser implements Job {
 
   private CompletableFuture<?> deleteReplacedFiles(DataReferences references, Erasures erasures)
       throws IOException {
+    if (new CommitLog(cluster.lake()).hasObjectBefore(erasures.rewriteSnapshotId())
+        || rollupSearch.hasErasedValues()) {
+      // Without new snapshots, no manifest or checkpoint would replace them.
+      return Job.propose(cluster, cluster.state().getLatest().id(), new Command.Barrier());
+    }
     if (references.orphanBoundary() <= erasures.rewriteSnapshotId()
         || references.replacedFiles().stream().anyMatch(erasures::awaitsDeletion)) {
       return Job.done();

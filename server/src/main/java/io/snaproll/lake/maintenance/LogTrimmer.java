@@ -2,6 +2,7 @@ package io.snaproll.lake.maintenance;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Manifest;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,9 @@ final class LogTrimmer implements Job {
 
   @Override
   public CompletableFuture<?> run() throws IOException {
-    if (cluster.state().getLatest().id() - manifestSnapshotId >= minEntryCount) {
+    boolean delaysErasure = cluster.state().getErasures().phase() == Erasures.Phase.REPLACED_FILES;
+    if (cluster.state().getLatest().id() - manifestSnapshotId
+        >= (delaysErasure ? 1 : minEntryCount)) {
       Manifest manifest = cluster.state().toManifest();
       commitLog.writeManifest(manifest);
       manifestSnapshotId = manifest.snapshotId();

@@ -44,6 +44,7 @@ public final class Maintenance {
   private final long intervalMillis;
   private final List<GarbageSource> garbageSources;
   private final Eraser.BucketCounter bucketCounter;
+  private final Eraser.RollupSearch rollupSearch;
   private final LongAdder failureCount = new LongAdder();
 
   /**
@@ -54,7 +55,9 @@ public final class Maintenance {
       Cluster cluster,
       long intervalMillis,
       List<GarbageSource> garbageSources,
-      Eraser.BucketCounter bucketCounter) {
+      Eraser.BucketCounter bucketCounter,
+      Eraser.RollupSearch rollupSearch) {
+    this.rollupSearch = rollupSearch;
     this.bucketCounter = bucketCounter;
     this.cluster = cluster;
     this.intervalMillis = intervalMillis;
@@ -79,7 +82,7 @@ public final class Maintenance {
     PackMerger merger = new PackMerger(cluster, scale, this::isMaintainer);
     repeat("pack-merge", packCheckMillis, merger);
 
-    Eraser eraser = new Eraser(cluster, bucketCounter, deletePool);
+    Eraser eraser = new Eraser(cluster, bucketCounter, rollupSearch, deletePool);
     repeat("erase", packCheckMillis, eraser);
     repeat("log", intervalMillis, new LogTrimmer(cluster, deletePool, scale));
     LongSupplier activeBase =

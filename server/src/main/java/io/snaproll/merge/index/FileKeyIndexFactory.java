@@ -1,6 +1,7 @@
 package io.snaproll.merge.index;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Ints;
 import com.sun.management.OperatingSystemMXBean;
 import io.snaproll.lake.Lake;
 import java.io.IOException;
@@ -86,6 +87,25 @@ public final class FileKeyIndexFactory implements KeyIndexFactory {
       }
       // Fails if the directory has foreign files.
       var _ = directory.toFile().delete();
+    }
+  }
+
+  /** Deletes the indexes of replays that a crash ended, and without the merge role all others. */
+  public void deleteUnusedIndexes(boolean hasMergeRole) throws IOException {
+    new FileKeyIndexFactory(this).destroyAll();
+    if (!hasMergeRole) {
+      destroyAll();
+    }
+  }
+
+  private void destroyAll() throws IOException {
+    if (Files.isDirectory(rootDirectory)) {
+      for (Path directory : MoreFiles.listFiles(rootDirectory)) {
+        Integer bucketId = Ints.tryParse(directory.getFileName().toString());
+        if (bucketId != null) {
+          destroy(bucketId);
+        }
+      }
     }
   }
 

@@ -128,12 +128,21 @@ public final class NodeProcess {
                 security.peerTls(),
                 transportThreadCount);
         environment) {
+      FileKeyIndexFactory indexFactory =
+          new FileKeyIndexFactory(
+              options.dataDirectory(), lake, DownloadSettings.create(environment));
+      RollupStorage rollupStorage =
+          RollupStorage.create(options.dataDirectory(), environment.heapBytes());
+      // No erasure would reach the files of a role that this node no longer has.
+      indexFactory.deleteUnusedIndexes(self.hasRole(Member.Role.MERGE));
+      if (!self.hasRole(Member.Role.SERVE)) {
+        rollupStorage.deleteSegments();
+      }
       node =
           new Node(
               new Cluster(environment, transport, lake, self),
-              new FileKeyIndexFactory(
-                  options.dataDirectory(), lake, DownloadSettings.create(environment)),
-              RollupStorage.create(options.dataDirectory(), environment.heapBytes()),
+              indexFactory,
+              rollupStorage,
               schedule);
       checkLakeIsWritable(node.getCluster(), writeCheck);
       NodeMetrics metrics = new NodeMetrics(node, options.dataDirectory(), registry);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadableViews {
   private static final int MAX_TAGGED_PARSER_COUNT = 32;
+  private static final long MAX_GRANT_AGE_MILLIS = 10_000;
 
   private final Cluster cluster;
   private final SchemaCatalog catalog;
@@ -73,7 +74,7 @@ final class ReadableViews {
    */
   boolean canRead(List<Query> queries, long snapshotId) {
     SchemaCatalog.Versions versions = catalog.getVersions();
-    if (versions.getLatest().version() > 0) {
+    if (versions.getLatest().version() > 0 || cluster.mayLackEntries(MAX_GRANT_AGE_MILLIS)) {
       for (Query query : queries) {
         if (findRefusal(versions, query, snapshotId) != null) {
           return false;
@@ -129,6 +130,11 @@ final class ReadableViews {
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
     if (query.requiresGrant() && !schema.isGrantedToSellers(view)) {
       return QueryParser.createMissingGrantError(view.name(), schema);
+    }
+    if (query.requiresGrant() && cluster.mayLackEntries(MAX_GRANT_AGE_MILLIS)) {
+      return RequestException.unavailable(
+          "this node has not reached the lake for over %d ms, so its grants may be outdated; retry"
+              .formatted(MAX_GRANT_AGE_MILLIS));
     }
     if (!schema.views().contains(view)) {
       return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped");

@@ -53,6 +53,7 @@ final class CheckpointGarbage {
             .collect(Collectors.groupingBy(SegmentKey::shardId));
     long[] heldIds = retention.listHeldSnapshotIds();
     List<String> keys = new ArrayList<>();
+    ErasedRollups erasedRollups = new ErasedRollups(lake);
     long replayFloorId = Long.MAX_VALUE;
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       List<SegmentKey> segments = segmentsByShard.getOrDefault(shardId, List.of());
@@ -60,7 +61,7 @@ final class CheckpointGarbage {
       checkSegmentsExist(shardId, usedKeys, segments, expiredSegmentKeys);
       long spareId = chooseSpareId(shardId, retention.oldestSnapshotId(), heldIds);
       replayFloorId = Math.min(replayFloorId, spareId);
-      addExpiredCheckpoints(shardId, spareId, heldIds, keys);
+      addExpiredCheckpoints(shardId, spareId, heldIds, erasedRollups, keys);
       // A later segment may belong to a checkpoint that is being written.
       segments.stream()
           .filter(segment -> segment.createSnapshotId() < spareId)
@@ -124,11 +125,17 @@ final class CheckpointGarbage {
         shardId, Math.max(0, checkpoints.findFloorId(shardId, limitId) - 1));
   }
 
-  private void addExpiredCheckpoints(int shardId, long spareId, long[] heldIds, List<String> keys) {
+  private void addExpiredCheckpoints(
+      int shardId, long spareId, long[] heldIds, ErasedRollups erasedRollups, List<String> keys) {
     NavigableSet<Long> ids = checkpoints.getIds(shardId);
     Set<Long> expiredIds = new LinkedHashSet<>(ids.subSet(0L, false, spareId, false));
     for (long heldId : heldIds) {
-      expiredIds.remove(ids.ceiling(heldId));
+      Long id = ids.ceiling(heldId);
+      Checkpoint checkpoint = id == null ? null : checkpoints.findKnown(shardId, id);
+      // It can have a view that was created after the held snapshot, which is then rebuilt.
+      if (checkpoint == null || !erasedRollups.existIn(checkpoint.segments())) {
+        expiredIds.remove(id);
+      }
     }
     expiredIds.forEach(id -> keys.add(ShardCheckpoints.getKey(shardId, id)));
   }

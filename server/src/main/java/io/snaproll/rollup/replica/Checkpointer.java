@@ -2,6 +2,7 @@ package io.snaproll.rollup.replica;
 
 import com.google.common.primitives.Longs;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
 import io.snaproll.lake.Retention;
@@ -136,6 +137,7 @@ public final class Checkpointer {
         && (rowCount != checkpointedRowCounts[shard.shardId()]
             || snapshotId - previousId >= MAX_IDLE_SNAPSHOT_COUNT
             || previousId == 0
+            || cluster.state().getErasures().phase() != Erasures.Phase.COMPLETE
             || ShardEncoder.hasChanges(shard, previousId)
             || hasDroppedView(checkpoints.findKnown(shard.shardId(), previousId)));
   }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,17 @@ public record RollupStorage(Path directory, long maxHeapBytes, LongSupplier free
       return directory.toFile().getUsableSpace();
     } catch (IOException e) {
       return 0;
+    }
+  }
+
+  /** Deletes the local segments, for a node that does not serve. */
+  public void deleteSegments() throws IOException {
+    if (Files.isDirectory(directory)) {
+      for (Path file : MoreFiles.listFiles(directory)) {
+        if (SegmentCache.FILE_NAME.matcher(file.getFileName().toString()).matches()) {
+          Files.delete(file);
+        }
+      }
     }
   }
 }

@@ -42,7 +42,7 @@ final class SegmentCache {
   private static final String SCRATCH_PREFIX = "scratch-";
 
   /** Any other file in the directory is foreign. */
-  private static final Pattern FILE_NAME =
+  static final Pattern FILE_NAME =
       Pattern.compile(SCRATCH_PREFIX + "\\p{XDigit}+|\\d+(-\\p{XDigit}{16})+");
 
   private final Path directory;

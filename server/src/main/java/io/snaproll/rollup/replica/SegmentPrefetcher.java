@@ -1,7 +1,9 @@
 package io.snaproll.rollup.replica;
 
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.rollup.Shard;
+import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.segment.Segment;
 import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.runtime.Environment;
@@ -96,6 +98,9 @@ public final class SegmentPrefetcher {
     if (served.snapshotId() < 0) {
       return;
     }
+    served.listShards().stream()
+        .filter(this::mayHaveErasedValues)
+        .forEach(shard -> replicator.requestRepair(shard.shardId()));
     fetchedChains.keySet().removeIf(shardId -> !served.shardIds().get(shardId));
     fetchedChains.values().forEach(chain -> chain.forEach(segments::recordUse));
     Stream.concat(served.listShards().stream(), archivedShards.listShards().stream())
@@ -115,6 +120,19 @@ public final class SegmentPrefetcher {
     } catch (IOException e) {
       LOG.atWarn().addKeyValue("error", e).log("Cannot update the local segments");
     }
+  }
+
+  /** A mapped shard keeps its files, with the views that were dropped before an erasure. */
+  private boolean mayHaveErasedValues(Shard shard) {
+    SchemaCatalog catalog = replicator.getContext().cluster().lake().catalog();
+    long startId = catalog.getErasures().startSnapshotId();
+    return shard.listSegments().stream()
+        .map(Segment::reference)
+        .anyMatch(
+            segment ->
+                segment.lastSnapshotId() < startId
+                    && ShardEncoder.hasDroppedView(
+                        catalog.getVersions().findSchema(startId), segment));
   }
 
   private void fetchNewestChain(int shardId) throws IOException {

@@ -31,7 +31,10 @@ public final class Restorer {
   private static final long SNAPSHOT_IDS_PER_MILLISECOND = 100;
 
   /** For a source whose ids are ahead of the time, because of a wrong clock or of release 2. */
-  private static final long LOST_ID_COUNT_AHEAD_OF_CLOCK = 1L << 40;
+  private static final long MIN_LOST_ID_COUNT = 1L << 40;
+
+  /** The gap after such a source grows with the time since this instant, 2025-01-01. */
+  private static final long GAP_EPOCH_MILLIS = 1_735_689_600_000L;
 
   private static final long MAX_PACK_BYTES = 32 << 20;
 
@@ -74,7 +77,8 @@ public final class Restorer {
     Manifest manifest = backup.manifest();
     long firstId = System.currentTimeMillis() * SNAPSHOT_IDS_PER_MILLISECOND;
     if (firstId <= manifest.snapshotId()) {
-      firstId = manifest.snapshotId() + LOST_ID_COUNT_AHEAD_OF_CLOCK;
+      long lostIdCount = firstId - GAP_EPOCH_MILLIS * SNAPSHOT_IDS_PER_MILLISECOND;
+      firstId = manifest.snapshotId() + Math.max(MIN_LOST_ID_COUNT, lostIdCount);
     }
     LakeConfig config =
         backup

@@ -1,6 +1,5 @@
 package io.snaproll.tool.cli;
 
-import com.google.common.collect.Lists;
 import io.snaproll.common.Json;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Lake;
@@ -11,6 +10,7 @@ import io.snaproll.tool.verify.SnapshotSql;
 import io.snaproll.tool.verify.Workspace;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -27,7 +27,11 @@ final class EraseCommand extends BaseCommand {
   private static final String PATH = "/v1/erasure";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  private record Progress(int erasureCount, String phase, int phasePercent) {}
+  /** Leaves room for the names in a request, whose limit is 1 MiB. */
+  private static final int MAX_KEYS_BYTES = 900 << 10;
+
+  private record Progress(
+      int erasureCount, String phase, int phasePercent, List<String> blockingPinIds) {}
 
   @Mixin private final LakeOption lakeOption = new LakeOption();
   @Mixin private final UrlOption urlOption = new UrlOption();
@@ -67,12 +71,29 @@ final class EraseCommand extends BaseCommand {
       keys.forEach(key -> getOut().println(Json.MAPPER.writeValueAsString(key)));
       return 0;
     }
-    for (List<List<String>> part : Lists.partition(keys, Erasure.MAX_KEY_COUNT)) {
+    for (List<List<String>> part : partitionKeys(keys)) {
       var fields = Map.of("table", table.name(), "columns", columnNames, "keys", part);
       awaitCompletion(client, client.callJson("POST", PATH, fields, Progress.class));
     }
     getOut().printf("Erased %s of %,d rows of %s%n", columnNames, keys.size(), table);
     return 0;
+  }
+
+  private static List<List<List<String>>> partitionKeys(List<List<String>> keys) {
+    List<List<List<String>>> parts = new ArrayList<>();
+    long partBytes = 0;
+    for (List<String> key : keys) {
+      int keyBytes = Json.MAPPER.writeValueAsBytes(key).length + 1;
+      partBytes += keyBytes;
+      if (parts.isEmpty()
+          || parts.getLast().size() == Erasure.MAX_KEY_COUNT
+          || partBytes > MAX_KEYS_BYTES) {
+        parts.add(new ArrayList<>());
+        partBytes = keyBytes;
+      }
+      parts.getLast().add(key);
+    }
+    return parts;
   }
 
   private void awaitCompletion(NodeClient client, Progress started)
@@ -87,8 +108,10 @@ final class EraseCommand extends BaseCommand {
         getErr()
             .println(
                 progress.phase.equals("replaced_files")
-                    ? "deleting the replaced files, in about a minute and once older pins have"
-                        + " ended"
+                    ? "deleting the replaced files"
+                        + (progress.blockingPinIds.isEmpty()
+                            ? ""
+                            : " once these pins have ended: " + progress.blockingPinIds)
                     : "rewriting the %s: %d%%"
                         .formatted(progress.phase.replace('_', ' '), progress.phasePercent));
         printed = progress;

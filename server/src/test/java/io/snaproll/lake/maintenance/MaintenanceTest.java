@@ -317,7 +317,7 @@ class MaintenanceTest {
           runCount.incrementAndGet();
           return store.list("checkpoints/");
         };
-    new Maintenance(cluster, INTERVAL_MILLIS, List.of(source), _ -> 0).start();
+    new Maintenance(cluster, INTERVAL_MILLIS, List.of(source), _ -> 0, () -> false).start();
   }
 
   private void waitForRuns(long count) throws Exception {

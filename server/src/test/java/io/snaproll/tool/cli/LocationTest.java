@@ -4,9 +4,11 @@ import static io.snaproll.tool.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.lake.Backup;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LogEntry;
+import io.snaproll.lake.Manifest;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.InterceptedStore;
@@ -205,6 +207,20 @@ class LocationTest {
         .requireSuccess();
     long secondId = restoreLake(secondBackup, "second");
     assertThat(List.of(firstId, secondId, restoreLake(backup, "third")))
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void restoresOfABackupThatIsAheadOfTheClockHaveAscendingIds() throws IOException {
+    Path backup = createBackup();
+    ObjectStore store = DirectoryStore.open(backup);
+    Backup original = Backup.readNewest(store);
+    long aheadId = 101 * System.currentTimeMillis();
+    Manifest ahead = original.createRestoredState(aheadId, List.of());
+    new Backup(original.config(), ahead, List.of()).write(store);
+
+    assertThat(List.of(aheadId, restoreLake(backup, "first"), restoreLake(backup, "second")))
         .isSorted()
         .doesNotHaveDuplicates();
   }

@@ -1,0 +1,11 @@
+# An erased value stayed in a failed view's error
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** `schema` printed `overflows INTEGER for phone=491701234567` after the phone number was erased.
+
+**Cause.** The text is stored in the state and in the key index, and no erasure knew of it.
+
+**Fix.** Every erasure removes the values from all such texts. Keeping those of other columns would need the compiler in the log's rules.
+
+**Test.** `EraseTest.valueLeavesDroppedViewsFailureTextsAndFormerRolesOnAQuietLake`.

@@ -1,0 +1,67 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Lake;
+import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.merge.ChangeLog;
+import io.snaproll.rollup.ShardEncoder;
+import io.snaproll.rollup.segment.SegmentReference;
+import io.snaproll.schema.View;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the data of the dropped views that read a column of the running erasure. */
+public final class ErasedRollups {
+  private final Lake lake;
+  private final long startSnapshotId;
+  private final List<View> views;
+
+  public ErasedRollups(Lake lake) {
+    this.lake = lake;
+    Erasures erasures = lake.catalog().getErasures();
+    SchemaCatalog.Versions versions = lake.catalog().getVersions();
+    startSnapshotId = erasures.startSnapshotId();
+    boolean isRunning = erasures.phase() != Erasures.Phase.COMPLETE;
+    views =
+        versions.schemas().stream()
+            .limit(!isRunning ? 0 : versions.history().findVersion(startSnapshotId))
+            .flatMap(schema -> schema.views().stream())
+            .distinct()
+            .filter(erasures.last()::isReadBy)
+            .toList();
+  }
+
+  boolean existIn(List<SegmentReference> segments) {
+    return segments.stream()
+        .anyMatch(segment -> views.stream().anyMatch(view -> ShardEncoder.hasView(segment, view)));
+  }
+
+  /** Returns whether a change log or segment may still have such a view. Blocks on the store. */
+  public boolean existInLake() throws IOException {
+    if (views.isEmpty()) {
+      return false;
+    }
+    if (ChangeLog.hasSegmentBefore(lake, startSnapshotId)) {
+      return true;
+    }
+    ShardCheckpoints checkpoints = new ShardCheckpoints(lake, _ -> false);
+    checkpoints.listAllShards();
+    Set<String> cleanKeys = new HashSet<>();
+    for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
+      for (long id : checkpoints.getIds(shardId)) {
+        Checkpoint checkpoint = checkpoints.findOrRead(shardId, id);
+        List<SegmentReference> segments = checkpoint == null ? List.of() : checkpoint.segments();
+        if (existIn(segments)) {
+          return true;
+        }
+        segments.forEach(segment -> cleanKeys.add(segment.key()));
+      }
+    }
+    return lake.store().list(SegmentKey.PREFIX).stream()
+        .filter(key -> !cleanKeys.contains(key))
+        .map(SegmentKey::tryParse)
+        .anyMatch(key -> key != null && key.createSnapshotId() < startSnapshotId);
+  }
+}
