@@ -6,9 +6,10 @@
 
 **Cause.** The configuration took every page, and every read with `min_snapshot`, for a tile. A node lets a scan run for 10 s, and only the node can tell the two apart.
 
-**Fix.** After two timeouts of 1.5 s, HAProxy sends the request a third time with the long timeout. A retry cannot change its timeout, so the attempts pass through two internal sockets. A page that
-does not fit HAProxy's buffer cannot be repeated, and gets the long timeout at once. One long timeout for all was rejected: tiles on a paused node would wait for it.
+**Fix.** HAProxy adds `Prefer: processing`, for which a node that is still working sends `100 Continue` every 1.15 s. That restarts the timeout, and a paused node sends none. One long timeout for all
+was rejected: tiles on a paused node would wait for it.
 
-**Test.** `LoadBalancerTest.repeatsATileThatTimesOutAndWaitsForAScan`.
+**A failed attempt** sent a request that had timed out twice a third time, through two internal sockets. An independent tester showed that 1 in 270 large pages then stalled for good, and that tiles hung
+at `maxconn`, because each needed a second connection. The stall fits a defect of HAProxy 2.6.12 at chunk boundaries (haproxy/haproxy#2278); it did not show with one hop in 1,603 exports.
 
-**Cost.** A scan that took 2.3 s as a slow read took 5.1 s with `min_snapshot`. Each tile passes through HAProxy twice; the processor time of that was not measured.
+**Tests.** `HaproxyTest.slowReadWithASessionTokenOutlastsTheTimeoutOfTiles` and `LoadBalancerTest.repeatsATileThatTimesOut`.

@@ -18,6 +18,7 @@ class HttpTileCodec implements TileCodec {
   private final TileQuery.TokenChooser tokenChooser;
   private byte[] buffer = new byte[1024];
   private int length;
+  private int headStart;
   private int lineStart;
   private int bodyStart = -1;
   private long contentLength = -1;
@@ -32,6 +33,7 @@ class HttpTileCodec implements TileCodec {
   @Override
   public void writeRequest(TileQuery query, ByteBuf output) {
     length = 0;
+    headStart = 0;
     lineStart = 0;
     bodyStart = -1;
     contentLength = -1;
@@ -81,7 +83,7 @@ class HttpTileCodec implements TileCodec {
 
   @Override
   public int getStatus() {
-    return (int) parseNumber(STATUS_OFFSET);
+    return (int) parseNumber(headStart + STATUS_OFFSET);
   }
 
   @Override
@@ -100,7 +102,9 @@ class HttpTileCodec implements TileCodec {
   }
 
   private void parseLine(int lineEnd) {
-    if (buffer[lineStart] == '\r') {
+    if (buffer[lineStart] == '\r' && getStatus() == 100) {
+      headStart = lineEnd;
+    } else if (buffer[lineStart] == '\r') {
       if (contentLength < 0) {
         throw new RunFailedException(
             "a tile response with status " + getStatus() + " has no Content-Length header");

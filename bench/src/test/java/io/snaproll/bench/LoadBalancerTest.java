@@ -24,15 +24,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@code deploy/haproxy.cfg} in front of three servers that refuse each request once. */
 class LoadBalancerTest {
-  /** Above the timeout of a tile. */
-  private static final long SCAN_MILLIS = 2_200;
-
   private final Map<String, List<Integer>> portsByTarget = new ConcurrentHashMap<>();
   private final List<HttpsServer> servers = new ArrayList<>();
   private final AtomicInteger failedCheckCount = new AtomicInteger();
@@ -79,17 +75,13 @@ class LoadBalancerTest {
   }
 
   @Test
-  void repeatsATileThatTimesOutAndWaitsForAScan() throws Exception {
+  void repeatsATileThatTimesOut() throws Exception {
     assumeTrue(ProcessGroup.isOnPath("haproxy"), "haproxy is not on the PATH");
     try (ProcessGroup processes = new ProcessGroup(new RunMonitor());
         ApiClient client = startBalancer(processes)) {
       String tile = "/v1/rollups/v?min_snapshot=1&hangs-once";
       assertThat(client.sendOnce("GET", tile, "")).isEqualTo(200);
       assertThat(portsByTarget.get(tile).subList(0, 2)).doesNotHaveDuplicates();
-
-      assertThat(client.sendOnce("GET", "/v1/rollups/v?min_snapshot=1&scan", "")).isEqualTo(200);
-      assertThat(client.sendOnce("POST", "/v1/queries?scan", "{}")).isEqualTo(200);
-      assertThat(client.sendOnce("POST", "/v1/queries?scan", " ".repeat(50_000))).isEqualTo(200);
     } finally {
       testEnd.complete(null);
       servers.forEach(server -> server.stop(0));
@@ -193,10 +185,6 @@ class LoadBalancerTest {
     }
     List<Integer> ports = portsByTarget.computeIfAbsent(target, _ -> new CopyOnWriteArrayList<>());
     ports.add(port);
-    if (target.endsWith("scan")) {
-      testEnd.copy().completeOnTimeout(null, SCAN_MILLIS, TimeUnit.MILLISECONDS).join();
-      return 200;
-    }
     if (target.endsWith("hangs-once") && ports.size() == 1) {
       testEnd.join();
     }

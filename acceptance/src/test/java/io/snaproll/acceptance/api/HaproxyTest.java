@@ -39,6 +39,7 @@ class HaproxyTest {
   private static final int GROUPS_PER_REQUEST = 10_000;
   private static final String LABEL = "x".repeat(1_000);
   private static final int CURL_PARTIAL_FILE = 18;
+  private static final int CURL_TIMEOUT = 28;
 
   private final Path directory = Launcher.createRunDirectory("haproxy");
   private final Path certificateFile = directory.resolve("tls.pem");
@@ -100,6 +101,21 @@ class HaproxyTest {
     for (Process download : downloads) {
       assertThat(finishDownload(download)).isZero();
     }
+  }
+
+  @Test
+  void slowReadWithASessionTokenOutlastsTheTimeoutOfTiles() throws Exception {
+    startTlsNode();
+    startHaproxy("haproxy.cfg");
+    ProcessBuilder curl = createCurl(1, "/v1/sql?min_snapshot=" + snapshotId, "--include");
+    String query = "SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b";
+    curl.command()
+        .addAll(List.of("--max-time", "5", "--data-binary", "{\"query\":\"" + query + "\"}"));
+
+    Launcher.Result result = Launcher.runToCompletion(curl);
+
+    assertThat(result.getOutput()).contains("100 Continue").doesNotContain("HTTP/1.1 504");
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(CURL_TIMEOUT);
   }
 
   @Test

@@ -31,6 +31,9 @@ abstract class Exchange {
 
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
+  /** Above the 1 s after which a tile is refused, and below the timeout of deploy/haproxy.cfg. */
+  private static final long PROCESSING_INTERVAL_MILLIS = 1_150;
+
   enum State {
     RECEIVING,
     /** The complete request waits for the event loop or for its answer. */
@@ -279,7 +282,25 @@ abstract class Exchange {
       sendResponse(response.join());
     } else {
       var _ = response.thenAcceptAsync(this::sendLateResponse, eventLoop.executor());
+      if (head.headers().containsValue("Prefer", "processing", true)) {
+        reportProcessing();
+      }
     }
+  }
+
+  /** Lets a proxy with a short timeout tell a long scan from a node that has stopped. */
+  private void reportProcessing() {
+    Runnable task =
+        () -> {
+          if (state == State.ANSWERING) {
+            writeContinue();
+            reportProcessing();
+          }
+        };
+    connection
+        .services
+        .environment()
+        .schedule(PROCESSING_INTERVAL_MILLIS, connection.eventLoop.executor(), task);
   }
 
   private void sendLateResponse(ApiResponse response) {

@@ -21,6 +21,7 @@ import io.snaproll.node.TestNode;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.store.DirectoryStore;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -196,6 +197,21 @@ class LaggingNodeTest {
     waitUntil(cluster.health()::isLakeDown, TIMEOUT);
 
     assertThat(readSnapshotId(send("GET /v1/rollups/totals?tag=close", ""))).isEqualTo(snapshotId);
+  }
+
+  @Test
+  @ExpectedFailure("the milliseconds of a read at a tag")
+  void answersOrRefusesATagQuicklyWhileTheLakeHangs() throws Exception {
+    LocalCluster.commit(cluster, new Command.CreateTag("close", node.commitRows(1, 1)));
+    StoreGate gate = appendUnseen();
+    long startMillis = cluster.environment().monotonicMillis();
+
+    send("GET /v1/rollups/totals?tag=close", "").readResponse();
+
+    gate.open();
+    assertThat(cluster.environment().monotonicMillis() - startMillis)
+        .as("the milliseconds of a read at a tag")
+        .isLessThan(2_000);
   }
 
   @Test
