@@ -133,8 +133,11 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     }
     if (!rowBegun) {
       if (hasOnlySpaces(text, offset, length)) {
-        blankPositions.add(position);
-        blankLengths.add(length);
+        // The first field beyond the header is enough to refuse the row.
+        if (blankPositions.size() <= fieldIndexes.size()) {
+          blankPositions.add(position);
+          blankLengths.add(length);
+        }
         return;
       }
       beginRow();
