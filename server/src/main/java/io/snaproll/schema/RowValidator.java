@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 
@@ -55,6 +56,13 @@ public final class RowValidator {
         rows.setNull(i, rowIndex);
       }
     }
+  }
+
+  /** Returns {@code value} without trailing spaces if the column is CHAR(n), or else unchanged. */
+  public static String removePadding(Table table, int columnIndex, String value) {
+    return table.constraints().paddedColumnIndexes().contains(columnIndex)
+        ? CharMatcher.is(' ').trimTrailingFrom(value)
+        : value;
   }
 
   private static void removePadding(RowBatch rows, int columnIndex, int rowIndex) {

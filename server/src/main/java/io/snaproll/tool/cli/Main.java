@@ -97,6 +97,13 @@ public final class Main {
 
   private static int executeCommand(CommandLine commandLine, String[] args) {
     try {
+      for (String argument : args) {
+        if (argument.contains("\uFFFD")) {
+          throw new IOException(
+              "argument '%s' has bytes that the locale cannot decode; pass UTF-8 in a UTF-8 locale"
+                  .formatted(argument));
+        }
+      }
       int exitCode = commandLine.execute(args.length == 0 ? new String[] {"--help"} : args);
       if (commandLine.getOut().checkError()) {
         throw new IOException("cannot write to the standard output, which is incomplete");

@@ -1,5 +1,6 @@
 package io.snaproll.tool.cli;
 
+import io.snaproll.schema.RowValidator;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.util.ArrayList;
@@ -37,7 +38,10 @@ final class RowOptions {
       if (parts.length < 2) {
         throw new IllegalArgumentException("--where '" + condition + "' is not COLUMN=VALUE");
       }
-      filter.computeIfAbsent(getColumnIndex(table, parts[0]), _ -> new ArrayList<>()).add(parts[1]);
+      int columnIndex = getColumnIndex(table, parts[0]);
+      filter
+          .computeIfAbsent(columnIndex, _ -> new ArrayList<>())
+          .add(RowValidator.removePadding(table, columnIndex, parts[1]));
     }
     return filter;
   }
