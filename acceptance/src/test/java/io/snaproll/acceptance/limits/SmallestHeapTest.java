@@ -1,0 +1,73 @@
+package io.snaproll.acceptance.limits;
+
+import static java.util.stream.Collectors.joining;
+
+import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Waiting;
+import io.snaproll.testing.ExpectedFailure;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node starts with 224 MiB, although the manual requires 512. */
+class SmallestHeapTest {
+  private static final int REQUEST_ROW_COUNT = 50_000;
+  private static final int ROW_COUNT = 30_000_000;
+  private static final String DDL =
+      """
+      CREATE TABLE sales (id BIGINT PRIMARY KEY, version BIGINT NOT NULL, region VARCHAR,
+        shop_id BIGINT, day DATE, cents BIGINT) WITH (version_column = 'version');
+      CREATE MATERIALIZED VIEW daily AS
+      SELECT region, shop_id, day, COUNT(*) AS n, SUM(cents) AS cents FROM sales GROUP BY 1, 2, 3;
+      """;
+
+  @Test
+  @ExpectedFailure("exited with code=3") // The exit code of -XX:+ExitOnOutOfMemoryError.
+  void nodeLoadsAViewWhoseGroupsAreInOneShard(@TempDir Path directory) throws IOException {
+    try (Cluster cluster =
+        Cluster.builder("smallest-heap")
+            .setSchema(Files.writeString(directory.resolve("schema.sql"), DDL))
+            .addInitArguments("--shards", 64, "--buckets", 12)
+            .addJavaOptions(List.of("-Xmx224m"))
+            .addNodes(1)
+            .startCluster()) {
+      for (int firstId = 0; firstId < ROW_COUNT; firstId += REQUEST_ROW_COUNT) {
+        String body =
+            IntStream.range(firstId, firstId + REQUEST_ROW_COUNT)
+                .mapToObj(
+                    id ->
+                        id
+                            + ",1,eu,"
+                            + id / 20
+                            + ",2026-0"
+                            + (1 + id % 4)
+                            + "-1"
+                            + id % 5
+                            + ","
+                            + id)
+                .collect(joining("\n", "id,version,region,shop_id,day,cents\n", "\n"));
+        Waiting.waitUntil("the rows are committed", () -> tryCommit(cluster, body));
+      }
+    }
+  }
+
+  private static boolean tryCommit(Cluster cluster, String body) {
+    cluster.requireRunning();
+    return cluster
+            .getClient(0)
+            .sendRequest(
+                "POST",
+                "/v1/tables/sales/events",
+                BodyPublishers.ofString(body),
+                Map.of("Content-Type", "text/csv"),
+                Waiting.DEFAULT_TIMEOUT)
+            .status()
+        == 200;
+  }
+}
