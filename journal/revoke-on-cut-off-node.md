@@ -6,7 +6,7 @@
 
 **Cause.** The exception for outages lifted the staleness limit, and grants had none of their own.
 
-**Fix.** A node that has not confirmed the end of the log for 10 s refuses sellers, unless it has contact with most nodes and none reaches the lake.
+**Fix.** A node that has not confirmed the end of the log for 10 s refuses sellers, unless it has contact with all members and none reaches the lake.
 
 **Test.** `GrantScenarioTest`.
 

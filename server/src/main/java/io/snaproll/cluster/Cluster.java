@@ -154,14 +154,19 @@ public final class Cluster {
     return follower.getLogStalenessMillis() > ageMillis && !isCommitImpossible();
   }
 
+  /**
+   * Any one process that reaches the lake can commit, so a majority proves nothing. A process that
+   * this node cannot admit without the lake reports nothing, and counts as one that can.
+   */
   private boolean isCommitImpossible() {
-    return health.isLakeDown() && !health.isPartitioned();
+    return follower.getLogStalenessMillis() <= transport.getUnadmittedIdleMillis()
+        && peers.areAllUnableToCommit();
   }
 
   /**
    * Completes once {@link #state} includes every entry that was committed before this call, for a
-   * read that no snapshot id describes. If this node has contact with a majority of the core and
-   * none reaches the lake, nothing is committed, so reads continue. Its callbacks must not block.
+   * read that no snapshot id describes. If this node has contact with every member and none reaches
+   * the lake, nothing is committed, so reads continue. Its callbacks must not block.
    */
   public CompletableFuture<Void> confirmState() {
     return follower

@@ -25,6 +25,7 @@ final class ProgressReports {
       long incarnation,
       long sequenceNumber,
       boolean canLead,
+      long lastSnapshotId,
       ServeProgress serve,
       MergeProgress merge) {}
 

@@ -80,6 +80,7 @@ final class SameStoreTransport implements Transport {
   private @Nullable Long ownNonce;
   private boolean writing;
   private volatile long lastReceiveMillis = Freshness.NEVER;
+  private volatile long lastUnadmittedMillis = Freshness.NEVER;
 
   SameStoreTransport(Environment environment, Transport network, ObjectStore store, Member self) {
     this.environment = environment;
@@ -117,6 +118,7 @@ final class SameStoreTransport implements Transport {
             lastReceiveMillis = environment.monotonicMillis();
             delivery.run();
           } else {
+            lastUnadmittedMillis = environment.monotonicMillis();
             executor.execute(() -> bufferDelivery(sender, delivery));
           }
         });
@@ -125,6 +127,11 @@ final class SameStoreTransport implements Transport {
   /** Returns the time since the last message of any admitted peer. */
   long getReceiveIdleMillis() {
     return environment.monotonicMillis() - lastReceiveMillis;
+  }
+
+  /** Returns the time since the last message of any process that was not admitted. */
+  long getUnadmittedIdleMillis() {
+    return environment.monotonicMillis() - lastUnadmittedMillis;
   }
 
   private Peer getPeer(Member member) {

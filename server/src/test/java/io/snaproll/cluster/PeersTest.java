@@ -57,6 +57,7 @@ class PeersTest {
                     sender.incarnation(),
                     0,
                     true,
+                    0,
                     Peers.ServeProgress.NONE,
                     Peers.MergeProgress.NONE),
                 0,
