@@ -46,9 +46,7 @@ final class Holds {
       String excess =
           hold.owner() == null
               ? null
-              : rules
-                  .getPinLimits(hold.owner().role())
-                  .findExcess(hold.owner(), hold.snapshotId(), holdsByName.values());
+              : rules.findPinExcess(hold.owner(), hold.snapshotId(), holdsByName.values());
       if (excess != null) {
         return new Outcome.Refused(ErrorCode.OVERLOADED, excess);
       }

@@ -3,7 +3,10 @@ package io.snaproll.lake;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.snaproll.access.AccessRole;
+import io.snaproll.access.Principal;
+import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link FeatureLevel} of a lake, and the limits that decide the outcomes of proposals. A state
@@ -53,7 +56,14 @@ public record LogRules(
           INITIAL.maxHoldCount,
           INITIAL.pinLimits);
 
-  PinLimits getPinLimits(AccessRole role) {
+  /** From feature level 3, a principal's first pin has the admins' limit of snapshots. */
+  @Nullable String findPinExcess(Principal owner, long snapshotId, Collection<Hold> pins) {
+    AccessRole firstPinRole = featureLevel >= 3 ? AccessRole.ADMIN : owner.role();
+    return getPinLimits(owner.role())
+        .findExcess(owner, snapshotId, pins, getPinLimits(firstPinRole).maxRoleSnapshotCount());
+  }
+
+  private PinLimits getPinLimits(AccessRole role) {
     return pinLimits.stream()
         .filter(limits -> limits.role() == role)
         .findFirst()

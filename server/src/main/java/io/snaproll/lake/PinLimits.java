@@ -23,13 +23,20 @@ public record PinLimits(
     };
   }
 
-  /** Describes the limit that a new pin beside {@code pins} would exceed, or returns null. */
-  @Nullable String findExcess(Principal owner, long snapshotId, Collection<Hold> pins) {
+  /**
+   * Describes the limit that a new pin beside {@code pins} would exceed, or returns null.
+   *
+   * @param maxFirstPinSnapshotCount replaces {@link #maxRoleSnapshotCount} for an owner without
+   *     pins, so that a few principals cannot keep all others from pinning
+   */
+  @Nullable String findExcess(
+      Principal owner, long snapshotId, Collection<Hold> pins, int maxFirstPinSnapshotCount) {
     List<Hold> rolePins =
         pins.stream()
             .filter(pin -> pin.owner() != null && pin.owner().role() == owner.role())
             .toList();
-    if (rolePins.stream().filter(pin -> owner.equals(pin.owner())).count() >= maxCallerPinCount) {
+    long ownerPinCount = rolePins.stream().filter(pin -> owner.equals(pin.owner())).count();
+    if (ownerPinCount >= maxCallerPinCount) {
       return "%s has its limit of %d pins; delete one".formatted(owner, maxCallerPinCount);
     }
     long otherSnapshotCount =
@@ -38,9 +45,10 @@ public record PinLimits(
             .filter(id -> id != snapshotId)
             .distinct()
             .count();
-    if (rolePins.size() >= maxRolePinCount || otherSnapshotCount >= maxRoleSnapshotCount) {
+    int maxSnapshotCount = ownerPinCount == 0 ? maxFirstPinSnapshotCount : maxRoleSnapshotCount;
+    if (rolePins.size() >= maxRolePinCount || otherSnapshotCount >= maxSnapshotCount) {
       return "role=%s has its limit of %d pins or %d pinned snapshots"
-          .formatted(owner.role().wireName(), maxRolePinCount, maxRoleSnapshotCount);
+          .formatted(owner.role().wireName(), maxRolePinCount, maxSnapshotCount);
     }
     return null;
   }
