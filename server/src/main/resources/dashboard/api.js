@@ -8,6 +8,9 @@ export const REFUND_VIEW = "seller_daily_refunds";
 const TIMEOUT_MILLIS = 8_000;
 const IDLE_TIMEOUT_MILLIS = 30_000;
 
+/** More than a lake commits between two polls, and less than the ids that a restore skips. */
+const MAX_UNCHECKED_SNAPSHOT_GAP = 1_000n;
+
 /**
  * A row by column name. It has only the columns of its query.
  * @typedef {object} Row
@@ -70,6 +73,9 @@ function describeMissingViews() {
     : `This lake lacks the marketplace views ${REVENUE_VIEW} and ${REFUND_VIEW}, so there are no figures to show.`;
 }
 
+/** An answer of another lake than the one that served the document. */
+export class LakeChangeError extends Error {}
+
 /** A request that got no complete response. */
 export class UnreachableError extends Error {}
 
@@ -98,6 +104,14 @@ export async function fetchPage(queries, tag, signal) {
   const page = await fetchJson("v1/queries", signal, body);
   if (tag === null && page.snapshot_id < getMinSnapshotId()) {
     throw new Error("An answer at an older snapshot was discarded.");
+  }
+  // A restored lake's id in this lake's session would never be reached here.
+  if (
+    getMinSnapshotId() > 0n &&
+    page.snapshot_id - getMinSnapshotId() > MAX_UNCHECKED_SNAPSHOT_GAP &&
+    (await detectLakeChange(signal))
+  ) {
+    throw new LakeChangeError("This address now serves another lake.");
   }
   raiseMinSnapshotId(page.snapshot_id);
   return {

@@ -4,7 +4,7 @@
  * tiles are hidden meanwhile, and a document never outlives its token.
  */
 
-import { detectLakeChange, RefusalError } from "./api.js";
+import { detectLakeChange, LakeChangeError, RefusalError } from "./api.js";
 import { getElement, getElementOfType, setText } from "./dom.js";
 import { listenToDownloads } from "./download.js";
 import { financeView } from "./finance-view.js";
@@ -135,7 +135,10 @@ async function pollSelection({ controller: { signal }, firstLoad }) {
     }
     firstLoad.resolve();
     // The session's snapshot id means nothing in a restored or new lake.
-    if (failure instanceof RefusalError && (await detectLakeChange(signal).catch(() => false))) {
+    if (
+      failure instanceof LakeChangeError ||
+      (failure instanceof RefusalError && (await detectLakeChange(signal).catch(() => false)))
+    ) {
       clearDocument();
       location.reload();
     }

@@ -161,6 +161,31 @@ class DashboardRecoveryTest {
     }
   }
 
+  @Test
+  void tabFollowsARestoredLakeAndThenTheOriginal() {
+    Path backup = cluster.getDirectory().resolve("backup");
+    Path lake = cluster.getDirectory().resolve("restored");
+    assertThat(
+            Launcher.runCommand("backup", "--lake", cluster.getLakeDirectory(), "--to", backup)
+                .exitCode())
+        .isZero();
+    assertThat(Launcher.runCommand("restore", "--from", backup, "--lake", lake).exitCode())
+        .isZero();
+    openSeller42();
+    try (Cluster restored =
+        Cluster.builder("recovery-restored")
+            .useExistingLake(lake.toString())
+            .addNodes(1)
+            .startCluster()) {
+      commitOrders(restored.getClient(0), formatOrder("new", 1, 42, MARCH_NOON, "USD", 700, 0));
+      proxy.setUpstream(restored.getClient(0));
+      browser.waitUntilTextIs("#net", "$49.00");
+
+      proxy.setUpstream(cluster.getClient(0));
+      browser.waitUntilTextIs("#net", "$42.00");
+    }
+  }
+
   private static void commitMarchOrders(ApiClient admin) {
     long snapshotId =
         commitOrders(
