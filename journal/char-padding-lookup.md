@@ -6,7 +6,7 @@
 
 **Cause.** Only events lost their padding.
 
-**Fix.** URL filters on such a dimension and row lookups lose it too. Literals in SQL and in DDL still keep it; to change that needs a `bpchar` type in SQL and
-a new DDL version.
+**Fix.** URL filters on such a dimension and row lookups lose it too. From `ddl_version` 3 on, `CharPadding` trims the text in a view or a `CHECK` that
+PostgreSQL would convert to `CHAR`. Stored views keep their meaning, so their totals and tags still equal a recompute.
 
-**Tests.** `FilterValueTest.findsUnencodedAndPaddedText`, and two expected failures beside it.
+**Tests.** `FilterValueTest` and `DdlVersionTest`.

@@ -6,6 +6,8 @@
 
 **Cause.** PostgreSQL reads CET, EET, MET and WET as fixed offsets, and IANA gives them daylight saving time.
 
-**Fix.** New DDL cannot name them. Stored views keep their rules, so that no row changes its bucket.
+**Fix.** New DDL cannot name them, and a view of `ddl_version` 3 refuses an event that has one in its zone column. Which of the two zones the writer
+meant is unknown. A stored view keeps IANA's rules: a retraction must reach the group that its row was added to, and a tag's totals must not change.
+Creating the view again gives it the new meaning.
 
-**Tests.** `FilterValueTest.refusesAZoneThatPostgresReadsAsAFixedOffset`.
+**Tests.** `FilterValueTest.refusesAZoneThatPostgresReadsAsAFixedOffset` and `DdlVersionTest.refusesAnAmbiguousZoneInAColumn`.

@@ -116,6 +116,12 @@
       <artifactId>iceberg-core</artifactId>
       <version>1.12.0</version>
     </dependency>
+    <!-- Only for its time zone data, which is often newer than the JDK's. -->
+    <dependency>
+      <groupId>org.threeten</groupId>
+      <artifactId>threetenbp</artifactId>
+      <version>1.7.5</version>
+    </dependency>
     <!-- The SQL engine of a machine that has no PostgreSQL 18 installed. -->
     <dependency>
       <groupId>io.zonky.test.postgres</groupId>

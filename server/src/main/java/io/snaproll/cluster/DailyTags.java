@@ -1,5 +1,6 @@
 package io.snaproll.cluster;
 
+import io.snaproll.common.TimeZones;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitTimes;
 import io.snaproll.lake.Hold;
@@ -148,6 +149,7 @@ final class DailyTags {
   }
 
   private LocalDate toDate(long timeMillis) {
-    return LocalDate.ofInstant(Instant.ofEpochMilli(timeMillis), zone);
+    Instant time = Instant.ofEpochMilli(timeMillis);
+    return LocalDate.ofInstant(time, TimeZones.getRules(zone).getOffset(time));
   }
 }

@@ -16,6 +16,7 @@ import io.snaproll.schema.syntax.Operator;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -43,15 +44,26 @@ final class ExpressionCompiler {
               Operator.COUNT,
               Operator.SUM));
 
+  final CharPadding padding;
   private final String qualifier;
   private final List<Column> columns;
   private final ZoneResolver zones;
+  private final int ddlVersion;
+  private final Set<String> zoneNames = new HashSet<>();
+  private boolean hasZoneColumn;
 
   /** The columns resolved so far, in order; a suffix belongs to the node being compiled. */
   private final List<Integer> references = new ArrayList<>();
 
   /** {@code qualifier} is the table name or alias that may precede a column name. */
-  ExpressionCompiler(String qualifier, List<Column> columns, ZoneResolver zones) {
+  ExpressionCompiler(
+      String qualifier,
+      List<Column> columns,
+      List<TextType> textTypes,
+      ZoneResolver zones,
+      int ddlVersion) {
+    padding = new CharPadding(columns, textTypes, ddlVersion);
+    this.ddlVersion = ddlVersion;
     this.qualifier = qualifier;
     this.columns = columns;
     this.zones = zones;
@@ -71,6 +83,10 @@ final class ExpressionCompiler {
   /** Returns the columns that the expressions compiled so far read. */
   Set<Integer> listReadColumns() {
     return Set.copyOf(references);
+  }
+
+  View.ZoneUsage getZoneUsage() {
+    return new View.ZoneUsage(Set.copyOf(zoneNames), hasZoneColumn);
   }
 
   Check compileCheck(Expression condition) {
@@ -185,36 +201,53 @@ final class ExpressionCompiler {
       case TRUNC -> compileRounding(call, RoundingMode.DOWN, source);
       case ABS -> compileAbsoluteValue(compileNumber(first), source.get());
       case CASE -> compileCase(operands, source);
-      case COALESCE -> Logic.coalesce(operands.stream().map(this::compile).toList(), source.get());
+      case COALESCE ->
+          Logic.coalesce(
+              padding.adaptResults(operands.stream().map(this::compile).toList()), source.get());
       case NULLIF -> {
         TypedExpression value = compileValue(first);
         TypedExpression isEqual = compare(value, Operator.EQUAL, compileValue(last));
         yield Logic.choose(List.of(isEqual), List.of(TypedExpression.NULL), value, source.get());
       }
       case CAST -> compileCast(first, (TypeName) last, source);
-      case AT_TIME_ZONE -> {
-        TypedExpression instant = compileAs(first, ColumnType.TIMESTAMPTZ::equals, "a TIMESTAMPTZ");
-        yield last instanceof StringLiteral(String name)
-            ? TimeBuckets.toLocalTime(instant, name, zones.resolveZone(name))
-            : TimeBuckets.toLocalTime(
-                instant, compileText(last), zones.resolveDatabase(), source.get());
-      }
+      case AT_TIME_ZONE -> compileZoneConversion(first, last, source);
       case DATE_TRUNC -> TimeBuckets.truncate(Literals.readString(first), compileTime(last));
       default -> throw createUnsupportedError(call);
     };
   }
 
-  private static TypedExpression compare(
+  private TypedExpression compileZoneConversion(
+      Expression time, Expression zone, Supplier<SqlFragment> source) {
+    TypedExpression instant = compileAs(time, ColumnType.TIMESTAMPTZ::equals, "a TIMESTAMPTZ");
+    if (zone instanceof StringLiteral(String name)) {
+      zoneNames.add(name);
+      return TimeBuckets.toLocalTime(instant, name, zones.resolveZone(name));
+    }
+    hasZoneColumn = true;
+    return TimeBuckets.toLocalTime(
+        instant,
+        compileText(zone),
+        zones.resolveDatabase(),
+        ddlVersion >= SchemaDefinition.POSTGRES_TEXT_DDL_VERSION,
+        source.get());
+  }
+
+  private TypedExpression compare(TypedExpression left, Operator operator, TypedExpression right) {
+    return compareValues(
+        Literals.adaptString(left, right), operator, Literals.adaptString(right, left));
+  }
+
+  private TypedExpression compareValues(
       TypedExpression left, Operator operator, TypedExpression right) {
     return Logic.compare(
-        Literals.adaptString(left, right), operator, Literals.adaptString(right, left));
+        padding.adaptOperand(left, right), operator, padding.adaptOperand(right, left));
   }
 
   private TypedExpression compileIn(TypedExpression value, List<Expression> alternatives) {
     return Logic.or(
         alternatives.stream()
             .map(alternative -> Literals.adaptString(compile(alternative), value))
-            .map(candidate -> Logic.compare(value, Operator.EQUAL, candidate))
+            .map(candidate -> compareValues(value, Operator.EQUAL, candidate))
             .toList());
   }
 
@@ -277,7 +310,10 @@ final class ExpressionCompiler {
       conditions.add(compileCondition(operands.get(i)));
       values.add(compile(operands.get(i + 1)));
     }
-    return Logic.choose(conditions, values, compile(operands.getLast()), source.get());
+    values.addFirst(compile(operands.getLast()));
+    List<TypedExpression> results = padding.adaptResults(values);
+    return Logic.choose(
+        conditions, results.subList(1, results.size()), results.getFirst(), source.get());
   }
 
   private TypedExpression compileCast(

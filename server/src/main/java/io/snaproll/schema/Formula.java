@@ -71,6 +71,14 @@ public sealed interface Formula {
     }
   }
 
+  /** Text without its trailing U+0020 characters. */
+  record Trimmed(Formula text) implements Formula {
+    @Override
+    public ColumnType type() {
+      return ColumnType.VARCHAR;
+    }
+  }
+
   /** {@code date_trunc} of a timestamp in UTC, with {@code unit} in lower case. */
   record Truncation(ColumnType type, String unit, Formula time) implements Formula {}
 

@@ -1,6 +1,5 @@
 package io.snaproll.schema;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 
@@ -60,19 +59,14 @@ public final class RowValidator {
 
   /** Returns {@code value} without trailing spaces if the column is CHAR(n), or else unchanged. */
   public static String removePadding(Table table, int columnIndex, String value) {
-    return table.constraints().paddedColumnIndexes().contains(columnIndex)
-        ? CharMatcher.is(' ').trimTrailingFrom(value)
-        : value;
+    return table.toStoredText(columnIndex, value);
   }
 
   private static void removePadding(RowBatch rows, int columnIndex, int rowIndex) {
     byte[] text = rows.getBytes(columnIndex, rowIndex);
-    int length = text.length;
-    while (length > 0 && text[length - 1] == ' ') {
-      length--;
-    }
-    if (length < text.length) {
-      rows.setBytes(columnIndex, rowIndex, Arrays.copyOf(text, length));
+    byte[] trimmed = TextType.trimPadding(text);
+    if (trimmed.length < text.length) {
+      rows.setBytes(columnIndex, rowIndex, trimmed);
     }
   }
 

@@ -2,6 +2,7 @@ package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
@@ -165,7 +166,7 @@ final class SchemaCompiler {
 
   private Table compileTable(DdlReader reader) {
     reader.tokens.acceptAll("create", "table");
-    return new TableCompiler(reader).compileTable(tables.size(), zones);
+    return new TableCompiler(reader).compileTable(tables.size(), zones, ddlVersion);
   }
 
   private Table compileAddedColumn(DdlReader reader) {
@@ -183,6 +184,9 @@ final class SchemaCompiler {
   }
 
   private void addView(String name, StatementText statement) {
+    if (origin == Origin.USER) {
+      zones.releaseUnusedRules(Lists.transform(views, DeclaredView::compileView));
+    }
     int viewId = nextViewId++;
     List<Table> visibleTables = List.copyOf(tables);
     // The text takes less memory than its tokens until the view is needed.
@@ -194,7 +198,7 @@ final class SchemaCompiler {
                 reader -> {
                   acceptCreateView(reader.tokens);
                   return ViewCompiler.compile(
-                      viewId, reader.readName(), reader, visibleTables, zones);
+                      viewId, reader.readName(), reader, visibleTables, zones, ddlVersion);
                 });
     DeclaredView view =
         new DeclaredView(

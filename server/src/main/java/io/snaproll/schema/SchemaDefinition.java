@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * time zone database changes.
  *
  * @param ddlVersion fixes the meaning of {@code ddl}. Version 1 was stored without this field; it
- *     has no GRANT, and its CREATE MATERIALIZED VIEW grants the view to sellers.
+ *     has no GRANT, and its CREATE MATERIALIZED VIEW grants the view to sellers. Version 3 ignores
+ *     trailing spaces beside a CHAR(n), refuses an ambiguous zone in a column, and may replace the
+ *     rules that no view uses.
  * @param zoneDatabase an encoded {@link ZoneDatabase}, if {@code ddl} is the first to need one
  */
 public record SchemaDefinition(
@@ -20,18 +22,21 @@ public record SchemaDefinition(
     Integer ddlVersion,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneDatabase) {
   static final int IMPLICIT_GRANT_DDL_VERSION = 1;
-  static final int CURRENT_DDL_VERSION = 2;
+  static final int EXPLICIT_GRANT_DDL_VERSION = 2;
+  static final int POSTGRES_TEXT_DDL_VERSION = 3;
+  static final int CURRENT_DDL_VERSION = 3;
 
   public SchemaDefinition {
     ddlVersion = Objects.requireNonNullElse(ddlVersion, IMPLICIT_GRANT_DDL_VERSION);
   }
 
+  /** The log derives such definitions from its entries, so their version never changes. */
   public SchemaDefinition(String ddl, Map<String, ZoneDefinition> zones) {
-    this(ddl, zones, CURRENT_DDL_VERSION, null);
+    this(ddl, zones, EXPLICIT_GRANT_DDL_VERSION, null);
   }
 
   /**
-   * Validates the DDL and copies its zones from the running JDK.
+   * Validates the DDL and copies its zones' current rules.
    *
    * @throws SchemaException if the DDL is invalid or uses an unsupported feature
    */

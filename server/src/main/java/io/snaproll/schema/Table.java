@@ -1,12 +1,20 @@
 package io.snaproll.schema;
 
-import com.google.common.base.CharMatcher;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A table of keyed, versioned rows. Key and version columns are NOT NULL. Immutable. */
 public final class Table {
-  /** The CHECKs, and the CHAR(n) columns, whose trailing spaces are no part of the value. */
-  record Constraints(List<Check> checks, List<Integer> paddedColumnIndexes) {}
+  /** The CHECKs, and each column's text type. */
+  record Constraints(List<Check> checks, List<TextType> textTypes) {
+    /** Returns the CHAR(n) columns, whose trailing spaces are no part of the value. */
+    List<Integer> paddedColumnIndexes() {
+      return IntStream.range(0, textTypes.size())
+          .filter(index -> textTypes.get(index).isChar())
+          .boxed()
+          .toList();
+    }
+  }
 
   private final int id;
   private final String name;
@@ -84,8 +92,8 @@ public final class Table {
 
   /** Returns {@code text} as the column stores it: without trailing spaces, if it is a CHAR(n). */
   String toStoredText(int columnIndex, String text) {
-    return constraints.paddedColumnIndexes().contains(columnIndex)
-        ? CharMatcher.is(' ').trimTrailingFrom(text)
+    return constraints.textTypes().get(columnIndex).isChar()
+        ? TextFunctions.trimPadding(text)
         : text;
   }
 

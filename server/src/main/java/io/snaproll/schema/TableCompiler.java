@@ -20,7 +20,7 @@ final class TableCompiler {
   private final List<String> keyNames = new ArrayList<>();
   private final List<Expression> conditions = new ArrayList<>();
   private final List<Check> checks = new ArrayList<>();
-  private final List<Integer> paddedColumnIndexes = new ArrayList<>();
+  private final List<TextType> textTypes = new ArrayList<>();
 
   TableCompiler(DdlReader reader) {
     this.reader = reader;
@@ -31,7 +31,7 @@ final class TableCompiler {
   Table compileAddedColumn(Table table) {
     columns.addAll(table.columns());
     checks.addAll(table.constraints().checks());
-    paddedColumnIndexes.addAll(table.constraints().paddedColumnIndexes());
+    textTypes.addAll(table.constraints().textTypes());
     parseColumn();
     if (tokens.peek().is(",")) {
       throw tokens.createError("the end of the statement; use one statement for each column");
@@ -56,7 +56,7 @@ final class TableCompiler {
   }
 
   /** Compiles what follows CREATE TABLE. */
-  Table compileTable(int id, ZoneResolver zones) {
+  Table compileTable(int id, ZoneResolver zones, int ddlVersion) {
     String name = reader.readName();
     tokens.expect("(");
     do {
@@ -76,14 +76,15 @@ final class TableCompiler {
       columns.set(keyIndex, new Column(key.name(), key.type(), false));
     }
     int versionIndex = resolveVersionColumn(versionName, keyIndexes);
-    ExpressionCompiler compiler = new ExpressionCompiler(name, columns, zones);
+    ExpressionCompiler compiler =
+        new ExpressionCompiler(name, columns, textTypes, zones, ddlVersion);
     conditions.forEach(condition -> checks.add(compiler.compileCheck(condition)));
     return new Table(
         id, name, 0, columns, columns.size(), keyIndexes, versionIndex, createConstraints());
   }
 
   private Table.Constraints createConstraints() {
-    return new Table.Constraints(List.copyOf(checks), List.copyOf(paddedColumnIndexes));
+    return new Table.Constraints(List.copyOf(checks), List.copyOf(textTypes));
   }
 
   private void parseElement() {
@@ -155,11 +156,10 @@ final class TableCompiler {
                 return result.set(
                     text.length <= maxLength || TextFunctions.countCodePoints(text) <= maxLength);
               }));
-      if (isPadded) {
-        paddedColumnIndexes.add(columnIndex);
-      }
+      textTypes.add(isPadded ? new TextType(TextType.Kind.CHAR, maxLength) : TextType.VARCHAR);
       return ColumnType.VARCHAR;
     }
+    textTypes.add(typeName.name().equals("varchar") ? TextType.VARCHAR : TextType.TEXT);
     ColumnType type = TypeRules.resolveType(typeName);
     if (type.precision() <= ColumnType.MAX_COLUMN_PRECISION) {
       return type;

@@ -2,9 +2,10 @@ package io.snaproll.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/** LIKE, UPPER and LOWER over UTF-8. */
+/** LIKE, UPPER, LOWER and the removal of padding, over UTF-8. */
 final class TextFunctions {
   private static final int MAX_PATTERN_LENGTH = 256;
   private static final int ANY_CHARACTER = 256;
@@ -23,6 +24,24 @@ final class TextFunctions {
             return false;
           }
           result.bytes = mapping.apply(result.bytes);
+          return true;
+        });
+  }
+
+  static String trimPadding(String text) {
+    return CharMatcher.is(' ').trimTrailingFrom(text);
+  }
+
+  static TypedExpression trimPadding(TypedExpression text) {
+    Evaluator evaluator = text.evaluator();
+    return new TypedExpression(
+        new Formula.Trimmed(text.formula()),
+        text.nullable(),
+        (rows, rowIndex, result) -> {
+          if (!evaluator.evaluate(rows, rowIndex, result)) {
+            return false;
+          }
+          result.bytes = TextType.trimPadding(result.bytes);
           return true;
         });
   }

@@ -29,7 +29,11 @@ final class TimeBuckets {
 
   /** An unknown zone refuses its row, as an overflow does. */
   static TypedExpression toLocalTime(
-      TypedExpression instant, TypedExpression zone, ZoneDatabase database, SqlFragment source) {
+      TypedExpression instant,
+      TypedExpression zone,
+      ZoneDatabase database,
+      boolean refusesAmbiguousZones,
+      SqlFragment source) {
     Evaluator instantEvaluator = instant.evaluator();
     Evaluator zoneEvaluator = zone.evaluator();
     return new TypedExpression(
@@ -46,6 +50,14 @@ final class TimeBuckets {
             throw new ArithmeticException(
                 "%s has an unknown time zone %s; use an IANA name such as 'Europe/Paris'"
                     .formatted(source.sql(), source.describeValues(rows, rowIndex)));
+          }
+          if (refusesAmbiguousZones && ZoneResolver.isAmbiguous(result.bytes)) {
+            throw new ArithmeticException(
+                "%s has a time zone %s that %s"
+                    .formatted(
+                        source.sql(),
+                        source.describeValues(rows, rowIndex),
+                        ZoneResolver.AMBIGUITY_MESSAGE));
           }
           return result.set(offsets.toLocalMicros(micros));
         });

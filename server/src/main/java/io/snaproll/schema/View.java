@@ -17,15 +17,20 @@ public final class View {
   public static final String DUCKDB_SETTINGS_SQL =
       "SET TimeZone = 'UTC'; SET disabled_optimizers = 'expression_rewriter'";
 
+  /** The zones that a view names, and whether it takes one from a column. */
+  public record ZoneUsage(Set<String> names, boolean hasColumn) {}
+
   /** The compiled SELECT. {@code accumulators} omits accumulator 0, the row count. */
   record Query(
       String sql,
       ViewFormula formula,
       Table table,
       Set<Integer> readColumnIndexes,
+      ZoneUsage zoneUsage,
       Evaluator filter,
       List<Column> dimensions,
       List<TypedExpression> dimensionExpressions,
+      List<TextType> dimensionTextTypes,
       List<Measure> measures,
       List<Evaluator> accumulators) {}
 
@@ -70,11 +75,17 @@ public final class View {
     return name;
   }
 
-  /** Returns {@code text} without trailing spaces if the dimension is a CHAR(n) column. */
+  /** Returns {@code text} without trailing spaces if the dimension is a CHAR. */
   public String toStoredText(int dimensionIndex, String text) {
-    return formula().dimensions().get(dimensionIndex) instanceof Formula.ColumnValue column
-        ? table().toStoredText(table().findColumnIndex(column.name()), text)
-        : text;
+    return getTextType(dimensionIndex).isChar() ? TextFunctions.trimPadding(text) : text;
+  }
+
+  public TextType getTextType(int dimensionIndex) {
+    return query.dimensionTextTypes().get(dimensionIndex);
+  }
+
+  public ZoneUsage getZoneUsage() {
+    return query.zoneUsage();
   }
 
   /** Returns the table as it was when the view was created. */

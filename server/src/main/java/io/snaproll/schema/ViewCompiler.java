@@ -51,7 +51,12 @@ final class ViewCompiler {
 
   /** Compiles what follows the view's name. */
   static View compile(
-      int id, String name, DdlReader reader, List<Table> tables, ZoneResolver zones) {
+      int id,
+      String name,
+      DdlReader reader,
+      List<Table> tables,
+      ZoneResolver zones,
+      int ddlVersion) {
     TokenReader tokens = reader.tokens;
     Supplier<Expression> parser = reader.expressions::parseExpression;
     Map<String, String> options = reader.readOptions(SHARD_OPTION, UNIT_OPTION);
@@ -69,9 +74,10 @@ final class ViewCompiler {
     Expression filter = tokens.accept("where") ? parser.get() : TRUE;
     List<Expression> groups = tokens.acceptAll("group", "by") ? tokens.readList(parser) : List.of();
     tokens.expectEnd();
-    View.Query query =
-        new ViewCompiler(outputs, table, new ExpressionCompiler(qualifier, table.columns(), zones))
-            .compileQuery(sql, filter, groups);
+    ExpressionCompiler compiler =
+        new ExpressionCompiler(
+            qualifier, table.columns(), table.constraints().textTypes(), zones, ddlVersion);
+    View.Query query = new ViewCompiler(outputs, table, compiler).compileQuery(sql, filter, groups);
     return new View(
         id,
         name,
@@ -119,7 +125,8 @@ final class ViewCompiler {
         Stream.concat(dimensions.stream().map(Column::name), measures.stream().map(Measure::name)));
     validateGroups(groups);
     boolean isPortable =
-        ExpressionCompiler.isPortable(filterNode)
+        !compiler.padding.hasTrimmedText()
+            && ExpressionCompiler.isPortable(filterNode)
             && outputs.stream().map(Output::expression).allMatch(ExpressionCompiler::isPortable);
     return new View.Query(
         sql,
@@ -130,9 +137,13 @@ final class ViewCompiler {
             isPortable),
         table,
         compiler.listReadColumns(),
+        compiler.getZoneUsage(),
         filter.evaluator(),
         List.copyOf(dimensions),
         List.copyOf(dimensionExpressions),
+        dimensionExpressions.stream()
+            .map(dimension -> compiler.padding.findType(dimension.formula()))
+            .toList(),
         List.copyOf(measures),
         List.copyOf(accumulators));
   }

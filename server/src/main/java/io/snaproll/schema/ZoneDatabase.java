@@ -31,7 +31,7 @@ public final class ZoneDatabase {
     this.encoded = encoded;
   }
 
-  /** Copies the running JDK's zones, except that those of {@code storedZones} keep their rules. */
+  /** Copies the current zones, except that those of {@code storedZones} keep their rules. */
   static ZoneDatabase capture(Map<String, ZoneDefinition> storedZones) {
     Map<String, ZoneDefinition> all = new TreeMap<>(storedZones);
     ZoneId.getAvailableZoneIds()

@@ -1,5 +1,6 @@
 package io.snaproll.schema;
 
+import io.snaproll.common.TimeZones;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -67,13 +68,13 @@ public record ZoneDefinition(
     }
   }
 
-  /** Copies a zone from the running JDK's time zone database. */
-  static ZoneDefinition capture(String zoneName) {
+  /** Copies a zone from {@link TimeZones}. */
+  public static ZoneDefinition capture(String zoneName) {
     if (!ZoneId.getAvailableZoneIds().contains(zoneName)) {
       throw new SchemaException(
           "time zone '" + zoneName + "' is unknown; use an IANA name such as 'Europe/Paris'");
     }
-    ZoneRules rules = ZoneId.of(zoneName).getRules();
+    ZoneRules rules = TimeZones.getRules(ZoneId.of(zoneName));
     return new ZoneDefinition(
         rules.getOffset(Instant.MIN).getTotalSeconds(),
         rules.getTransitions().stream().map(Transition::copyOf).toList(),

@@ -69,7 +69,7 @@ public final class ZoneOffsets {
     return cycleStartMicros;
   }
 
-  long toLocalMicros(long epochMicros) {
+  public long toLocalMicros(long epochMicros) {
     long searchMicros =
         epochMicros < cycleStartMicros
             ? epochMicros

@@ -3,6 +3,7 @@ package io.snaproll.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.common.TimeZones;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +116,7 @@ class SchemaDefinitionTest {
   void capturedZonesEqualJdkRules() {
     Random random = new Random(1);
     for (String name : ZoneId.getAvailableZoneIds()) {
-      ZoneRules rules = ZoneId.of(name).getRules();
+      ZoneRules rules = TimeZones.getRules(ZoneId.of(name));
       ZoneOffsets offsets = new ZoneOffsets(ZoneDefinition.capture(name));
       for (int i = 0; i < 100; i++) {
         long bound = i % 2 == 0 ? 2_500_000_000L : 253_000_000_000L;

@@ -7,6 +7,7 @@ import static org.apache.spark.sql.functions.coalesce;
 import static org.apache.spark.sql.functions.date_from_unix_date;
 import static org.apache.spark.sql.functions.lit;
 import static org.apache.spark.sql.functions.not;
+import static org.apache.spark.sql.functions.rtrim;
 import static org.apache.spark.sql.functions.translate;
 import static org.apache.spark.sql.functions.trunc;
 import static org.apache.spark.sql.functions.udf;
@@ -78,6 +79,7 @@ final class FormulaTranslator {
         String sources = mapped.mapping().listSourceCharacters();
         yield translate(toText(mapped.text()), sources, mapped.mapping().apply(sources));
       }
+      case Formula.Trimmed trimmed -> rtrim(toText(trimmed.text()), " ");
       case Formula.Truncation truncation -> translateTruncation(truncation);
       case Formula.Shift shift -> translateShift(shift);
       case Formula.ZoneConversion conversion -> translateZoneConversion(conversion);

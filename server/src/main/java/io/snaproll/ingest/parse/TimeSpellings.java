@@ -4,6 +4,7 @@ import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import io.snaproll.common.TimeZones;
 import io.snaproll.ingest.parse.ValueFormat.DateOrder;
 import io.snaproll.schema.ColumnType.Kind;
 import java.math.BigDecimal;
@@ -47,7 +48,7 @@ public final class TimeSpellings {
 
   /** Throws IllegalArgumentException if the clocks of {@code zone} skip or repeat the time. */
   public static Instant resolveLocalTime(LocalDateTime local, ZoneId zone) {
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    List<ZoneOffset> offsets = TimeZones.getRules(zone).getValidOffsets(local);
     if (offsets.size() != 1) {
       throw new IllegalArgumentException(
           "%s occurs %d times in %s, because the clocks change; save the column in UTC"

@@ -50,7 +50,7 @@ public final class Recompute {
           throw new IOException("view " + view + " cannot be recomputed: " + e.getMessage(), e);
         }
       }
-      return StoredZones.listDisagreements(database, schema.zones());
+      return ZoneWarnings.listWarnings(database, schema);
     }
   }
 

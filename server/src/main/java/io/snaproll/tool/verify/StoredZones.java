@@ -98,25 +98,6 @@ final class StoredZones {
         .formatted(offset);
   }
 
-  /** Describes each installed zone whose offset differs from DuckDB's within ten years of now. */
-  static List<String> listDisagreements(DuckDb database, Map<String, ZoneDefinition> zones)
-      throws IOException {
-    List<String> descriptions = new ArrayList<>();
-    for (String name : new TreeMap<>(zones).keySet()) {
-      descriptions.addAll(
-          database.queryStrings(
-              """
-              SELECT 'this JDK and DuckDB have different rules for time zone ' || %1$s || ' from '
-                     || CAST(min(range) AS DATE) || '; the lake keeps those of the JDK forever'
-              FROM range(now() - INTERVAL 10 YEAR, now() + INTERVAL 10 YEAR, INTERVAL 1 DAY)
-              WHERE timezone(%1$s, range) <> system.main.timezone(%1$s, range)
-              HAVING count(*) > 0
-              """
-                  .formatted(Sql.quoteText(name))));
-    }
-    return descriptions;
-  }
-
   private static String formatOffset(ZoneDefinition zone) {
     ZoneOffsets offsets = new ZoneOffsets(zone);
     String micros = "epoch_us(instant)";

@@ -95,6 +95,7 @@ public final class ViewSql {
       case Formula.Like like ->
           "%s LIKE %s ESCAPE '\\'".formatted(format(like.text()), quoteText(like.pattern()));
       case Formula.MappedCase mapped -> formatMappedCase(mapped);
+      case Formula.Trimmed trimmed -> "rtrim(%s, ' ')".formatted(format(trimmed.text()));
       case Formula.Truncation truncation ->
           "date_trunc('%s', %s)".formatted(truncation.unit(), format(truncation.time()));
       case Formula.Shift shift ->

@@ -78,7 +78,6 @@ class FilterValueTest {
   }
 
   @Test
-  @ExpectedFailure("(?s).*padded literal.*")
   void aViewIgnoresThePaddingOfALiteral() throws SQLException {
     assertThat(query(connection, "SELECT match_count FROM cities"))
         .as("padded literal")
