@@ -39,10 +39,11 @@ final class Export {
   private final ScanPool scanPool;
   private final Executor executor;
   private final RequestContext context;
-  private final SpillFile spillFile;
+  private final Path spillDirectory;
   private final Deque<KeyPartition> remainingPartitions = new ArrayDeque<>();
   private final CompletableFuture<Answer> result = new CompletableFuture<>();
   private ReadOptions options;
+  private SpillFile spillFile;
 
   Export(
       Query query,
@@ -56,12 +57,18 @@ final class Export {
     this.scanPool = scanPool;
     this.executor = executor;
     this.context = context;
+    this.spillDirectory = spillDirectory;
     options = query.options();
-    spillFile = new SpillFile(query, spillDirectory, context);
+    spillFile = createSpillFile(query, spillDirectory, context);
+  }
+
+  private static SpillFile createSpillFile(Query query, Path directory, RequestContext context) {
+    SpillFile file = new SpillFile(query, directory, context);
+    context.addCancelListener(_ -> file.close());
+    return file;
   }
 
   CompletableFuture<Answer> start() {
-    context.addCancelListener(_ -> spillFile.close());
     readPartition(KeyPartition.WHOLE);
     return result;
   }
@@ -130,6 +137,9 @@ final class Export {
                   if (failure == null) {
                     completeFromSpillFile(answer);
                   } else if (RequestException.from(failure).code() == ErrorCode.UNAVAILABLE) {
+                    // The partitions have the rows that were streamed, too.
+                    spillFile.close();
+                    spillFile = createSpillFile(query, spillDirectory, context);
                     splitPartition(KeyPartition.WHOLE);
                   } else {
                     result.completeExceptionally(failure);

@@ -11,12 +11,18 @@ import io.snaproll.cluster.StoreGate;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.node.TestNode;
+import io.snaproll.query.execute.OrderedRows;
+import io.snaproll.query.execute.RowSource;
+import io.snaproll.query.execute.Rows;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.Query;
+import io.snaproll.runtime.RequestContext;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +99,41 @@ class ServeServiceTest {
     readResult(queryText + "&format=csv").createCsvWriter().writeChunk(csv);
 
     assertThat(csv.toString(UTF_8)).startsWith("label,").hasLineCount(2);
+  }
+
+  @Test
+  void exportThatFallsBackToPartitionsRepeatsNoStreamedRow(@TempDir Path spillDirectory)
+      throws Exception {
+    node.waitUntilVisible(node.commitRows(1, 1));
+    String queryText = "totals?group_by=label&format=csv";
+    QueryResult expected = readResult(queryText);
+    Rows rows = expected.getOrderedRows().rows();
+    Queue<OrderedRows> streamedBatches =
+        new ArrayDeque<>(List.of(new OrderedRows(rows, new int[1_000_000])));
+    RowSource failingStream =
+        () -> {
+          if (streamedBatches.isEmpty()) {
+            throw RequestException.unavailable("a shard was replaced");
+          }
+          return streamedBatches.remove();
+        };
+    Query query = serve.parse(Caller.LOCAL, queryText);
+    Queue<QueryResult> results =
+        new ArrayDeque<>(List.of(QueryResult.ofSource(query, failingStream), expected));
+    QueryResult empty = QueryResult.ofRows(query, new OrderedRows(rows, new int[0]));
+    Export.Reader reader =
+        (_, _, _) ->
+            CompletableFuture.completedFuture(
+                new Answer(1, 0, 0, List.of(results.isEmpty() ? empty : results.remove())));
+
+    try (RequestContext context = node.createContext()) {
+      Export export =
+          new Export(query, reader, serve.getScanPool(), spillDirectory, executor, context);
+      RowSource exported = export.start().join().results().getFirst().getSource();
+
+      assertThat(exported.readBatch().order().length).isEqualTo(1);
+      assertThat(exported.readBatch()).isNull();
+    }
   }
 
   @Test
