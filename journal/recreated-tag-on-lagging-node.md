@@ -17,5 +17,5 @@ Refusing every tag, and every seller, in each outage of the lake would close tha
 
 **Tests.** `LaggingNodeTest.answersARecreatedTagAtItsNewSnapshot` and `answersATagWhileNoNodeReachesTheLake`; `UnconfirmedStateScenarioTest`, whose last case of a replacement is expected to fail.
 
-**Cost.** One round trip to the lake for each read at a tag, shared by concurrent reads. Reads with `snapshot=` have none. Tags get 503 in the first 2 s of an outage of the lake, or wait 5 s if it hangs.
+**Cost.** One round trip to the lake for each read at a tag, shared by concurrent reads. Reads with `snapshot=` have none. Tags get 503 in the first 2 s of an outage of the lake, after 1.2 s if it hangs; the first fix waited 5 s (`LaggingNodeTest.answersOrRefusesATagQuicklyWhileTheLakeHangs`).
 If a member fails during the outage, tags and sellers get 503 until the lake returns.

@@ -170,7 +170,7 @@ public final class Cluster {
    */
   public CompletableFuture<Void> confirmState() {
     return follower
-        .syncOrFail()
+        .syncOrFailEarly()
         .exceptionallyCompose(
             failure ->
                 isCommitImpossible()

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -47,6 +48,7 @@ public final class LogFollower {
   private static final long RELAY_ALLOWANCE_MILLIS = 200;
 
   private static final long SYNC_TIMEOUT_MILLIS = 5_000;
+  private static final long EARLY_SYNC_TIMEOUT_MILLIS = 1_200;
   private static final int MAX_POLL_ENTRY_COUNT = 64;
   private static final int RECENT_ENTRY_COUNT = 512;
   private static final int MAX_BUFFERED_ENTRY_COUNT = 16_384;
@@ -55,6 +57,8 @@ public final class LogFollower {
 
   /** Asks the sender of a later entry to fill a gap, in case the store is unreachable. */
   record ResendEntries(long firstSnapshotId, long lastSnapshotId) implements Message {}
+
+  private record TimedSync(long startMillis, CompletableFuture<Void> result) {}
 
   /** Receives the outcomes of each entry, on the log executor. */
   interface OutcomeListener {
@@ -79,6 +83,7 @@ public final class LogFollower {
   private final List<OutcomeListener> outcomeListeners = new CopyOnWriteArrayList<>();
   private final List<Consumer<Boolean>> syncCallbacks = new ArrayList<>();
   private final List<Consumer<Boolean>> pollCallbacks = new ArrayList<>();
+  private final Queue<TimedSync> timedSyncs = new ConcurrentLinkedQueue<>();
   private volatile LakeState state;
   private volatile long lastObservationMillis = Freshness.NEVER;
   private volatile long lastPushedSnapshotId;
@@ -179,18 +184,45 @@ public final class LogFollower {
           if (succeeded) {
             result.complete(null);
           } else {
-            result.completeExceptionally(
-                RequestException.unavailable(
-                    "the lake is unreachable, so this node's state may be outdated; retry"));
+            result.completeExceptionally(createSyncFailure());
           }
         });
     return result;
   }
 
+  /** Like {@link #syncOrFail}, for a caller that waits about 1.2 s for a store that hangs. */
+  CompletableFuture<Void> syncOrFailEarly() {
+    if (isPollHanging(Peers.LAKE_TIMEOUT_MILLIS)) {
+      return CompletableFuture.failedFuture(createSyncFailure());
+    }
+    TimedSync sync = new TimedSync(environment.monotonicMillis(), syncOrFail());
+    timedSyncs.add(sync);
+    return sync.result();
+  }
+
+  private void expireTimedSyncs(long nowMillis) {
+    boolean isHanging = isPollHanging(EARLY_SYNC_TIMEOUT_MILLIS);
+    timedSyncs.removeIf(
+        sync -> {
+          if (isHanging && nowMillis - sync.startMillis() >= EARLY_SYNC_TIMEOUT_MILLIS) {
+            sync.result().completeExceptionally(createSyncFailure());
+          }
+          return sync.result().isDone();
+        });
+  }
+
+  private static RequestException createSyncFailure() {
+    return RequestException.unavailable(
+        "the lake is unreachable, so this node's state may be outdated; retry");
+  }
+
   /** Returns whether the last poll failed, or the running one has taken {@code timeoutMillis}. */
   boolean isPollFailing(long timeoutMillis) {
-    return lastPollFailed
-        || (polling && environment.monotonicMillis() - pollStartMillis >= timeoutMillis);
+    return lastPollFailed || isPollHanging(timeoutMillis);
+  }
+
+  private boolean isPollHanging(long timeoutMillis) {
+    return polling && environment.monotonicMillis() - pollStartMillis >= timeoutMillis;
   }
 
   void addOutcomeListener(OutcomeListener listener) {
@@ -252,6 +284,7 @@ public final class LogFollower {
     Member upstream = links.findUpstream();
     Member source = upstream == null ? state.getLeader() : upstream;
     long nowMillis = environment.monotonicMillis();
+    expireTimedSyncs(nowMillis);
     long intervalMillis = POLL_INTERVAL_MILLIS / 2;
     if (source != null && !source.equals(self)) {
       relay.requestLogEnd(source);

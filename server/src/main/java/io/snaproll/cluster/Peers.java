@@ -47,7 +47,7 @@ public final class Peers {
   private static final long REGION_ALLOWANCE_MILLIS = 300;
 
   private static final long MAX_RELAY_LAG_MILLIS = 1_000;
-  private static final long LAKE_TIMEOUT_MILLIS = 2_000;
+  static final long LAKE_TIMEOUT_MILLIS = 2_000;
   private static final long FORGET_TIMEOUT_MILLIS = 10_000;
 
   /**

@@ -21,7 +21,6 @@ import io.snaproll.node.TestNode;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.store.DirectoryStore;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -200,7 +199,6 @@ class LaggingNodeTest {
   }
 
   @Test
-  @ExpectedFailure("the milliseconds of a read at a tag")
   void answersOrRefusesATagQuicklyWhileTheLakeHangs() throws Exception {
     LocalCluster.commit(cluster, new Command.CreateTag("close", node.commitRows(1, 1)));
     StoreGate gate = appendUnseen();
