@@ -34,6 +34,10 @@ final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final int MAX_QUEUED_PROPOSAL_COUNT = 10_000;
   private static final int ENTRY_HEAP_DIVISOR = 32;
+
+  /** A merge node, whose heap may be smaller, keeps about 32 bytes for each row of an entry. */
+  private static final long MAX_ENTRY_BYTES = 128L << 20;
+
   private static final long CLOCK_READ_INTERVAL_MILLIS = 1_000;
   private static final long RETRY_DELAY_MILLIS = 100;
 
@@ -164,7 +168,8 @@ final class Sequencer {
       Proposal proposal = queued.next();
       if (proposal.command() instanceof Command.CommitEvents commit) {
         entryBytes += commit.files().stream().mapToLong(EventFile::estimateDecodedBytes).sum();
-        if (entryBytes > environment.heapBytes() / ENTRY_HEAP_DIVISOR && !proposals.isEmpty()) {
+        if (entryBytes > Math.min(MAX_ENTRY_BYTES, environment.heapBytes() / ENTRY_HEAP_DIVISOR)
+            && !proposals.isEmpty()) {
           break;
         }
       }

@@ -124,6 +124,7 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
       }
     }
     if (replica != null && !replica.hasRunningTask()) {
+      replica.close();
       handleIndexFailure(replica.getIndexFailure());
       replica = null;
     }

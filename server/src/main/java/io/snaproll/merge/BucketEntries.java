@@ -8,6 +8,7 @@ import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.merge.index.RankRange;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class BucketEntries {
 
   /** The previous overlay, until the index has its rows. */
   private volatile @Nullable Overlay sealedOverlay;
+
+  /** The last sealed overlay, which a lookup may still be reading when its flush ends. */
+  private @Nullable Overlay retiredOverlay;
 
   BucketEntries(KeyIndex index) {
     this.index = index;
@@ -70,18 +74,40 @@ final class BucketEntries {
     index.scan(range, consumer);
   }
 
+  /** Frees the disk space of all overlays. No other method may run, now or later. */
+  void close() {
+    overlay.deleteSpillFile();
+    if (retiredOverlay != null) {
+      retiredOverlay.deleteSpillFile();
+    }
+  }
+
   /** Starts a new overlay. The previous sealed one must have been written. */
   void sealOverlay(Snapshot latest, long maxReusedBytes) {
     HistoryAnchor.write(latest, overlay);
+    releaseWrittenOverlay();
     Overlay empty = reusableOverlay == null ? new Overlay() : reusableOverlay.recycle();
     sealedOverlay = overlay;
+    retiredOverlay = overlay;
     reusableOverlay = overlay.estimateSizeBytes() <= maxReusedBytes ? overlay : null;
     overlay = empty;
   }
 
+  /** Frees the disk space of the sealed overlay, once it is written. No lookup may be running. */
+  void releaseWrittenOverlay() {
+    if (retiredOverlay != null && sealedOverlay == null) {
+      retiredOverlay.deleteSpillFile();
+      retiredOverlay = null;
+    }
+  }
+
   /** Moves the overlay that was sealed at {@code snapshotId} into the index. */
   void writeSealedOverlay(long snapshotId) throws IOException {
-    index.write(snapshotId, requireNonNull(sealedOverlay));
+    try {
+      index.write(snapshotId, requireNonNull(sealedOverlay));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
     sealedOverlay = null;
   }
 }

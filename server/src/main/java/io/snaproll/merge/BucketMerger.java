@@ -60,7 +60,7 @@ final class BucketMerger {
       KeyBatch keys = collectKeys(snapshots);
       int groupCount = Math.min(keys.size() / snapshots.size(), MAX_EXPECTED_GROUP_COUNT);
       return new SnapshotMerge.Context(
-          entries.getOverlay(),
+          entries,
           new StoredValues(entries, keys),
           new ChunkWriter(
               bucketId,
@@ -88,7 +88,7 @@ final class BucketMerger {
                   keys,
                   lake.config().findSuccessorId(snapshot.snapshotId()),
                   erasedViews.getSecondChunkIndex(snapshot.snapshotId()));
-          current = new SnapshotMerge(context, views, snapshot.listEvents(keys.activeBucketId()));
+          current = new SnapshotMerge(context, views, snapshot, keys.activeBucketId());
         }
         if (!current.resume()) {
           break;

@@ -13,6 +13,7 @@ import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.LostRunException;
 import io.snaproll.schema.Table;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -164,6 +165,9 @@ final class BucketReplica {
     } catch (IOException e) {
       fail(e);
       return null;
+    } catch (UncheckedIOException e) {
+      fail(requireNonNull(e.getCause()));
+      return null;
     }
   }
 
@@ -174,6 +178,11 @@ final class BucketReplica {
     if (isLargeCompactionQueued.getAndSet(false)) {
       compactingLargeRuns = false;
     }
+  }
+
+  /** Frees the disk space of a stopped replica that has no running task. */
+  void close() {
+    entries.close();
   }
 
   boolean isStopped() {
@@ -240,6 +249,8 @@ final class BucketReplica {
       };
     } catch (IOException e) {
       return () -> fail(e);
+    } catch (UncheckedIOException e) {
+      return () -> fail(requireNonNull(e.getCause()));
     }
   }
 
@@ -249,6 +260,9 @@ final class BucketReplica {
     updateBucketCount();
     long nowMillis = context.getNowMillis();
     tail.trim(durableEnd, bufferBytes, nowMillis);
+    if (!merging) {
+      entries.releaseWrittenOverlay();
+    }
     if (!merging
         && !flushing
         && pendingCompactionCount < MAX_PENDING_COMPACTION_COUNT

@@ -28,4 +28,9 @@ record BufferLimits(
         heapBytes / 64,
         environment.heapBytes() / 32);
   }
+
+  /** Returns the size beyond which the events of a snapshot are merged from a local file. */
+  long maxSnapshotBytes() {
+    return 2 * maxOverlappedBytes;
+  }
 }

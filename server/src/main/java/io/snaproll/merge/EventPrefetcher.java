@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads consecutive snapshots ahead of a pipeline, within a memory bound. Small files are read in
  * parallel, to hide the store's latency; packs are read by one sequential reader. A snapshot that
- * is large for the heap is read only when it is next, and nothing is read while it is merged. The
- * coordinator thread owns it.
+ * is large for the heap is read only when it is next, and nothing is read while it is merged. A
+ * still larger one is spilled. The coordinator thread owns it.
  */
 final class EventPrefetcher {
   private static final int MAX_RUNNING_READ_COUNT = 32;
@@ -44,6 +44,7 @@ final class EventPrefetcher {
   private final long targetBatchBytes;
   private final long maxBufferedBytes;
   private final Map<Long, SnapshotEvents> buffered = new HashMap<>();
+  private List<SnapshotEvents> merging = List.of();
   private EventReader packReader;
   private long nextTakeSnapshotId;
   private long nextReadSnapshotId;
@@ -97,6 +98,8 @@ final class EventPrefetcher {
       takenBytes += events.sizeBytes();
       nextTakeSnapshotId = findSuccessorId(nextTakeSnapshotId);
     }
+    merging.forEach(SnapshotEvents::deleteSpillFile);
+    merging = taken;
     bufferedBytes -= takenBytes;
     mergingBytes = takenBytes;
     updateReservation();
@@ -125,13 +128,15 @@ final class EventPrefetcher {
                 + snapshot.files().stream()
                     .mapToLong(file -> file.file().estimateDecodedBytes())
                     .sum();
+        boolean isLarge = reservedBytes > limits.maxSnapshotBytes();
+        reservedBytes = Math.min(reservedBytes, limits.maxSnapshotBytes());
         if (!canAdmit(reservedBytes)) {
           return;
         }
         runningReadCount++;
         bufferedBytes += reservedBytes;
         updateReservation();
-        new SnapshotRead(workers, snapshot, reservedBytes).start();
+        new SnapshotRead(workers, snapshot, reservedBytes).start(isLarge);
         nextReadSnapshotId++;
       }
     }
@@ -139,6 +144,8 @@ final class EventPrefetcher {
 
   void close() {
     closed = true;
+    merging.forEach(SnapshotEvents::deleteSpillFile);
+    buffered.values().forEach(SnapshotEvents::deleteSpillFile);
     largeBatchReservation.close();
   }
 
@@ -203,10 +210,15 @@ final class EventPrefetcher {
   private void add(SnapshotEvents events) {
     buffered.put(events.snapshotId(), events);
     bufferedBytes += events.sizeBytes();
+    if (closed) {
+      events.deleteSpillFile();
+    }
   }
 
   private SnapshotEvents read(EventReader reader, long snapshotId) throws IOException {
-    return partitionRows(snapshotId, reader.read(snapshotId));
+    return new SnapshotLoader(
+            cluster.lake(), snapshotId, limits, cluster.environment().temporaryDirectory())
+        .load(reader);
   }
 
   private SnapshotEvents partitionRows(long snapshotId, List<RowBatch> batches) {
@@ -238,7 +250,11 @@ final class EventPrefetcher {
       unreadFileCount = new AtomicInteger(parts.length);
     }
 
-    void start() {
+    void start(boolean isLarge) {
+      if (isLarge) {
+        readSequentially();
+        return;
+      }
       for (int i = 0; i < parts.length; i++) {
         int fileIndex = i;
         executor.execute(() -> readFile(fileIndex));
@@ -282,12 +298,12 @@ final class EventPrefetcher {
       if (lastFailure == null) {
         finish(SnapshotEvents.concatenate(List.of(parts)));
       } else {
-        retry(snapshot.id(), lastFailure, this::readAgain);
+        retry(snapshot.id(), lastFailure, this::readSequentially);
       }
     }
 
     /** Starts from the current state, because a pack may have replaced the files. */
-    private void readAgain() {
+    private void readSequentially() {
       IoTask.submit(
           executor,
           context.coordinator(),
@@ -295,7 +311,7 @@ final class EventPrefetcher {
             SnapshotEvents events = read(createReader(), snapshot.id());
             return () -> finish(events);
           },
-          cause -> retry(snapshot.id(), cause, this::readAgain));
+          cause -> retry(snapshot.id(), cause, this::readSequentially));
     }
 
     private void finish(SnapshotEvents events) {

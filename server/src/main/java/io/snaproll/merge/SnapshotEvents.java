@@ -11,10 +11,19 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The events of one snapshot, partitioned by bucket. Immutable. */
+/**
+ * The events of one snapshot, partitioned by bucket. Immutable.
+ *
+ * @param spilled if present, it has all events, and {@code batches} is empty
+ * @param sizeBytes the heap that the events take
+ */
 record SnapshotEvents(
-    long snapshotId, List<PartitionedBatch> batches, long rowCount, long sizeBytes) {
-  private static final int OVERHEAD_BYTES = 256;
+    long snapshotId,
+    List<PartitionedBatch> batches,
+    @Nullable SpilledEvents spilled,
+    long rowCount,
+    long sizeBytes) {
+  static final int OVERHEAD_BYTES = 256;
 
   /** A bucket's first key predicts the length of the others only up to this limit. */
   private static final int MAX_EXPECTED_KEY_BYTES = 64;
@@ -46,7 +55,7 @@ record SnapshotEvents(
             events == null ? Long.BYTES : OVERHEAD_BYTES + events.keys().estimateSizeBytes();
       }
     }
-    return new SnapshotEvents(snapshotId, partitioned, rowCount, sizeBytes);
+    return new SnapshotEvents(snapshotId, partitioned, null, rowCount, sizeBytes);
   }
 
   /** Joins the events of a snapshot's files, which are in event order. */
@@ -59,10 +68,16 @@ record SnapshotEvents(
       rowCount += part.rowCount();
       sizeBytes += part.sizeBytes();
     }
-    return new SnapshotEvents(parts.getFirst().snapshotId(), batches, rowCount, sizeBytes);
+    return new SnapshotEvents(parts.getFirst().snapshotId(), batches, null, rowCount, sizeBytes);
   }
 
-  /** Returns the events of a bucket, in order. */
+  void deleteSpillFile() {
+    if (spilled != null) {
+      spilled.close();
+    }
+  }
+
+  /** Returns the events of a bucket that are on the heap, in order. */
   List<BucketEvents> listEvents(int bucketId) {
     List<BucketEvents> selected = new ArrayList<>(batches.size());
     for (PartitionedBatch batch : batches) {

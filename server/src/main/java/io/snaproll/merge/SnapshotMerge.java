@@ -7,6 +7,7 @@ import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the version rule to one bucket's events of one snapshot: the highest version wins;
@@ -18,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class SnapshotMerge {
   /** What the snapshots of one merge share. */
   record Context(
-      Overlay overlay,
+      BucketEntries entries,
       StoredValues storedValues,
       ChunkWriter chunks,
       List<RowCodec> codecsByTableId,
@@ -35,6 +36,8 @@ final class SnapshotMerge {
   private final ChunkWriter chunks;
   private final ViewProjector views;
   private final List<BucketEvents> batches;
+  private final @Nullable SpilledEvents spilled;
+  private final List<SpilledEvents.Block> blocks;
   private final int firstOverlayOffset;
 
   /** For each event of the snapshot, the overlay offset of the row that it stored, or 0. */
@@ -42,18 +45,23 @@ final class SnapshotMerge {
 
   private boolean hasReplacedOwnRow;
   private Phase phase = Phase.STORING;
+  private StoredValues storedValues;
+  private @Nullable BucketEvents currentBatch;
   private int batchIndex;
   private int eventIndex;
   private int eventOrdinal;
 
-  SnapshotMerge(Context context, ViewProjector views, List<BucketEvents> batches) {
+  SnapshotMerge(Context context, ViewProjector views, SnapshotEvents snapshot, int bucketId) {
     this.context = context;
     this.views = views;
-    this.batches = batches;
-    overlay = context.overlay();
+    batches = snapshot.listEvents(bucketId);
+    spilled = snapshot.spilled();
+    blocks = spilled == null ? List.of() : spilled.listBlocks(bucketId);
+    storedValues = context.storedValues();
+    overlay = context.entries().getOverlay();
     chunks = context.chunks();
     firstOverlayOffset = overlay.getEndOffset();
-    int eventCount = 0;
+    int eventCount = blocks.stream().mapToInt(SpilledEvents.Block::rowCount).sum();
     for (BucketEvents events : batches) {
       eventCount += events.keys().size();
     }
@@ -81,8 +89,11 @@ final class SnapshotMerge {
   }
 
   private boolean visitEvents() throws IOException {
-    for (; batchIndex < batches.size(); batchIndex++, eventIndex = 0) {
-      BucketEvents events = batches.get(batchIndex);
+    for (; batchIndex < batches.size() + blocks.size(); batchIndex++, eventIndex = 0) {
+      if (currentBatch == null) {
+        currentBatch = loadBatch();
+      }
+      BucketEvents events = currentBatch;
       for (; eventIndex < events.keys().size(); eventIndex++, eventOrdinal++) {
         if (chunks.shouldYield()) {
           return false;
@@ -93,15 +104,29 @@ final class SnapshotMerge {
           addRow(events);
         }
       }
+      currentBatch = null;
+      if (spilled != null && phase == Phase.STORING) {
+        overlay.spill(spilled.getDirectory());
+      }
     }
     return true;
   }
 
+  private BucketEvents loadBatch() throws IOException {
+    if (spilled == null) {
+      return batches.get(batchIndex);
+    }
+    SpilledEvents.Block block = blocks.get(batchIndex);
+    BucketEvents events = spilled.read(block);
+    storedValues = new StoredValues(context.entries(), events.keys());
+    chunks.recordInput(block.length());
+    return events;
+  }
+
   private void storeEvent(BucketEvents events) throws IOException {
-    context.storedValues().moveToNextKey();
+    storedValues.moveToNextKey();
     int oldOffset = overlay.findOffset(events.keys(), eventIndex);
-    byte[] oldValue =
-        oldOffset != 0 ? overlay.getValue(oldOffset) : context.storedValues().getValue();
+    byte[] oldValue = oldOffset != 0 ? overlay.getValue(oldOffset) : storedValues.getValue();
     RowBatch rows = events.rows();
     int rowIndex = events.rowIndexes().getInt(eventIndex);
     if (oldValue != null) {

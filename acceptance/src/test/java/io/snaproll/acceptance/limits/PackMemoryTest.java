@@ -10,13 +10,17 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
+import java.io.Writer;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +54,41 @@ class PackMemoryTest {
     assertPackedAndRebuilt(lake, 16_000);
   }
 
+  @Test
+  void nodeWithALargerHeapAcceptsALargeRequest() throws IOException {
+    int rowCount = 600_000;
+    Path bodyFile = directory.resolve("events.csv");
+    try (Writer writer = Files.newBufferedWriter(bodyFile)) {
+      writer.write("id,version,c0,c1\n");
+      RandomGenerator random = new SplittableRandom(1);
+      byte[] incompressible = new byte[300];
+      for (int i = 0; i < rowCount; i++) {
+        random.nextBytes(incompressible);
+        writer.write(i + ",1,a," + Base64.getEncoder().encodeToString(incompressible) + "\n");
+      }
+    }
+    Path lake;
+    try (Cluster cluster =
+        disablePacking(Cluster.builder("unequal-heaps"), formatDdl(1, 2))
+            .addNode("ingest", "-Xmx4g")
+            .addNode("merge,serve", "-Xmx512m")
+            .startCluster()) {
+      long snapshotId =
+          cluster
+              .getClient(0)
+              .postBody(
+                  "/v1/tables/t0/events",
+                  BodyPublishers.ofFile(bodyFile),
+                  Map.of("Content-Type", "text/csv"))
+              .getSnapshotId();
+      assertRows(
+          cluster.getClient(1).queryRollup("row_counts?min_snapshot=" + snapshotId),
+          "[['a',%d]]".formatted(rowCount));
+      lake = cluster.getLakeDirectory();
+    }
+    assertPackedAndRebuilt(lake, rowCount);
+  }
+
   private static void assertPackedAndRebuilt(Path lake, int rowCount) {
     String expectedRows = "[['a',%d]]".formatted(rowCount);
     try (Cluster cluster =
@@ -76,12 +115,15 @@ class PackMemoryTest {
   }
 
   private Cluster startWithoutPacking(String ddl) throws IOException {
-    return createBuilder()
+    return disablePacking(createBuilder(), ddl).startCluster();
+  }
+
+  private Cluster.Builder disablePacking(Cluster.Builder builder, String ddl) throws IOException {
+    return builder
         .setSchema(Files.writeString(directory.resolve("schema.sql"), ddl))
         .setRetention(Duration.ofSeconds(1))
         .addInitArguments("--replaced-file-grace=1s", "--shards=2")
-        .addJavaOptions(List.of("-Dsnaproll.maintenance.interval=1000s"))
-        .startCluster();
+        .addJavaOptions(List.of("-Dsnaproll.maintenance.interval=1000s"));
   }
 
   private static Cluster.Builder createBuilder() {

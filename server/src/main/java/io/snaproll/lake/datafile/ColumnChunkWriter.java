@@ -40,13 +40,19 @@ final class ColumnChunkWriter {
   private final boolean[] nulls;
   private final int rowCount;
   private final int valueCount;
+  private final long bufferOffset;
   private final long startOffset;
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private long uncompressedBytes;
 
-  /** {@code nulls} has a flag for each of the {@code rowCount} rows, even if none may be NULL. */
-  ColumnChunkWriter(ByteWriter file, ColumnSchema column, boolean[] nulls, int rowCount) {
+  /**
+   * {@code file} has the content from {@code bufferOffset} on. {@code nulls} has a flag for each of
+   * the {@code rowCount} rows, even if none may be NULL.
+   */
+  ColumnChunkWriter(
+      ByteWriter file, long bufferOffset, ColumnSchema column, boolean[] nulls, int rowCount) {
     this.file = file;
+    this.bufferOffset = bufferOffset;
     this.column = column;
     this.nulls = nulls;
     this.rowCount = rowCount;
@@ -55,7 +61,7 @@ final class ColumnChunkWriter {
       nullCount += nulls[i] ? 1 : 0;
     }
     valueCount = rowCount - nullCount;
-    startOffset = file.size();
+    startOffset = bufferOffset + file.size();
   }
 
   ColumnChunk writeNumbers(long[] rowValues) {
@@ -163,7 +169,7 @@ final class ColumnChunkWriter {
       writePage(
           PageHeaderWriter::writeDictionaryPageV1, dictionary.size(), Encoding.PLAIN, entries);
     }
-    long dataPageOffset = file.size();
+    long dataPageOffset = bufferOffset + file.size();
     writePage(PageHeaderWriter::writeDataPageV1, rowCount, encoding, page);
     ColumnMetaData metadata =
         new ColumnMetaData(
@@ -175,7 +181,7 @@ final class ColumnChunkWriter {
             codec,
             rowCount,
             uncompressedBytes,
-            file.size() - startOffset,
+            bufferOffset + file.size() - startOffset,
             Map.of(),
             dataPageOffset,
             dictionary == null ? null : startOffset,

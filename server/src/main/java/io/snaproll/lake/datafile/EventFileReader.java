@@ -6,7 +6,6 @@ import dev.hardwood.internal.reader.DictionaryParser;
 import dev.hardwood.internal.reader.HardwoodContextImpl;
 import dev.hardwood.internal.reader.Page;
 import dev.hardwood.internal.reader.PageDecoder;
-import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
@@ -19,20 +18,16 @@ import dev.hardwood.schema.FileSchema;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
-import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
-import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An event file in memory that passed its checksum. Immutable.
+ * An event file that passed its checksum. Immutable.
  *
  * <p>Pages are decoded on the calling thread with Hardwood's internal decoder. Its public readers
  * start two threads for each column, which costs far more than decoding a small file; see
@@ -41,28 +36,20 @@ import org.jspecify.annotations.Nullable;
 final class EventFileReader {
   private static final HardwoodContextImpl CONTEXT = HardwoodContextImpl.create(1);
 
-  /** The length of the footer, and the magic number. */
-  private static final int TRAILER_BYTES = 8;
-
   /** Rows in file order, with the origin of each; see {@link FileLayout}. */
   record Rows(RowBatch batch, long[] origins) {}
 
   private final Table table;
   private final EventFile file;
-  private final byte[] content;
+  private final FileContent content;
   private final FileSchema schema;
   private final List<RowGroup> rowGroups;
 
-  /** Takes {@code object} from {@link #fetchFile} or {@link #fetchSlice}. */
-  EventFileReader(Lake lake, EventFile file, byte[] object) throws IOException {
+  EventFileReader(Lake lake, EventFile file, FileContent content) throws IOException {
     this.file = file;
+    this.content = content;
     table = lake.schema().tables().get(file.tableId());
-    content = object;
-    int footerEnd = content.length - TRAILER_BYTES;
-    int footerBytes = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN).getInt(footerEnd);
-    FileMetaData footer =
-        FileMetaDataReader.read(
-            new ThriftCompactReader(ByteBuffer.wrap(content), footerEnd - footerBytes));
+    FileMetaData footer = content.readFooter();
     if (!FileLayout.VERSION.equals(footer.keyValueMetadata().get(FileLayout.VERSION_KEY))) {
       throw new CorruptDataException(
           "%s is not in format %s; a later release may have written it"
@@ -72,45 +59,28 @@ final class EventFileReader {
     rowGroups = footer.rowGroups();
   }
 
-  /** Reads the bytes of a small file from the cache or the store, and verifies their checksum. */
-  static byte[] fetchFile(Lake lake, EventFile file) throws IOException {
-    byte[] cached = lake.smallFileCache().findObject(file.key());
-    return cached != null && EventFileWriter.computeChecksum(cached) == file.checksum()
-        ? cached
-        : checkContent(lake.store(), file, lake.store().get(file.key()));
-  }
-
-  /** Reads the bytes of {@code slice} and verifies their checksum. */
-  static byte[] fetchSlice(ObjectStore store, Slice slice) throws IOException {
-    EventFile file = slice.file();
-    int length = Math.toIntExact(file.sizeBytes());
-    return checkContent(store, file, store.getRange(file.key(), slice.offset(), length));
-  }
-
-  private static byte[] checkContent(ObjectStore store, EventFile file, byte @Nullable [] content)
-      throws IOException {
-    if (content == null) {
-      throw new IOException(store.locate(file.key()) + " does not exist");
-    }
-    if (EventFileWriter.computeChecksum(content) != file.checksum()) {
-      throw new CorruptDataException(store.locate(file.key()) + " failed its checksum");
-    }
-    return content;
-  }
-
   List<RowGroup> getRowGroups() {
     return rowGroups;
   }
 
-  Rows decode(List<RowGroup> selectedGroups) throws CorruptDataException {
+  Rows decode(List<RowGroup> selectedGroups) throws IOException {
     int rowCount = Math.toIntExact(selectedGroups.stream().mapToLong(RowGroup::numRows).sum());
     RowBatch batch = new RowBatch(table, rowCount, i -> hasValues(selectedGroups, i));
     Rows rows = new Rows(batch, new long[rowCount]);
     for (RowGroup rowGroup : selectedGroups) {
       int start = rows.batch().addRows((int) rowGroup.numRows());
+      long groupOffset = rowGroup.columns().getFirst().chunkStartOffset();
+      ColumnChunk last = rowGroup.columns().getLast();
+      long groupEnd = last.chunkStartOffset() + last.metaData().totalCompressedSize();
+      ByteBuffer group = content.read(groupOffset, Math.toIntExact(groupEnd - groupOffset));
       for (int i = 0; i <= FileLayout.getOriginColumnIndex(file); i++) {
         if (i >= file.columnCount() || batch.isPresent(i)) {
-          decodeChunk(rowGroup.columns().get(i), i, rows, start);
+          ColumnChunk chunk = rowGroup.columns().get(i);
+          ByteBuffer pages =
+              group.slice(
+                  (int) (chunk.chunkStartOffset() - groupOffset),
+                  (int) chunk.metaData().totalCompressedSize());
+          decodeChunk(chunk, pages, i, rows, start);
         }
       }
     }
@@ -130,20 +100,20 @@ final class EventFileReader {
     return false;
   }
 
-  private void decodeChunk(ColumnChunk chunk, int columnIndex, Rows rows, int start)
+  private void decodeChunk(
+      ColumnChunk chunk, ByteBuffer pages, int columnIndex, Rows rows, int start)
       throws CorruptDataException {
     ColumnSchema column = schema.getColumn(columnIndex);
     PageDecoder decoder =
         new PageDecoder(chunk.metaData(), column, PageCompression.DECOMPRESSOR_FACTORY);
     Dictionary dictionary = null;
     int rowIndex = start;
-    int offset = Math.toIntExact(chunk.chunkStartOffset());
-    long endOffset = offset + chunk.metaData().totalCompressedSize();
-    while (offset < endOffset) {
-      ThriftCompactReader thrift = new ThriftCompactReader(ByteBuffer.wrap(content), offset);
+    int offset = 0;
+    while (offset < pages.limit()) {
+      ThriftCompactReader thrift = new ThriftCompactReader(pages.duplicate(), offset);
       PageHeader header = PageHeaderReader.read(thrift);
       int size = thrift.getBytesRead() + header.compressedPageSize();
-      ByteBuffer bytes = ByteBuffer.wrap(content).slice(offset, size);
+      ByteBuffer bytes = pages.slice(offset, size);
       offset += size;
       if (header.type() == PageType.DICTIONARY_PAGE) {
         dictionary = DictionaryParser.parse(bytes, column, chunk.metaData(), CONTEXT);

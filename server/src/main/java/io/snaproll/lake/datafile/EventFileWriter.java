@@ -23,10 +23,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.zip.CRC32C;
 
 /**
- * Builds one Parquet file in memory, where only the open row group is not encoded. It holds no
- * thread or handle, so it can be abandoned. One thread at a time may use it.
+ * Builds one Parquet file, in memory unless it is large, where only the open row group is not
+ * encoded. It holds no thread or handle, so it can be abandoned. One thread at a time may use it.
  *
  * <p>The file is assembled from Hardwood's internal encoders, because its public writer costs
  * several times as much; see journal/write-path.md.
@@ -46,6 +47,13 @@ final class EventFileWriter {
 
   private static final long MAX_SLICE_BYTES = 1 << 20;
 
+  private static final int PART_BYTES = 4 << 20;
+
+  interface RowSource {
+    /** Calls {@link #append} for at most a row group, or returns false if no rows are left. */
+    boolean appendNextRows() throws IOException;
+  }
+
   private final Table table;
   private final int columnCount;
   private final FileLayout layout;
@@ -54,6 +62,9 @@ final class EventFileWriter {
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final RowBatch openRows;
   private final LongArrayList openOrigins;
+  private final CRC32C checksum = new CRC32C();
+  private long takenBytes;
+  private boolean hasFooter;
   private long openBytes;
   private long encodedRowCount;
   private long decodedBytes;
@@ -118,23 +129,56 @@ final class EventFileWriter {
 
   /** Ends the file and writes it durably to {@code key}. */
   EventFile finish(Lake lake, String key) throws IOException {
-    if (openRows.rowCount() > 0) {
-      writeRowGroup();
-    }
-    writeFooter();
-    byte[] content = file.toByteArray();
-    lake.store().put(key, content);
-    if (layout == FileLayout.SMALL) {
-      lake.smallFileCache().addObject(key, content);
+    return finish(lake, key, () -> false);
+  }
+
+  /** Like {@link #finish(Lake, String)}, after the rows of {@code source}, which it streams. */
+  EventFile finish(Lake lake, String key, RowSource source) throws IOException {
+    fillBuffer(
+        source, layout == FileLayout.SMALL ? Long.MAX_VALUE : FileContent.MAX_BUFFERED_BYTES);
+    if (hasFooter) {
+      byte[] content = takePart();
+      lake.store().put(key, content);
+      if (layout == FileLayout.SMALL) {
+        lake.smallFileCache().addObject(key, content);
+      }
+    } else {
+      lake.store()
+          .putParts(
+              key,
+              () -> {
+                fillBuffer(source, PART_BYTES);
+                return file.size() == 0 ? null : takePart();
+              });
     }
     return new EventFile(
         table.id(),
         key,
         encodedRowCount,
-        content.length,
-        computeChecksum(content),
+        takenBytes,
+        (int) checksum.getValue(),
         columnCount,
         decodedBytes);
+  }
+
+  private void fillBuffer(RowSource source, long targetBytes) throws IOException {
+    while (!hasFooter && file.size() < targetBytes) {
+      if (!source.appendNextRows()) {
+        if (openRows.rowCount() > 0) {
+          writeRowGroup();
+        }
+        writeFooter();
+        hasFooter = true;
+      }
+    }
+  }
+
+  private byte[] takePart() {
+    byte[] part = file.toByteArray();
+    file.clear();
+    checksum.update(part);
+    takenBytes += part.length;
+    return part;
   }
 
   static int computeChecksum(byte[] content) {
@@ -146,7 +190,8 @@ final class EventFileWriter {
     List<ColumnChunk> chunks = new ArrayList<>();
     for (int i = 0; i < columnCount; i++) {
       ColumnChunkWriter writer =
-          new ColumnChunkWriter(file, schema.getColumn(i), openRows.nullArray(i), rowCount);
+          new ColumnChunkWriter(
+              file, takenBytes, schema.getColumn(i), openRows.nullArray(i), rowCount);
       chunks.add(
           table.columns().get(i).type().isVarchar()
               ? writer.writeStrings(openRows.bytesArray(i))
@@ -175,7 +220,7 @@ final class EventFileWriter {
     int rowCount = openRows.rowCount();
     boolean[] noNulls = openRows.nullArray(table.versionColumnIndex());
     chunks.add(
-        new ColumnChunkWriter(file, schema.getColumn(chunks.size()), noNulls, rowCount)
+        new ColumnChunkWriter(file, takenBytes, schema.getColumn(chunks.size()), noNulls, rowCount)
             .writeNumbers(values));
   }
 

@@ -24,6 +24,10 @@ public final class EventReader {
   /** Further row groups, of a pack with many tables, are decoded again for each snapshot. */
   private static final long MAX_DECODED_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
+  public interface BatchConsumer {
+    void accept(RowBatch rows) throws IOException;
+  }
+
   private record OpenSegment(Segment segment, List<PackedFileCursor> cursors) {}
 
   private final Lake lake;
@@ -44,6 +48,13 @@ public final class EventReader {
    *     gone; the call can be repeated
    */
   public List<RowBatch> read(long snapshotId) throws IOException {
+    List<RowBatch> batches = new ArrayList<>();
+    read(snapshotId, batches::add);
+    return batches;
+  }
+
+  /** Like {@link #read(long)}, but decodes one row group at a time. */
+  public void read(long snapshotId, BatchConsumer consumer) throws IOException {
     LakeState state = stateSupplier.get();
     checkArgument(
         snapshotId >= 0 && snapshotId <= state.getLatest().id(),
@@ -53,21 +64,27 @@ public final class EventReader {
     // In this order, a snapshot that is packed between the two calls is still found.
     Snapshot snapshot = state.findSnapshot(snapshotId);
     Pack pack = state.findPack(snapshotId);
-    List<RowBatch> batches = new ArrayList<>();
+    BatchConsumer nonEmptyConsumer =
+        rows -> {
+          if (rows.rowCount() > 0) {
+            consumer.accept(rows);
+          }
+        };
     if (pack != null) {
       long availableBytes = MAX_DECODED_BYTES;
       for (PackedFileCursor cursor : openCursors(pack, snapshotId)) {
-        batches.addAll(cursor.read(snapshotId));
+        cursor.read(snapshotId, nonEmptyConsumer);
         availableBytes -= cursor.limitDecodedBytes(availableBytes);
       }
     } else if (snapshot != null) {
       openSegment = null;
       for (Snapshot.CommittedFile file : snapshot.files()) {
-        batches.add(SmallFiles.fetch(lake, file).decode());
+        SmallFiles.RowGroups groups = SmallFiles.fetch(lake, file).openRowGroups();
+        for (RowBatch rows = groups.readNext(); rows != null; rows = groups.readNext()) {
+          nonEmptyConsumer.accept(rows);
+        }
       }
     }
-    batches.removeIf(batch -> batch.rowCount() == 0);
-    return batches;
   }
 
   private List<PackedFileCursor> openCursors(Pack pack, long snapshotId) throws IOException {
@@ -79,8 +96,11 @@ public final class EventReader {
           PackIndex.findLastSegment(
               lake.store(), pack, range -> range.firstSnapshotId() <= snapshotId);
       List<PackedFileCursor> cursors = new ArrayList<>();
+      long availableBytes = FileContent.MAX_BUFFERED_BYTES;
       for (PackIndex.Slice slice : segment.slices()) {
-        cursors.add(new PackedFileCursor(lake, slice));
+        cursors.add(new PackedFileCursor(lake, slice, availableBytes));
+        long sizeBytes = slice.file().sizeBytes();
+        availableBytes -= sizeBytes > availableBytes ? 0 : sizeBytes;
       }
       openSegment = new OpenSegment(segment, cursors);
     }

@@ -91,23 +91,33 @@ public final class PackEraser {
   private Slice rewriteSlice(Slice slice) throws IOException {
     EventFileReader reader = openSlice(slice);
     PackWriter writer = new PackWriter(lake, _ -> slice.file().columnCount());
-    for (var rowGroup : reader.getRowGroups()) {
-      Interrupts.checkNotInterrupted();
-      EventFileReader.Rows rows = reader.decode(List.of(rowGroup));
-      long[] snapshotIds = rows.origins();
-      RowBatch batch = new RowBatch(rows.batch().table(), 0, rows.batch()::isPresent);
-      for (int i = 0; i < snapshotIds.length; i++) {
-        int rowIndex = batch.appendRow(rows.batch(), i);
-        if (isErased(rows, i)) {
-          mask.eraseRow(batch, rowIndex);
-        }
-        if (i + 1 == snapshotIds.length || snapshotIds[i + 1] != snapshotIds[i]) {
-          writer.append(snapshotIds[i], batch);
-          batch.clear();
-        }
+    var groups = reader.getRowGroups().iterator();
+    EventFileWriter.RowSource source =
+        () -> {
+          if (!groups.hasNext()) {
+            return false;
+          }
+          Interrupts.checkNotInterrupted();
+          appendErased(reader.decode(List.of(groups.next())), writer);
+          return true;
+        };
+    return new Slice(
+        0, writer.writeFiles(source, baseSnapshotId, randomIds.getAsLong()).getFirst());
+  }
+
+  private void appendErased(EventFileReader.Rows rows, PackWriter writer) throws IOException {
+    long[] snapshotIds = rows.origins();
+    RowBatch batch = new RowBatch(rows.batch().table(), 0, rows.batch()::isPresent);
+    for (int i = 0; i < snapshotIds.length; i++) {
+      int rowIndex = batch.appendRow(rows.batch(), i);
+      if (isErased(rows, i)) {
+        mask.eraseRow(batch, rowIndex);
+      }
+      if (i + 1 == snapshotIds.length || snapshotIds[i + 1] != snapshotIds[i]) {
+        writer.append(snapshotIds[i], batch);
+        batch.clear();
       }
     }
-    return new Slice(0, writer.writeFiles(baseSnapshotId, randomIds.getAsLong()).getFirst());
   }
 
   private boolean isErased(EventFileReader.Rows rows, int rowIndex) {
@@ -116,6 +126,7 @@ public final class PackEraser {
   }
 
   private EventFileReader openSlice(Slice slice) throws IOException {
-    return new EventFileReader(lake, slice.file(), EventFileReader.fetchSlice(lake.store(), slice));
+    return new EventFileReader(
+        lake, slice.file(), FileContent.fetch(lake.store(), slice, FileContent.MAX_BUFFERED_BYTES));
   }
 }

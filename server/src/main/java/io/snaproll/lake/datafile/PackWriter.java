@@ -16,15 +16,18 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a pack of level 0: at most one file for each table, and an index. The files stay in
- * memory, compressed, so the caller bounds the range of snapshots. One thread at a time may use it.
+ * Builds a pack of level 0: at most one file for each table, and an index. One thread at a time may
+ * use it.
  *
  * <p>A pack becomes the only copy of its events, so each file is read back from the store, decoded
  * and compared with the appended rows.
@@ -52,6 +55,41 @@ public final class PackWriter {
 
     long estimateOpenCellCount() {
       return Math.min(rowCount, EventFileWriter.estimateGroupRowCount(columnCount)) * columnCount;
+    }
+  }
+
+  private record SnapshotFile(long snapshotId, CommittedFile file) {}
+
+  /** Appends the row groups of one table's small files. */
+  private final class TableSource implements EventFileWriter.RowSource {
+    private final Deque<SnapshotFile> remainingFiles = new ArrayDeque<>();
+    private final FileSource source;
+    private SmallFiles.@Nullable RowGroups groups;
+
+    TableSource(List<Snapshot> snapshots, int tableId, FileSource source) {
+      this.source = source;
+      for (Snapshot snapshot : snapshots) {
+        for (CommittedFile file : snapshot.files()) {
+          if (file.file().tableId() == tableId) {
+            remainingFiles.add(new SnapshotFile(snapshot.id(), file));
+          }
+        }
+      }
+    }
+
+    @Override
+    public boolean appendNextRows() throws IOException {
+      for (; !remainingFiles.isEmpty(); remainingFiles.removeFirst(), groups = null) {
+        if (groups == null) {
+          groups = source.fetchFile(remainingFiles.getFirst().file()).openRowGroups();
+        }
+        RowBatch rows = groups.readNext();
+        if (rows != null) {
+          append(remainingFiles.getFirst().snapshotId(), rows);
+          return true;
+        }
+      }
+      return false;
     }
   }
 
@@ -99,14 +137,9 @@ public final class PackWriter {
     PackWriter writer =
         new PackWriter(lake, table -> requireNonNull(sizes.get(table.id())).columnCount);
     for (int tableId : sizes.keySet()) {
-      for (Snapshot snapshot : snapshots) {
-        for (CommittedFile file : snapshot.files()) {
-          if (file.file().tableId() == tableId) {
-            source.fetchFile(file).appendTo(writer, snapshot.id());
-          }
-        }
-      }
-      var _ = writer.writeFiles(baseSnapshotId, randomId);
+      var _ =
+          writer.writeFiles(
+              writer.new TableSource(snapshots, tableId, source), baseSnapshotId, randomId);
     }
     return writer.finish(snapshots, baseSnapshotId, randomId);
   }
@@ -139,7 +172,7 @@ public final class PackWriter {
   /** Durably writes the pack of {@code snapshots}, which are consecutive and all appended. */
   public Pack finish(List<Snapshot> snapshots, long baseSnapshotId, long randomId)
       throws IOException {
-    var _ = writeFiles(baseSnapshotId, randomId);
+    var _ = writeFiles(() -> false, baseSnapshotId, randomId);
     Segment segment =
         new Segment(
             snapshots.getFirst().id(),
@@ -165,12 +198,21 @@ public final class PackWriter {
         lake, 0, new PackIndex(List.of(), List.of(segment)), baseSnapshotId, randomId);
   }
 
-  /** Ends the files of the tables that were appended to, and returns all files so far. */
-  List<EventFile> writeFiles(long baseSnapshotId, long randomId) throws IOException {
+  /**
+   * Ends the files of the tables that were appended to, and returns all files so far. Unless {@code
+   * source} is empty, it appends to one table, and no other may have an open file.
+   */
+  List<EventFile> writeFiles(EventFileWriter.RowSource source, long baseSnapshotId, long randomId)
+      throws IOException {
+    boolean hasRows = true;
+    while (hasRows && writersByTableId.isEmpty()) {
+      hasRows = source.appendNextRows();
+    }
     for (int tableId : List.copyOf(writersByTableId.keySet())) {
       Table table = schema.tables().get(tableId);
       String key = DataKeys.formatPacked(table, 0, baseSnapshotId, randomId);
-      files.add(requireNonNull(writersByTableId.remove(tableId)).finish(lake, key));
+      files.add(requireNonNull(writersByTableId.get(tableId)).finish(lake, key, source));
+      writersByTableId.remove(tableId);
       checkStoredRows(files.getLast());
     }
     return files;
@@ -183,7 +225,9 @@ public final class PackWriter {
   private void checkStoredRows(EventFile file) throws IOException {
     String location = lake.store().locate(file.key());
     try {
-      long digest = new PackedFileCursor(lake, new Slice(0, file)).computeDigest();
+      long digest =
+          new PackedFileCursor(lake, new Slice(0, file), FileContent.MAX_BUFFERED_BYTES)
+              .computeDigest();
       if (digest != getDigest(file.tableId()).getValue()) {
         throw new CorruptDataException(location + " does not decode to the rows that were packed");
       }

@@ -6,11 +6,9 @@ import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.PackIndex.Slice;
 import io.snaproll.runtime.Interrupts;
-import io.snaproll.schema.RowBatch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,25 +24,24 @@ final class PackedFileCursor {
   private int decodedRowGroupIndex;
   private long decodedBytes;
 
-  /** Blocks on the store. */
-  PackedFileCursor(Lake lake, Slice slice) throws IOException {
+  /** Blocks on the store. See {@link FileContent#fetch} for {@code maxBufferedBytes}. */
+  PackedFileCursor(Lake lake, Slice slice, long maxBufferedBytes) throws IOException {
     file = slice.file();
     reader =
-        new EventFileReader(lake, slice.file(), EventFileReader.fetchSlice(lake.store(), slice));
+        new EventFileReader(lake, file, FileContent.fetch(lake.store(), slice, maxBufferedBytes));
     rowGroups = reader.getRowGroups();
   }
 
-  /** Returns the snapshot's rows, in a batch for each row group. */
-  List<RowBatch> read(long snapshotId) throws IOException {
-    List<RowBatch> batches = new ArrayList<>();
+  /** Passes on the snapshot's rows, in a batch for each row group. */
+  void read(long snapshotId, EventReader.BatchConsumer consumer) throws IOException {
     for (int groupIndex = 0; groupIndex < rowGroups.size(); groupIndex++) {
       if (mayContain(rowGroups.get(groupIndex), snapshotId)) {
         EventFileReader.Rows rows = decodeRowGroup(groupIndex);
         int start = findLowerBound(rows.origins(), snapshotId);
-        batches.add(rows.batch().copyRows(start, findLowerBound(rows.origins(), snapshotId + 1)));
+        consumer.accept(
+            rows.batch().copyRows(start, findLowerBound(rows.origins(), snapshotId + 1)));
       }
     }
-    return batches;
   }
 
   /** Drops the decoded row group if it exceeds {@code maxBytes}, and returns the bytes kept. */
@@ -74,6 +71,7 @@ final class PackedFileCursor {
 
   private EventFileReader.Rows decodeRowGroup(int groupIndex) throws IOException {
     if (decoded == null || decodedRowGroupIndex != groupIndex) {
+      decoded = null;
       decoded = reader.decode(List.of(rowGroups.get(groupIndex)));
       decodedRowGroupIndex = groupIndex;
       decodedBytes = decoded.batch().estimateSizeBytes();

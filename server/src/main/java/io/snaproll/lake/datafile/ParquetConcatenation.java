@@ -4,9 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.FileMetaDataWriter;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.internal.thrift.ThriftCompactWriter;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
@@ -37,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetConcatenation implements ObjectStore.PartSource {
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-  private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
+  private static final int PART_BYTES = 8 << 20;
 
   private record ChunkRange(long startOffset, long dataOffset, long sizeBytes, long rowCount) {}
 
@@ -47,6 +45,8 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
   private final List<RowGroup> rowGroups = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private @Nullable FileMetaData sourceFooter;
+  private FileContent sourceContent = new FileContent.Buffered(new byte[0]);
+  private long sourceOffset;
   private long sizeBytes;
   private boolean finished;
 
@@ -101,40 +101,54 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
     if (isCancelled.getAsBoolean()) {
       throw new IOException("the merge was cancelled, because another node has taken it over");
     }
-    finished = !sources.hasNext();
-    byte[] part = finished ? encodeFooter() : readSource(sources.next());
+    if (sourceOffset == sourceContent.sizeBytes()) {
+      finished = !sources.hasNext();
+      if (!finished) {
+        openSource(sources.next());
+      }
+    }
+    byte[] part = finished ? encodeFooter() : readSourcePart();
     checksum.update(part);
     sizeBytes += part.length;
     return part;
   }
 
-  private byte[] readSource(Slice source) throws IOException {
-    byte[] content = EventFileReader.fetchSlice(store, source);
-    sourceFooter = decodeFooter(content);
+  private byte[] readSourcePart() throws IOException {
+    byte[] part = new byte[(int) Math.min(PART_BYTES, sourceContent.sizeBytes() - sourceOffset)];
+    sourceContent.read(sourceOffset, part.length).get(part);
+    sourceOffset += part.length;
+    return part;
+  }
+
+  private void openSource(Slice source) throws IOException {
+    sourceContent = FileContent.fetch(store, source, FileContent.MAX_BUFFERED_BYTES);
+    sourceOffset = 0;
+    sourceFooter = sourceContent.readFooter();
     for (RowGroup rowGroup : sourceFooter.rowGroups()) {
       List<ColumnChunk> chunks = rowGroup.columns().stream().map(this::relocateChunk).toList();
       rowGroups.add(new RowGroup(chunks, rowGroup.totalByteSize(), rowGroup.numRows()));
     }
-    return content;
   }
 
   private void checkStoredFile(String key, List<Slice> copies, long footerOffset)
       throws IOException {
     List<ChunkRange> expectedRanges = new ArrayList<>();
     for (Slice copy : copies) {
-      expectedRanges.addAll(listRanges(EventFileReader.fetchSlice(store, copy), copy.offset()));
+      expectedRanges.addAll(
+          listRanges(
+              FileContent.fetch(store, copy, FileContent.MAX_BUFFERED_BYTES), copy.offset()));
     }
     byte[] footer = encodeFooter();
     if (!Arrays.equals(footer, store.getRange(key, footerOffset, footer.length + 1))
-        || !listRanges(footer, 0).equals(expectedRanges)) {
+        || !listRanges(new FileContent.Buffered(footer), 0).equals(expectedRanges)) {
       throw new CorruptDataException(
           store.locate(key) + " has a footer that does not match its row groups");
     }
   }
 
-  private static List<ChunkRange> listRanges(byte[] content, long offset) throws IOException {
+  private static List<ChunkRange> listRanges(FileContent content, long offset) throws IOException {
     List<ChunkRange> ranges = new ArrayList<>();
-    for (RowGroup rowGroup : decodeFooter(content).rowGroups()) {
+    for (RowGroup rowGroup : content.readFooter().rowGroups()) {
       for (ColumnChunk chunk : rowGroup.columns()) {
         ranges.add(
             new ChunkRange(
@@ -145,15 +159,6 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
       }
     }
     return ranges;
-  }
-
-  /** Decodes the footer with which {@code content} ends. */
-  private static FileMetaData decodeFooter(byte[] content) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(content).order(LITTLE_ENDIAN);
-    int footerEnd = content.length - TRAILER_BYTES;
-    int footerLength = buffer.getInt(footerEnd);
-    return FileMetaDataReader.read(
-        new ThriftCompactReader(buffer.slice(footerEnd - footerLength, footerLength)));
   }
 
   /** Page indexes hold offsets of their own, so the new footer does not refer to any. */
@@ -194,7 +199,7 @@ final class ParquetConcatenation implements ObjectStore.PartSource {
             source.keyValueMetadata(),
             source.createdBy(),
             source.columnOrders()));
-    return ByteBuffer.allocate(writer.size() + TRAILER_BYTES)
+    return ByteBuffer.allocate(writer.size() + FileContent.TRAILER_BYTES)
         .order(LITTLE_ENDIAN)
         .put(writer.toByteArray())
         .putInt(writer.size())

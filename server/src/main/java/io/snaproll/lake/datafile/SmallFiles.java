@@ -11,19 +11,25 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The files that ingest writes: one for each table in a group of requests. Both calls block. */
 public final class SmallFiles {
   /** Rows of the request at {@code requestIndex} in its group. */
   public record RequestBatch(int requestIndex, RowBatch rows) {}
 
-  /** A file in memory, still compressed. */
+  interface RowGroups {
+    /** Returns the accepted rows of the next row group, possibly none, or null after the last. */
+    @Nullable RowBatch readNext() throws IOException;
+  }
+
+  /** A verified file, still compressed. */
   public static final class FetchedFile {
     private final Lake lake;
     private final CommittedFile file;
-    private final byte[] content;
+    private final FileContent content;
 
-    private FetchedFile(Lake lake, CommittedFile file, byte[] content) {
+    private FetchedFile(Lake lake, CommittedFile file, FileContent content) {
       this.lake = lake;
       this.file = file;
       this.content = content;
@@ -35,13 +41,16 @@ public final class SmallFiles {
       return selectAccepted(reader.decode(reader.getRowGroups()), file);
     }
 
-    /** Appends those rows, with only one row group in memory. */
-    void appendTo(PackWriter writer, long snapshotId) throws IOException {
+    /** Returns those rows, with only one row group in memory. */
+    RowGroups openRowGroups() throws IOException {
       EventFileReader reader = new EventFileReader(lake, file.file(), content);
-      for (var rowGroup : reader.getRowGroups()) {
+      var groups = reader.getRowGroups().iterator();
+      return () -> {
         Interrupts.checkNotInterrupted();
-        writer.append(snapshotId, selectAccepted(reader.decode(List.of(rowGroup)), file));
-      }
+        return groups.hasNext()
+            ? selectAccepted(reader.decode(List.of(groups.next())), file)
+            : null;
+      };
     }
   }
 
@@ -67,9 +76,10 @@ public final class SmallFiles {
 
   /** Reads a file and verifies its checksum. Packing and replays evict nothing from the cache. */
   public static FetchedFile fetch(Lake lake, CommittedFile file) throws IOException {
-    byte[] content = EventFileReader.fetchFile(lake, file.file());
-    if (!ThreadPriority.isBackgroundThread()) {
-      lake.smallFileCache().addObject(file.file().key(), content);
+    FileContent content = FileContent.fetchSmallFile(lake, file.file());
+    if (content instanceof FileContent.Buffered(byte[] bytes)
+        && !ThreadPriority.isBackgroundThread()) {
+      lake.smallFileCache().addObject(file.file().key(), bytes);
     }
     return new FetchedFile(lake, file, content);
   }

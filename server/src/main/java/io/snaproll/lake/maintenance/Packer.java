@@ -1,7 +1,5 @@
 package io.snaproll.lake.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.LakeState;
@@ -27,7 +25,7 @@ import java.util.concurrent.Executor;
  */
 final class Packer implements Job {
   private static final double TARGET_ROW_COUNT = 1_000_000;
-  private static final double TARGET_BYTES = 32 << 20;
+  private static final long MAX_TARGET_BYTES = 32 << 20;
   private static final double TARGET_FILE_COUNT = 2_000;
   private static final double TARGET_SNAPSHOT_COUNT = 5_000;
 
@@ -45,6 +43,7 @@ final class Packer implements Job {
   private final StorePool readPool;
   private final double minFullness;
   private final long maxAgeMillis;
+  private final double targetBytes;
   private long previousLatestId;
   private long previousRowCount;
   private long previousRunMillis;
@@ -59,6 +58,7 @@ final class Packer implements Job {
     this.cluster = cluster;
     this.executor = executor;
     this.minFullness = minFullness;
+    targetBytes = Math.min(MAX_TARGET_BYTES, cluster.environment().heapBytes() / 32);
     readPool = new StorePool(cluster.environment(), "maintenance-read");
   }
 
@@ -80,10 +80,25 @@ final class Packer implements Job {
     Map<CommittedFile, SmallFiles.FetchedFile> fetchedFiles = new ConcurrentHashMap<>();
     return readPool
         .forEach(
-            snapshots.stream().flatMap(snapshot -> snapshot.files().stream()).toList(),
+            listPrefetchedFiles(snapshots),
             file -> fetchedFiles.put(file, SmallFiles.fetch(cluster.lake(), file)))
         .thenComposeAsync(_ -> writePack(snapshots, fetchedFiles), executor)
         .whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
+  }
+
+  /** The last snapshot may have any size, so its other files are fetched when they are needed. */
+  private List<CommittedFile> listPrefetchedFiles(List<Snapshot> snapshots) {
+    List<CommittedFile> files = new ArrayList<>();
+    long sizeBytes = 0;
+    for (Snapshot snapshot : snapshots) {
+      for (CommittedFile file : snapshot.files()) {
+        sizeBytes += file.file().sizeBytes();
+        if (sizeBytes <= (MAX_FULLNESS + 1) * targetBytes) {
+          files.add(file);
+        }
+      }
+    }
+    return files;
   }
 
   /** Returns the rate of commits since the previous call. */
@@ -116,7 +131,7 @@ final class Packer implements Job {
       }
       fullness =
           Math.max(
-              Math.max(rowCount / TARGET_ROW_COUNT, sizeBytes / TARGET_BYTES),
+              Math.max(rowCount / TARGET_ROW_COUNT, sizeBytes / targetBytes),
               Math.max(fileCount / TARGET_FILE_COUNT, snapshots.size() / TARGET_SNAPSHOT_COUNT));
     }
     long cutoffId = state.getErasures().cutoffSnapshotId();
@@ -148,7 +163,10 @@ final class Packer implements Job {
           PackWriter.write(
               cluster.lake(),
               snapshots,
-              file -> requireNonNull(fetchedFiles.remove(file)),
+              file -> {
+                SmallFiles.FetchedFile fetched = fetchedFiles.remove(file);
+                return fetched != null ? fetched : SmallFiles.fetch(cluster.lake(), file);
+              },
               baseSnapshotId,
               cluster.environment().nextRandomLong());
       return Job.propose(cluster, baseSnapshotId, new Command.AddPack(pack));

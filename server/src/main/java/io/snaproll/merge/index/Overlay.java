@@ -1,6 +1,13 @@
 package io.snaproll.merge.index;
 
+import static java.util.Objects.requireNonNull;
+
+import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
+import io.snaproll.common.ScratchFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +17,23 @@ import org.jspecify.annotations.Nullable;
  * copied by every young collection; instead they are entries in one append-only array, behind a
  * hash table with linear probing. One thread at a time calls its methods; once the writes have
  * stopped, another may run a cursor.
+ *
+ * <p>The entries of a large snapshot move to a file; see {@link #spill}. If it cannot be read, a
+ * method throws {@link UncheckedIOException}.
  */
 public final class Overlay {
   private static final int MIN_SLOT_COUNT = 16;
   private static final int PREFETCH_ENTRY_COUNT = 128;
   private static final int SLOT_BYTES_PER_ENTRY = 3 * Long.BYTES;
 
-  /** Offset 0 is reserved. */
-  private final ByteWriter entries = new ByteWriter();
+  /** Most entries take one read of this size. */
+  private static final int SPILL_READ_BYTES = 512;
+
+  /** The entries from {@link #spilledBytes} on. Offset 0 is reserved. */
+  private ByteWriter entries = new ByteWriter();
+
+  private @Nullable ScratchFile spillFile;
+  private int spilledBytes;
 
   private final EntryView entry = new EntryView();
 
@@ -35,7 +51,7 @@ public final class Overlay {
 
   /** Returns an empty overlay: this one, unless its arrays are far larger than its last content. */
   public Overlay recycle() {
-    if (entries.size() < entries.array().length / 8) {
+    if (spillFile != null || entries.size() < entries.array().length / 8) {
       return new Overlay();
     }
     entries.clear();
@@ -43,6 +59,23 @@ public final class Overlay {
     Arrays.fill(slots, 0);
     entryCount = 0;
     return this;
+  }
+
+  /** Moves the entries from the heap to a file in {@code directory}. Their offsets stay valid. */
+  public void spill(Path directory) throws IOException {
+    if (spillFile == null) {
+      spillFile = new ScratchFile(directory);
+    }
+    var _ = spillFile.append(entries);
+    spilledBytes = getEndOffset();
+    entries = new ByteWriter();
+  }
+
+  /** Deletes the file of {@link #spill}, if there is one. No entry may be read afterwards. */
+  public void deleteSpillFile() {
+    if (spillFile != null) {
+      spillFile.close();
+    }
   }
 
   /** Counts overwritten entries too. Returns 0 only if the overlay is empty. */
@@ -57,11 +90,11 @@ public final class Overlay {
 
   /** Returns the offset that the next entry gets. */
   public int getEndOffset() {
-    return entries.size();
+    return Math.addExact(spilledBytes, entries.size());
   }
 
   public byte[] getValue(int offset) {
-    entry.moveTo(entries.array(), offset);
+    moveView(entry, offset);
     return entry.copyValue();
   }
 
@@ -83,7 +116,7 @@ public final class Overlay {
   public void scan(RankRange range, BiConsumer<byte[], byte[]> consumer) {
     for (long slot : slots) {
       if (slot != 0 && range.containsRank(getRank(slot))) {
-        entry.moveTo(entries.array(), (int) slot);
+        moveView(entry, (int) slot);
         consumer.accept(entry.copyKey(), entry.copyValue());
       }
     }
@@ -92,7 +125,7 @@ public final class Overlay {
   public void put(KeyBatch keys, int keyIndex, ByteWriter value) {
     int slotIndex = findSlotIndex(keys, keyIndex);
     boolean isNew = slots[slotIndex] == 0;
-    slots[slotIndex] = (keys.getHash(keyIndex) << Integer.SIZE) | entries.size();
+    slots[slotIndex] = (keys.getHash(keyIndex) << Integer.SIZE) | getEndOffset();
     keys.writeKey(keyIndex, entries);
     entries.writeUnsigned(value.size());
     entries.writeRaw(value.array(), 0, value.size());
@@ -106,7 +139,7 @@ public final class Overlay {
   }
 
   long getEntryBytes() {
-    return entries.size() - 1L;
+    return getEndOffset() - 1L;
   }
 
   EntryCursor openCursor() {
@@ -119,13 +152,42 @@ public final class Overlay {
         if (nextIndex == entryCount) {
           return false;
         }
-        if (nextIndex % PREFETCH_ENTRY_COUNT == 0) {
+        if (nextIndex % PREFETCH_ENTRY_COUNT == 0 && spilledBytes == 0) {
           prefetchEntries(sorted, nextIndex);
         }
-        moveAndHash(entries.array(), (int) sorted[nextIndex++]);
+        moveView(this, (int) sorted[nextIndex++]);
+        hash = KeyBatch.computeHash(array, keyOffset, keyEnd - keyOffset);
         return true;
       }
     };
+  }
+
+  private void moveView(EntryView view, int offset) {
+    if (offset >= spilledBytes) {
+      view.moveTo(entries.array(), offset - spilledBytes);
+    } else {
+      view.moveTo(readSpilledEntry(offset), 0);
+    }
+  }
+
+  /** Returns an array that starts with the entry. */
+  private byte[] readSpilledEntry(int offset) {
+    ByteReader reader = new ByteReader(readSpilledBytes(offset, SPILL_READ_BYTES));
+    int keyEnd = reader.readUnsignedInt() + reader.position();
+    if (keyEnd + Long.BYTES > SPILL_READ_BYTES) {
+      reader = new ByteReader(readSpilledBytes(offset, keyEnd + Long.BYTES));
+    }
+    reader.seek(keyEnd);
+    int end = reader.readUnsignedInt() + reader.position();
+    return end <= reader.array().length ? reader.array() : readSpilledBytes(offset, end);
+  }
+
+  private byte[] readSpilledBytes(int offset, int maxLength) {
+    try {
+      return requireNonNull(spillFile).read(offset, Math.min(maxLength, spilledBytes - offset));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Loads both ends of a typical entry, which may be in two cache lines. */
@@ -165,8 +227,8 @@ public final class Overlay {
     }
     EntryView first = new EntryView();
     EntryView second = new EntryView();
-    first.moveTo(entries.array(), (int) slot);
-    second.moveTo(entries.array(), (int) otherSlot);
+    moveView(first, (int) slot);
+    moveView(second, (int) otherSlot);
     return first.compareKey(second) < 0;
   }
 
@@ -179,7 +241,7 @@ public final class Overlay {
         return index;
       }
       if (getRank(slot) == rank) {
-        entry.moveTo(entries.array(), (int) slot);
+        moveView(entry, (int) slot);
         if (keys.matches(keyIndex, entry)) {
           return index;
         }

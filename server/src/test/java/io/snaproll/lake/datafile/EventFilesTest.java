@@ -112,7 +112,7 @@ class EventFilesTest {
     List<String> expected = formatRows(List.of(rows));
 
     RowGroup firstGroup =
-        new EventFileReader(lake, file, EventFileReader.fetchFile(lake, file))
+        new EventFileReader(lake, file, FileContent.fetchSmallFile(lake, file))
             .getRowGroups()
             .getFirst();
     assertThat(firstGroup.columns().get(noteIndex).metaData().dictionaryPageOffset()).isNotNull();
@@ -142,13 +142,11 @@ class EventFilesTest {
       batches.add(createRows(samples, rowCount, 0.1, random));
       append(commitFiles(writeFile(batches.getLast())));
     }
-    assertSameRows(reader.read(2).getFirst(), batches.get(1));
+    assertSameRows(readJoined(2), batches.get(1));
 
     EventFile packed = packThrough(3).files().getFirst();
     for (int snapshotId : new int[] {1, 2, 3, 1}) {
-      RowBatch joined = new RowBatch(samples);
-      reader.read(snapshotId).forEach(rows -> joined.appendRows(rows, 0, rows.rowCount()));
-      assertSameRows(joined, batches.get(snapshotId - 1));
+      assertSameRows(readJoined(snapshotId), batches.get(snapshotId - 1));
     }
     String sql =
         "SELECT " + SAMPLE_LINE_SQL + " FROM %s WHERE _ordinal = 999004 AND _snapshot_id = 2";
@@ -308,6 +306,12 @@ class EventFilesTest {
   /** Three snapshots share each commit time. */
   private static long getCommitTime(long snapshotId) {
     return CREATE_TIME_MILLIS + (snapshotId + 2) / 3 * 4;
+  }
+
+  private RowBatch readJoined(long snapshotId) throws IOException {
+    RowBatch joined = new RowBatch(samples);
+    reader.read(snapshotId, rows -> joined.appendRows(rows, 0, rows.rowCount()));
+    return joined;
   }
 
   private static void assertSameRows(RowBatch actual, RowBatch expected) {

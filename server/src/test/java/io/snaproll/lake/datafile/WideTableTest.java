@@ -77,7 +77,7 @@ class WideTableTest {
 
     assertThat(merged.rowCount()).isEqualTo(24 * ROW_COUNT);
     for (EventFile file : merged.files()) {
-      var reader = new EventFileReader(lake, file, lake.store().get(file.key()));
+      var reader = new EventFileReader(lake, file, FileContent.fetchSmallFile(lake, file));
       assertThat(reader.getRowGroups().size() * file.columnCount()).isLessThan(50_000);
     }
   }
