@@ -19,8 +19,15 @@ public record StoredFormat(String name, int version) {
   /** Returns the format {@code name} in the version that {@code object} has. */
   public static StoredFormat detect(String name, String key, byte[] object)
       throws CorruptDataException {
-    int length = Math.min(verifyChecksum(key, object), MAX_HEADER_BYTES);
-    Matcher header = HEADER.matcher(new String(object, 0, length, US_ASCII));
+    return parseHeader(
+        name, key, Arrays.copyOf(object, Math.min(verifyChecksum(key, object), MAX_HEADER_BYTES)));
+  }
+
+  /** Like {@link #detect}, for the first bytes of an object whose checksum the caller verifies. */
+  public static StoredFormat parseHeader(String name, String key, byte[] prefix)
+      throws CorruptDataException {
+    int length = Math.min(prefix.length, MAX_HEADER_BYTES);
+    Matcher header = HEADER.matcher(new String(prefix, 0, length, US_ASCII));
     if (!header.lookingAt() || !header.group(1).equals(name)) {
       throw new CorruptDataException(key + " is not in format " + name);
     }
@@ -55,7 +62,7 @@ public record StoredFormat(String name, int version) {
     return end;
   }
 
-  private byte[] encodeHeader() {
+  public byte[] encodeHeader() {
     return ("snaproll " + name + " " + version + "\n").getBytes(US_ASCII);
   }
 

@@ -65,6 +65,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
     return new Manifest(
         manifest.rules(),
         manifest.commitTimes(),
+        List.of(),
         List.of(first),
         packs,
         List.of(),

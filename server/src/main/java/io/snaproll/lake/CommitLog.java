@@ -1,6 +1,7 @@
 package io.snaproll.lake;
 
 import io.snaproll.common.CorruptDataException;
+import io.snaproll.common.StoredFormat;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,14 +67,16 @@ public final class CommitLog {
     long boundary = readBoundary();
     CorruptDataException corruption = null;
     for (String key : SnapshotKeys.list(store, MANIFEST_PREFIX).reversed()) {
-      byte[] object = SnapshotKeys.parse(key) < boundary ? null : store.get(key);
-      if (object != null) {
-        try {
-          return new LakeState(
-              config, catalog, FeatureLevel.decode(MANIFEST_FORMAT, key, object, Manifest.class));
-        } catch (CorruptDataException e) {
-          corruption = e;
+      try {
+        Manifest manifest =
+            SnapshotKeys.parse(key) < boundary
+                ? null
+                : ManifestReader.read(store, key, MANIFEST_FORMAT);
+        if (manifest != null) {
+          return new LakeState(config, catalog, manifest);
         }
+      } catch (CorruptDataException e) {
+        corruption = e;
       }
     }
     if (boundary == 0) {
@@ -112,9 +115,11 @@ public final class CommitLog {
   }
 
   public void writeManifest(Manifest manifest) throws IOException {
-    store.put(
+    ManifestWriter.write(
+        store,
         MANIFEST_PREFIX + SnapshotKeys.format(manifest.snapshotId()),
-        FeatureLevel.encode(MANIFEST_FORMAT, manifest));
+        new StoredFormat(MANIFEST_FORMAT, FeatureLevel.CURRENT),
+        manifest);
   }
 
   /**

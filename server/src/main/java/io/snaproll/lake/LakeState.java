@@ -11,10 +11,8 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,7 @@ public final class LakeState {
   private static final long MAX_WRITE_ALLOWANCE_MILLIS = 1_000;
 
   private final LakeConfig config;
-  private final NavigableMap<Long, Snapshot> snapshots = new TreeMap<>();
+  private final RetainedSnapshots snapshots;
   private final Packs packs;
   private final Map<Long, Long> appliedProposals;
   private final IdempotencyKeys idempotencyKeys;
@@ -51,7 +49,7 @@ public final class LakeState {
     this.config = config;
     rules = manifest.rules();
     schemaChanges = new SchemaChanges(catalog, config, manifest);
-    manifest.snapshots().forEach(snapshot -> snapshots.put(snapshot.id(), snapshot));
+    snapshots = new RetainedSnapshots(manifest.snapshotTimes(), manifest.snapshots());
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
     erasureRules = new ErasureRules(catalog, packs, manifest.erasures());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
@@ -78,7 +76,8 @@ public final class LakeState {
     return new Manifest(
         rules,
         commitTimes,
-        List.copyOf(snapshots.values()),
+        snapshots.listTimes(),
+        snapshots.listSnapshots(0, Long.MAX_VALUE),
         packs.listPacks(),
         packs.listReplacedFiles(),
         oldestRetainedSnapshotId,
@@ -186,11 +185,11 @@ public final class LakeState {
   }
 
   /**
-   * Returns a snapshot that is retained or not yet packed. Its files may be read only while {@link
-   * #findPack} returns null for it.
+   * Returns a snapshot that is not yet packed, or is retained and among the newest thousands. Its
+   * files may be read only while {@link #findPack} returns null for it.
    */
   public synchronized @Nullable Snapshot findSnapshot(long snapshotId) {
-    return snapshots.get(snapshotId);
+    return snapshots.findSnapshot(snapshotId);
   }
 
   /** Returns the pack that holds the events of {@code snapshotId}, if they are packed. */
@@ -225,9 +224,9 @@ public final class LakeState {
 
   /** Returns the commit time of a snapshot that is retained, pinned or tagged. */
   public synchronized OptionalLong findQueryableCommitTime(long snapshotId) {
-    Snapshot snapshot = snapshots.get(snapshotId);
-    if (snapshot != null && snapshotId >= oldestRetainedSnapshotId) {
-      return OptionalLong.of(commitTimes.correctTime(snapshotId, snapshot.commitTimeMillis()));
+    RetainedSnapshots.Times times = snapshots.findTimes(snapshotId);
+    if (times != null && snapshotId >= oldestRetainedSnapshotId) {
+      return OptionalLong.of(commitTimes.correctTime(snapshotId, times.commitTimeMillis()));
     }
     Hold pin = pins.findBySnapshot(snapshotId);
     Hold hold = pin != null ? pin : tags.findBySnapshot(snapshotId);
@@ -296,8 +295,8 @@ public final class LakeState {
             entry.logTimeMillis(),
             latest.totalRowCount() + rowCount,
             List.copyOf(files));
-    snapshots.put(snapshot.id(), snapshot);
-    snapshots.headMap(Math.min(oldestRetainedSnapshotId, getPackedSnapshotId() + 1)).clear();
+    snapshots.add(snapshot);
+    snapshots.trim(oldestRetainedSnapshotId, getPackedSnapshotId());
     if (rules.featureLevel() == 1) {
       commitTimes = CommitTimes.createForLevel1(config, snapshot);
     } else {
@@ -322,14 +321,15 @@ public final class LakeState {
 
   private void expire(long logTimeMillis) {
     while (getOldestSnapshotExpiryLogTime() <= logTimeMillis) {
-      oldestRetainedSnapshotId = snapshots.higherKey(oldestRetainedSnapshotId);
+      long successorId = oldestRetainedSnapshotId + 1;
+      oldestRetainedSnapshotId = successorId;
     }
     pins.expire(logTimeMillis);
     idempotencyKeys.expire(logTimeMillis, rules.idempotencyKeyLifetimeMillis());
   }
 
   private long getOldestSnapshotExpiryLogTime() {
-    Snapshot successor = snapshots.get(oldestRetainedSnapshotId + 1);
+    RetainedSnapshots.Times successor = snapshots.findTimes(oldestRetainedSnapshotId + 1);
     return successor == null
         ? Long.MAX_VALUE
         : successor.logTimeMillis() + getWriteAllowanceMillis() + config.snapshotRetentionMillis();
@@ -571,7 +571,7 @@ public final class LakeState {
   }
 
   private List<String> listSmallFileKeys(long firstSnapshotId, long lastSnapshotId) {
-    return snapshots.subMap(firstSnapshotId, true, lastSnapshotId, true).values().stream()
+    return snapshots.listSnapshots(firstSnapshotId, lastSnapshotId).stream()
         .flatMap(snapshot -> snapshot.files().stream())
         .map(file -> file.file().key())
         .toList();

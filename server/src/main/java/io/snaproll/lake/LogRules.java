@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * by a limit that only it has. The field names are part of the lake format.
  *
  * @param maxSchemaChangeCount every manifest holds all changes
- * @param maxIdempotencyKeyCount a key takes about 175 bytes of heap
+ * @param maxIdempotencyKeyCount see {@link IdempotencyKeys} for the memory of a key
  * @param idempotencyKeyLifetimeMillis a minute more than documented, for a retry that is slow
  * @param maxHoldCount of the pins, and of the tags
  * @param pinLimits a role that is not listed has no pins

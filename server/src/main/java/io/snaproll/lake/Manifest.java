@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  * An immutable copy of a {@link LakeState}; stored, it replaces the log entries up to its snapshot.
  *
  * @param rules absent from a manifest of feature level 1, like {@code commitTimes}
- * @param snapshots consecutive and never empty: every snapshot that is retained or not yet packed.
+ * @param snapshotTimes the retained snapshots before {@code snapshots}; absent below feature level
+ *     3
+ * @param snapshots consecutive and never empty: the others that are retained or not yet packed.
  *     Those up to the last pack's end still list their replaced files, which must not be read.
  * @param cursors the position of each cursor, from the least to the most recently moved
  * @param appliedProposals the base snapshot id of each proposal id that could be sent again
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Manifest(
     LogRules rules,
     CommitTimes commitTimes,
+    List<SnapshotTimes> snapshotTimes,
     List<Snapshot> snapshots,
     List<Pack> packs,
     List<ReplacedFiles> replacedFiles,
@@ -34,9 +37,10 @@ public record Manifest(
     Map<String, String> cursors,
     LoadHistory loadHistory,
     Map<Long, Long> appliedProposals,
-    List<byte[]> idempotencyKeys) {
+    List<KeyChunk> idempotencyKeys) {
 
   public Manifest {
+    snapshotTimes = Objects.requireNonNullElse(snapshotTimes, List.of());
     loadHistory = Objects.requireNonNullElse(loadHistory, LoadHistory.EMPTY);
     erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
@@ -50,6 +54,7 @@ public record Manifest(
     return new Manifest(
         LogRules.INITIAL,
         CommitTimes.EMPTY,
+        List.of(),
         List.of(empty),
         List.of(),
         List.of(),

@@ -120,6 +120,9 @@ public final class SchemaCatalog {
       if (compilesEagerly) {
         var _ = compiledSchemas.get(version).views();
       }
+      compiledSchemas
+          .subList(versions.getLatest().version(), version)
+          .forEach(Schema::markSuperseded);
       versions = new Versions(history, List.copyOf(compiledSchemas.subList(0, version + 1)));
       taggedSchemas.keySet().removeIf(key -> key.latestVersion() < version);
     }

@@ -8,7 +8,6 @@ import io.snaproll.rollup.segment.SegmentTable;
 import io.snaproll.rollup.segment.SegmentWriter;
 import io.snaproll.rollup.segment.TableSource;
 import io.snaproll.schema.Schema;
-import io.snaproll.schema.View;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,9 +99,9 @@ public final class ShardEncoder {
         .containsAll(segment.tableIds());
   }
 
-  public static boolean hasView(SegmentReference segment, View view) {
-    return segment.tableIds().contains(TableLayout.of(view, false).tableId())
-        || segment.tableIds().contains(TableLayout.of(view, true).tableId());
+  public static boolean hasView(SegmentReference segment, int viewId) {
+    return segment.tableIds().stream()
+        .anyMatch(tableId -> tableId / TableLayout.TABLES_PER_VIEW == viewId);
   }
 
   static void writeTable(

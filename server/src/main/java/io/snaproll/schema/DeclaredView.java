@@ -1,26 +1,33 @@
 package io.snaproll.schema;
 
-import com.google.common.base.Suppliers;
+import java.lang.ref.WeakReference;
 import java.util.function.Supplier;
 
 /**
- * A view that is compiled at most once, on first use, for all versions that have it. Thread-safe.
+ * A view that is compiled on first use, for all versions that have it. It is compiled again only if
+ * nothing refers to the previous instance, so no two instances coexist. Thread-safe.
  */
 final class DeclaredView {
   private final String name;
-  private final Supplier<View> view;
+  private final Supplier<View> compiler;
+  private WeakReference<View> reference = new WeakReference<>(null);
 
   DeclaredView(String name, Supplier<View> compiler) {
     this.name = name;
-    view = Suppliers.memoize(compiler::get);
+    this.compiler = compiler;
   }
 
   String name() {
     return name;
   }
 
-  View compileView() {
-    return view.get();
+  synchronized View compileView() {
+    View view = reference.get();
+    if (view == null) {
+      view = compiler.get();
+      reference = new WeakReference<>(view);
+    }
+    return view;
   }
 
   @Override

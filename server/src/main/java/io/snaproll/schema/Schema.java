@@ -1,12 +1,13 @@
 package io.snaproll.schema;
 
-import com.google.common.base.Suppliers;
+import java.lang.ref.SoftReference;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the compiled tables and views of a lake. An id is never reused, and a view is the
@@ -20,10 +21,11 @@ public final class Schema {
   private final List<Table> tables;
   private final List<DeclaredView> declaredViews;
   private final Set<DeclaredView> declaredSellerViews;
-  private final Supplier<CompiledViews> compiledViews = Suppliers.memoize(this::compileViews);
   private final int nextViewId;
   private final Map<String, ZoneDefinition> zones;
   private final Optional<ZoneDatabase> zoneDatabase;
+  private volatile Supplier<@Nullable CompiledViews> compiledViews = () -> null;
+  private boolean isSuperseded;
 
   Schema(
       int version,
@@ -77,12 +79,12 @@ public final class Schema {
 
   /** Returns the views that are not dropped, by ascending id. */
   public List<View> views() {
-    return compiledViews.get().all();
+    return getViews().all();
   }
 
   /** Returns those of {@link #views} that are granted to the role seller. */
   public List<View> sellerViews() {
-    return compiledViews.get().granted();
+    return getViews().granted();
   }
 
   public boolean isGrantedToSellers(View view) {
@@ -107,7 +109,7 @@ public final class Schema {
   }
 
   public List<View> viewsOf(Table table) {
-    return compiledViews.get().byTableId().get(table.id());
+    return getViews().byTableId().get(table.id());
   }
 
   /** Returns whether this version has every view of {@code other}. It compiles none. */
@@ -144,6 +146,25 @@ public final class Schema {
 
   Set<DeclaredView> declaredSellerViews() {
     return declaredSellerViews;
+  }
+
+  /** Lets the collector free the compiled views, except those that a later version has. */
+  public synchronized void markSuperseded() {
+    isSuperseded = true;
+    storeViews(compiledViews.get());
+  }
+
+  private CompiledViews getViews() {
+    CompiledViews views = compiledViews.get();
+    if (views == null) {
+      views = compileViews();
+      storeViews(views);
+    }
+    return views;
+  }
+
+  private synchronized void storeViews(@Nullable CompiledViews views) {
+    compiledViews = isSuperseded ? new SoftReference<>(views)::get : () -> views;
   }
 
   private CompiledViews compileViews() {

@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /** The concatenation of the parts of a {@link PartSource}. One thread reads it. */
-final class PartInputStream extends InputStream {
+public final class PartInputStream extends InputStream {
   private final PartSource source;
   private ByteArrayInputStream part = new ByteArrayInputStream(new byte[0]);
   private boolean isAtLastPart;
 
-  PartInputStream(PartSource source) {
+  public PartInputStream(PartSource source) {
     this.source = source;
   }
 

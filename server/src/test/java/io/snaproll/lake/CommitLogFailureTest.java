@@ -56,7 +56,7 @@ class CommitLogFailureTest {
     log.raiseBoundary();
     assertThat(log.loadManifestState().getRetention().pins()).hasSize(1);
 
-    assertThatIOException().isThrownBy(openFailingLog("get")::loadManifestState);
+    assertThatIOException().isThrownBy(openFailingLog("getRange")::loadManifestState);
     for (String key : lake.store().list("manifests/")) {
       lake.store().put(key, new byte[1]);
     }

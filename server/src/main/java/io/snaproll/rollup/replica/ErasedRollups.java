@@ -16,7 +16,7 @@ import java.util.Set;
 public final class ErasedRollups {
   private final Lake lake;
   private final long startSnapshotId;
-  private final List<View> views;
+  private final List<Integer> viewIds;
 
   public ErasedRollups(Lake lake) {
     this.lake = lake;
@@ -24,23 +24,24 @@ public final class ErasedRollups {
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
     startSnapshotId = erasures.startSnapshotId();
     boolean isRunning = erasures.phase() != Erasures.Phase.COMPLETE;
-    views =
+    viewIds =
         versions.schemas().stream()
             .limit(!isRunning ? 0 : versions.history().findVersion(startSnapshotId))
             .flatMap(schema -> schema.views().stream())
-            .distinct()
             .filter(erasures.last()::isReadBy)
+            .map(View::id)
+            .distinct()
             .toList();
   }
 
   boolean existIn(List<SegmentReference> segments) {
     return segments.stream()
-        .anyMatch(segment -> views.stream().anyMatch(view -> ShardEncoder.hasView(segment, view)));
+        .anyMatch(segment -> viewIds.stream().anyMatch(id -> ShardEncoder.hasView(segment, id)));
   }
 
   /** Returns whether a change log or segment may still have such a view. Blocks on the store. */
   public boolean existInLake() throws IOException {
-    if (views.isEmpty()) {
+    if (viewIds.isEmpty()) {
       return false;
     }
     if (ChangeLog.hasSegmentBefore(lake, startSnapshotId)) {

@@ -10,6 +10,7 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.TimeRanges;
+import io.snaproll.runtime.SmallHeapJvm;
 import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,23 +61,7 @@ class CheckpointHeapTest {
 
   private static void runWithSmallHeap(
       Class<?> mainClass, Path directory, int rowCount, int dayCount) throws Exception {
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx56m",
-                "-XX:+UseG1GC",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:ActiveProcessorCount=2",
-                "-cp",
-                System.getProperty("java.class.path"),
-                mainClass.getName(),
-                directory.toString(),
-                Integer.toString(rowCount),
-                Integer.toString(dayCount))
-            .redirectErrorStream(true)
-            .start();
-    String output = process.inputReader().readAllAsString();
-    assertThat(process.waitFor()).as(output).isZero();
+    SmallHeapJvm.assertSucceeds(56, mainClass, directory, rowCount, dayCount);
   }
 
   static final class ManyViews {
