@@ -12,4 +12,7 @@ was rejected: tiles on a paused node would wait for it.
 **A failed attempt** sent a request that had timed out twice a third time, through two internal sockets. An independent tester showed that 1 in 270 large pages then stalled for good, and that tiles hung
 at `maxconn`, because each needed a second connection. The stall fits a defect of HAProxy 2.6.12 at chunk boundaries (haproxy/haproxy#2278); it did not show with one hop in 1,603 exports.
 
-**Tests.** `HaproxyTest.slowReadWithASessionTokenOutlastsTheTimeoutOfTiles` and `LoadBalancerTest.repeatsATileThatTimesOut`.
+**A regression of the fix**, found by an independent model tester of the core: HAProxy frees its copy of a request at the first response head, a 100 too. If the node then failed, the retry ended in
+HAProxy's HTML 500, on which clients do not fail over. The configuration now turns that into 503 with `Retry-After`. Such a read got 504 before even without a fault.
+
+**Tests.** `HaproxyTest.slowReadWithASessionTokenOutlastsTheTimeoutOfTiles`, `slowReadThatFailsLateGetsARetryableRefusal` and `LoadBalancerTest.repeatsATileThatTimesOut`.

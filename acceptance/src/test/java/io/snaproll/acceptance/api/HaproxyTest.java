@@ -107,15 +107,29 @@ class HaproxyTest {
   void slowReadWithASessionTokenOutlastsTheTimeoutOfTiles() throws Exception {
     startTlsNode();
     startHaproxy("haproxy.cfg");
-    ProcessBuilder curl = createCurl(1, "/v1/sql?min_snapshot=" + snapshotId, "--include");
-    String query = "SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b";
-    curl.command()
-        .addAll(List.of("--max-time", "5", "--data-binary", "{\"query\":\"" + query + "\"}"));
 
-    Launcher.Result result = Launcher.runToCompletion(curl);
+    Launcher.Result result = Launcher.runToCompletion(createSlowRead("--max-time", "5"));
 
     assertThat(result.getOutput()).contains("100 Continue").doesNotContain("HTTP/1.1 504");
     assertThat(result.exitCode()).as("%s", result).isEqualTo(CURL_TIMEOUT);
+  }
+
+  @Test
+  void slowReadThatFailsLateGetsARetryableRefusal() throws Exception {
+    Process node = startTlsNode();
+    startHaproxy("haproxy.cfg");
+    String engineStart = "{\"query\":\"SELECT count(*) FROM generate_series(1, 9)\"}";
+    requireSuccess(Launcher.runToCompletion(createCurl(0, "/v1/sql", "--data", engineStart)));
+    Process curl = createSlowRead("--verbose").start();
+    processes.add(curl);
+    assertThat(curl.errorReader(UTF_8).lines().anyMatch(line -> line.contains("100 Continue")))
+        .isTrue();
+
+    // The node stays ready, and refuses the statement whose engine has died.
+    node.descendants().forEach(ProcessHandle::destroyForcibly);
+
+    assertThat(curl.inputReader(UTF_8).readAllAsString())
+        .contains("HTTP/1.1 503", "retry-after: 1", "\"code\":\"unavailable\"");
   }
 
   @Test
@@ -129,6 +143,13 @@ class HaproxyTest {
     Process download = startDownload("format=csv", "--http1.1");
     Launcher.killProcessTree(node);
     assertThat(finishDownload(download)).isEqualTo(CURL_PARTIAL_FILE);
+  }
+
+  private ProcessBuilder createSlowRead(String... options) {
+    ProcessBuilder curl = createCurl(1, "/v1/sql?min_snapshot=" + snapshotId, options);
+    String query = "SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b";
+    curl.command().addAll(List.of("--include", "--data-binary", "{\"query\":\"" + query + "\"}"));
+    return curl;
   }
 
   private Process startTlsNode() throws IOException {
