@@ -8,4 +8,6 @@
 
 **Fix.** Every erasure removes the values from all such texts. Keeping those of other columns would need the compiler in the log's rules.
 
-**Test.** `EraseTest.valueLeavesDroppedViewsFailureTextsAndFormerRolesOnAQuietLake`.
+The first version knew only the text of an overflow. Another tester found the values in that of an unknown time zone. Any text is now cut where its values begin.
+
+**Tests.** `EraseTest.valueLeavesDroppedViewsFailureTextsAndFormerRolesOnAQuietLake` and `ViewExpressionTest.failureOfAnUnknownZoneLosesItsValuesToAnErasure`.

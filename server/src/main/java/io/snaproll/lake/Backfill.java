@@ -37,9 +37,9 @@ public record Backfill(
     return Math.toIntExact(totalRowCount / STEP_ROW_COUNT + 1);
   }
 
-  /** Returns the description of an overflow without the row's values, with which it ends. */
+  /** Returns the description of a failure up to the row's values, such as {@code for a=1}. */
   public static String removeValues(String failure) {
-    return failure.replaceFirst("(?s)( overflows [^=]*?) for .*", "$1");
+    return failure.replaceFirst("(?s) for \\S+=.*", "");
   }
 
   /** Counts the steps up to and including {@code snapshotId}. */

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.snaproll.common.Json;
+import io.snaproll.lake.Backfill;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,14 @@ class ViewExpressionTest {
     ColumnType type = view.dimensions().getFirst().type();
     assertThat(result.isNull(0) ? null : ValueText.format(type, result.getLong(0)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void failureOfAnUnknownZoneLosesItsValuesToAnErasure() {
+    Schema schema = compileView("ts AT TIME ZONE zone");
+    assertThatThrownBy(() -> createValidRow(schema, "eu", "Mars/Olympus"))
+        .extracting(failure -> Backfill.removeValues(failure.getMessage()), STRING)
+        .endsWith("has an unknown time zone");
   }
 
   @Test
