@@ -175,12 +175,13 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [position, expired, only_writer, upgrade_time_millis]
+                required: [position, expired, only_writer, upgrade_time_millis, unrecorded_expiry_millis]
                 properties:
                   position: { type: [string, "null"] }
                   expired: { type: boolean, description: "The load has no position, but probably had one that later loads displaced." }
                   only_writer: { type: boolean, description: "The load has written all of a table's events since it left a position that starts with `0-`." }
                   upgrade_time_millis: { type: [integer, "null"], description: "When a lake with loads of release 1 or 2 was upgraded." }
+                  unrecorded_expiry_millis: { type: [integer, "null"], description: "The same time, if that release may have displaced loads." }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/kafka/skips:

@@ -8,6 +8,12 @@ A partition's name was not decoded, and nothing checked that an option's column 
 
 ## Fix
 
-The name is decoded. A CSV or Parquet file is refused if it has no source for such a column. JSON is not checked, because its writers omit NULL fields.
+The name is decoded. A file is refused if it has no source for such a column. JSON writers omit NULL fields, so `FileChecks` reads ahead through all files until it meets the field.
+An absent JSON field is refused for `--rename` only if `--skip-unknown` dropped another one: otherwise NULL is the only reading, and a daily file without refunds must load.
+An unknown partition column is refused if a column of the table has no source; a `dt=` directory above complete rows still loads.
 
-Test: `AmbiguousFileTest.decodesThePartitionName` and `refusesOptionsThatNameAnAbsentColumn`.
+Test: `AmbiguousFileTest.decodesThePartitionName`, `refusesOptionsThatNameAnAbsentColumn`, `refusesARenameOfAnAbsentJsonField` and `refusesAnUnknownPartitionColumn`.
+
+## Cost
+
+A data set with an unknown partition column that also omits a nullable column needs `--skip`.

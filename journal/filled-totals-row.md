@@ -8,6 +8,11 @@ The check required an empty field.
 
 ## Fix
 
-A last row with that label is also refused if any row precedes it. Such a value now needs quotes there. Subtotals, lowercase labels and other dialects are still not recognized.
+`TotalsRows` refuses any row with such an unquoted label whose amounts are the sums of the rows above, in every dialect. That also finds subtotals. `load` checks a whole file before it sends a row.
+The first fix refused every last row with the label, and so also a brand named Total. Now only `Grand Total` is refused without the arithmetic.
 
-Test: `AmbiguousFileTest.refusesAFilledRowOfTotals`.
+Test: `AmbiguousFileTest.refusesAFilledRowOfTotals`, `refusesASubtotal` and `loadsABrandThatIsNamedTotal`.
+
+## Cost
+
+A file with the word "total" below its first line is parsed twice. A quoted label, one in another language, and a filled subtotal of averages are data.

@@ -8,6 +8,10 @@ An independent model tester of `load` found that with `--minor-units`, `1.500` b
 
 ## Fix
 
-Both use `NumberNotations`, and a declared point refuses a decimal comma. A column that `load` does not convert is still checked only within a request.
+Both use `NumberNotations`, and a declared point refuses a decimal comma. A node sees only one chunk, so `FileChecks` compares the numbers of a whole text file before any is sent, and Parquet's strings are compared as they are read.
 
-Test: `AmbiguousFileTest.refusesMixedNotationsInAScaledColumn` and `refusesADecimalCommaIfAPointIsDeclared`.
+Test: `AmbiguousFileTest.refusesMixedNotationsInAScaledColumn`, `sendsNoChunkOfAFileWithMixedNotations`, `refusesMixedNotationsInParquetStrings` and `refusesADecimalCommaIfAPointIsDeclared`.
+
+## Cost
+
+Every text file is scanned once more, and one with a number such as `1.500` is parsed twice unless `--decimal-separator` is given.

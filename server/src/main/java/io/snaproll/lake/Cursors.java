@@ -39,11 +39,13 @@ final class Cursors {
   private final Map<Integer, String> onlyWriters;
   private @Nullable BloomFilter<CharSequence> expiredNames;
   private @Nullable Long upgradeTimeMillis;
+  private @Nullable Long unrecordedExpiryMillis;
 
   Cursors(Map<String, String> positionsByName, LoadHistory history) {
     this.positionsByName = new LinkedHashMap<>(positionsByName);
     onlyWriters = new TreeMap<>(history.onlyWriters());
     upgradeTimeMillis = history.upgradeTimeMillis();
+    unrecordedExpiryMillis = history.unrecordedExpiryMillis();
     byte[] filter = history.expiredNames();
     try {
       expiredNames =
@@ -63,7 +65,8 @@ final class Cursors {
         onlyWriters.containsValue(name),
         rules.featureLevel() < LoadHistory.MIN_FEATURE_LEVEL
             ? Long.valueOf(Long.MAX_VALUE)
-            : upgradeTimeMillis);
+            : upgradeTimeMillis,
+        unrecordedExpiryMillis);
   }
 
   @Nullable String findPosition(String name) {
@@ -113,6 +116,10 @@ final class Cursors {
         && newRules.featureLevel() >= LoadHistory.MIN_FEATURE_LEVEL
         && !listLoadNames().isEmpty()) {
       upgradeTimeMillis = commitTimeMillis;
+      // A leader may have raised the limit since a cursor was removed.
+      if (listLoadNames().size() >= LogRules.INITIAL.maxLoadCursorCount()) {
+        unrecordedExpiryMillis = commitTimeMillis;
+      }
     }
   }
 
@@ -151,7 +158,8 @@ final class Cursors {
       }
       filter = output.toByteArray();
     }
-    return new LoadHistory(new TreeMap<>(onlyWriters), filter, upgradeTimeMillis);
+    return new LoadHistory(
+        new TreeMap<>(onlyWriters), filter, upgradeTimeMillis, unrecordedExpiryMillis);
   }
 
   Map<String, String> copyPositions() {

@@ -24,7 +24,7 @@ final class CursorsTest {
       assertThat(getStatus("load/" + i).expired()).isTrue();
       assertThat(getStatus("load/new" + i).expired()).isFalse();
     }
-    assertThat(getStatus("load/19990")).isEqualTo(new LoadStatus("1", false, false, null));
+    assertThat(getStatus("load/19990")).isEqualTo(new LoadStatus("1", false, false, null, null));
   }
 
   @Test
@@ -50,6 +50,18 @@ final class CursorsTest {
     cursors.applyRules(RULES, RULES, 9);
     reloadCursors();
     assertThat(getStatus("load/b").upgradeTimeMillis()).isEqualTo(7);
+    assertThat(getStatus("load/b").unrecordedExpiryMillis()).isNull();
+  }
+
+  @Test
+  void recordsThatAnEarlierReleaseMayHaveDisplacedLoads() {
+    for (int i = 0; i <= 1_000; i++) {
+      List<CursorUpdate> updates = List.of(new CursorUpdate("load/" + i, null, "1"));
+      cursors.applyCommit(new CommitEvents(List.of(), 0, List.of(), updates, 0), LogRules.INITIAL);
+    }
+    cursors.applyRules(LogRules.INITIAL, RULES, 7);
+    reloadCursors();
+    assertThat(getStatus("load/0")).isEqualTo(new LoadStatus(null, false, false, 7L, 7L));
   }
 
   private LoadStatus getStatus(String name) {

@@ -140,6 +140,17 @@ class LoadRerunTest {
         .startsWith("an earlier run");
   }
 
+  @Test
+  void recognizesALoadOfRelease2ThatNowNeedsAnOption() throws IOException {
+    Path file = Files.createDirectory(directory.resolve("dt=1")).resolve("orders.csv");
+    Files.writeString(file, HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n");
+    assertRefused(
+        "may have committed the rows",
+        "--skip=dt",
+        "--dialect=csv",
+        Files.setLastModifiedTime(file, BEFORE_UPGRADE));
+  }
+
   /**
    * Each position is the one that the release sent for this file, when the table had fewer columns.
    */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -43,7 +44,7 @@ class LoadedValuesTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Path cases = directory.resolve("seed-" + seed);
       List<String> expected = writeParquetCases(cases, seed).lines().sorted().toList();
-      assertLoaded(cases.resolve("valid"));
+      assertLoaded(cases.resolve("valid"), "--skip=year");
 
       List<String> actual =
           queryLake(
@@ -115,8 +116,8 @@ class LoadedValuesTest {
     return result.standardOutput();
   }
 
-  private static void assertLoaded(Path path) {
-    Launcher.Result result = runLoad(path, "UTC");
+  private static void assertLoaded(Path path, String... options) {
+    Launcher.Result result = runLoad(path, "UTC", options);
     assertThat(result.exitCode()).as("%s", result.getOutput()).isZero();
   }
 
@@ -126,16 +127,20 @@ class LoadedValuesTest {
     assertThat(result.exitCode()).isEqualTo(2);
   }
 
-  private static Launcher.Result runLoad(Path path, String timeZone) {
-    return Launcher.runCommand(
-        "load",
-        "--url",
-        cluster.getClient(0).getUrl(),
-        "--table",
-        "items",
-        "--parquet-time-zone",
-        timeZone,
-        path);
+  private static Launcher.Result runLoad(Path path, String timeZone, String... options) {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "load",
+                "--url",
+                cluster.getClient(0).getUrl(),
+                "--table",
+                "items",
+                "--parquet-time-zone",
+                timeZone,
+                path));
+    arguments.addAll(List.of(options));
+    return Launcher.runCommand(arguments.toArray());
   }
 
   private static List<String> queryLake(String query) throws SQLException {

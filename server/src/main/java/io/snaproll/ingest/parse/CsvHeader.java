@@ -23,8 +23,9 @@ import java.util.regex.Pattern;
  *
  * @param lineNumber from 1
  * @param line the header's bytes, ending with a line feed
+ * @param titleLines the lines before the header
  */
-public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
+public record CsvHeader(long lineNumber, byte[] line, char delimiter, List<String> titleLines) {
   /** The header must end within this many bytes. */
   public static final int MAX_END_OFFSET = 32 << 10;
 
@@ -42,7 +43,8 @@ public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
   public static CsvHeader read(PushbackInputStream text) throws IOException {
     byte[] prefix = text.readNBytes(MAX_END_OFFSET);
     Matcher lines = LINE.matcher(new String(prefix, ISO_8859_1));
-    CsvHeader header = new CsvHeader(1, new byte[] {'\n'}, ',');
+    CsvHeader header = new CsvHeader(1, new byte[] {'\n'}, ',', List.of());
+    List<String> earlierLines = new ArrayList<>();
     int endOffset = 0;
     int maxValueCount = 0;
     for (int lineNumber = 1; lines.find(); lineNumber++) {
@@ -57,12 +59,18 @@ public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
       boolean hasNames =
           values.size() > 1 && values.stream().allMatch(COLUMN_NAME.asMatchPredicate());
       if (values.size() > maxValueCount && (hasNames || maxValueCount < 2)) {
-        header = new CsvHeader(lineNumber, (line + "\n").getBytes(ISO_8859_1), delimiter);
+        header =
+            new CsvHeader(
+                lineNumber,
+                (line + "\n").getBytes(ISO_8859_1),
+                delimiter,
+                List.copyOf(earlierLines));
         endOffset = lines.end();
         if (hasNames) {
           break;
         }
       }
+      earlierLines.add(new String(line.getBytes(ISO_8859_1), UTF_8));
       maxValueCount = Math.max(maxValueCount, values.size());
     }
     if (endOffset == MAX_END_OFFSET) {
@@ -97,7 +105,8 @@ public record CsvHeader(long lineNumber, byte[] line, char delimiter) {
       }
     }
     char delimiter = candidates.isEmpty() ? selectDelimiter(line) : candidates.getFirst();
-    return new CsvHeader(0, (String.join("" + delimiter, names) + "\n").getBytes(UTF_8), delimiter);
+    return new CsvHeader(
+        0, (String.join("" + delimiter, names) + "\n").getBytes(UTF_8), delimiter, List.of());
   }
 
   private static int countFields(String line, char delimiter) {

@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,11 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private final CsvHeader header;
   private final UnquotedLines lines;
   private final IntArrayList fieldIndexes = new IntArrayList();
+  private final List<CsvColumn> columns = new ArrayList<>();
+  private TotalsRows totals = new TotalsRows(List.of());
+
+  /** Whether the user or a quoted name in the header has shown that quotes delimit fields. */
+  private boolean usesQuoting;
 
   /** The row's leading fields of only white space, set once the row proves not to be blank. */
   private final IntArrayList blankPositions = new IntArrayList();
@@ -56,17 +63,20 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private boolean headerRead;
   private boolean rowBegun;
   private boolean hasTotalsLabel;
-  private boolean hasEarlierRow;
+  private boolean hasGrandLabel;
   private int valueCount;
 
-  /** Of the last row, if it has that label, and an empty field or an earlier row; otherwise 0. */
+  /** Of the last row, if it has that label with "Grand" or with an empty field; otherwise 0. */
   private long totalsLineNumber;
 
   /**
    * @param text starts with the header's line; the caller closes it
    * @param nullMarker an unquoted field that is NULL, besides the empty one
+   * @param usesQuoting whether the user has declared that the text follows RFC 4180
    */
-  public CsvRowReader(Reader text, CsvHeader header, @Nullable String nullMarker, Sink sink) {
+  public CsvRowReader(
+      Reader text, CsvHeader header, @Nullable String nullMarker, boolean usesQuoting, Sink sink) {
+    this.usesQuoting = usesQuoting;
     this.sink = sink;
     this.header = header;
     this.nullMarker = nullMarker == null ? null : nullMarker.toCharArray();
@@ -90,9 +100,14 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
         if (records.next()) {
           return true;
         }
+        if (!headerRead) {
+          headerRead = true;
+          totals = new TotalsRows(columns);
+          HiddenRows.checkTitles(header, columns);
+        }
       }
       if (totalsLineNumber > 0) {
-        throw new IllegalArgumentException(
+        throw new AmbiguousInputException(
             "line %d: the last row may hold totals; remove it, or put its first field in quotes"
                 .formatted(totalsLineNumber));
       }
@@ -122,11 +137,15 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     if (!headerRead) {
       String name = new String(text, offset, length).strip();
       fieldIndexes.add(name.isEmpty() ? UNNAMED : sink.claimField(name));
+      columns.add(
+          name.isEmpty() ? CsvColumn.SKIPPED : sink.describeColumn(fieldIndexes.getInt(position)));
+      usesQuoting |= quoted;
       return;
     }
-    // With commas, RFC 4180 decides what a quote means.
     if (header.delimiter() != ',') {
       lines.addField(position, text, offset, quoted ? length : 0);
+    } else if (quoted && !usesQuoting && position < columns.size()) {
+      checkNotJoined(position, text, offset, length);
     }
     if (!quoted && (length <= 2 || hasMarkers) && isNull(position, text, offset, length)) {
       return;
@@ -142,17 +161,33 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
       }
       beginRow();
       hasTotalsLabel = !quoted && isTotalsLabel(text, offset, length);
+      hasGrandLabel = hasTotalsLabel && text[offset] == 'G';
       valueCount = 0;
     }
     valueCount++;
     setField(position, text, offset, length);
+    totals.addField(position, text, offset, length, quoted);
     if (!quoted
         && hasExponent(text, offset, offset + length)
         && ROUNDED_ID.matcher(CharBuffer.wrap(text, offset, length)).matches()
-        && sink.isText(fieldIndexes.getInt(position))) {
+        && columns.get(position).content() == CsvColumn.Content.TEXT) {
       throw new IllegalArgumentException(
           "field %d is %s, and a spreadsheet drops digits in this notation; format the column as text, or put the field in quotes"
               .formatted(position + 1, ValueText.quote(new String(text, offset, length))));
+    }
+  }
+
+  /** With commas, RFC 4180 is the rule, so only lines with the shape of rows contradict it. */
+  private void checkNotJoined(int position, char[] text, int offset, int length) {
+    for (int i = offset; i < offset + length; i++) {
+      if (text[i] == '\n' || text[i] == '\r') {
+        if (HiddenRows.joinsRows(new String(text, offset, length), position, columns)) {
+          throw new AmbiguousInputException(
+              "a quoted field spans lines that are also whole rows if its quotes are text; if they"
+                  + " are not, put the header's names in quotes");
+        }
+        return;
+      }
     }
   }
 
@@ -263,8 +298,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     boolean isRow = rowBegun;
     if (rowBegun) {
       totalsLineNumber =
-          hasTotalsLabel && (hasEarlierRow || valueCount < getFieldCount()) ? getLineNumber() : 0;
-      hasEarlierRow = true;
+          hasGrandLabel || (hasTotalsLabel && valueCount < getFieldCount()) ? getLineNumber() : 0;
       if (getFieldCount() != fieldIndexes.size()) {
         throw createFieldCountError(getFieldCount() < fieldIndexes.size() ? "fewer" : "more");
       }
@@ -273,8 +307,8 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
             "a quoted field spans lines that are also whole rows if its quotes are text; save the"
                 + " file with commas and quoted fields");
       }
+      totals.endRow();
     }
-    headerRead = true;
     rowBegun = false;
     blankPositions.clear();
     blankLengths.clear();

@@ -3,20 +3,23 @@ package io.snaproll.ingest.parse;
 import io.snaproll.common.RequestException;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.Table;
+import io.snaproll.schema.TableDescription;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 
 /** Builds the rows of a CSV request. The parsing thread owns it. */
-record CsvRowSink(RequestRows rows, RowBuilder builder, char delimiter)
+record CsvRowSink(RequestRows rows, RowBuilder builder, TableDescription table, char delimiter)
     implements DelimitedReader.Sink {
   static void readRequest(InputStream utf8, RequestRows rows, Table table) throws IOException {
     PushbackInputStream text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET + 1);
     try {
       CsvHeader header = CsvHeader.read(text);
       text.unread(header.line());
-      CsvRowSink sink = new CsvRowSink(rows, rows.getBuilder(table.name()), header.delimiter());
-      CsvRowReader reader = new CsvRowReader(new StrictUtf8Reader(text), header, null, sink);
+      CsvRowSink sink =
+          new CsvRowSink(
+              rows, rows.getBuilder(table.name()), TableDescription.of(table), header.delimiter());
+      CsvRowReader reader = new CsvRowReader(new StrictUtf8Reader(text), header, null, false, sink);
       while (reader.readRow()) {
         sink.endRow(reader);
       }
@@ -31,8 +34,11 @@ record CsvRowSink(RequestRows rows, RowBuilder builder, char delimiter)
   }
 
   @Override
-  public boolean isText(int fieldIndex) {
-    return builder.getType(fieldIndex).isVarchar();
+  public CsvColumn describeColumn(int fieldIndex) {
+    // The field after the columns is _deleted.
+    return fieldIndex < table.columns().size()
+        ? CsvColumn.describeField(table.columns().get(fieldIndex), table.versionColumn())
+        : CsvColumn.SKIPPED;
   }
 
   @Override

@@ -9,8 +9,7 @@ public interface DelimitedReader {
     /** Returns the index with which the column's fields are set. */
     int claimField(String name);
 
-    /** Returns whether the field loads into a VARCHAR column. */
-    boolean isText(int fieldIndex);
+    CsvColumn describeColumn(int fieldIndex);
 
     void beginRow();
 

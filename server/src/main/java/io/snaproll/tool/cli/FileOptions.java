@@ -6,6 +6,7 @@ import io.snaproll.ingest.parse.ValueFormat.DecimalSeparator;
 import io.snaproll.ingest.parse.ValueFormat.EpochUnit;
 import io.snaproll.tool.load.LoadOptions;
 import io.snaproll.tool.load.LoadOptions.Dialect;
+import io.snaproll.tool.load.LoadOptions.VersionType;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,6 +103,12 @@ final class FileOptions {
       description = "Unit of times since 1970: seconds, milliseconds, microseconds or nanoseconds.")
   private @Nullable EpochUnit epochUnit;
 
+  @Option(
+      names = "--version-type",
+      paramLabel = "TYPE",
+      description = "Whether a number that is renamed to the version is a time or a counter.")
+  private @Nullable VersionType versionType;
+
   @Option(names = "--decimal-separator", paramLabel = "NAME", description = "point or comma.")
   private @Nullable DecimalSeparator decimalSeparator;
 
@@ -127,7 +134,8 @@ final class FileOptions {
             constants,
             replacementsByColumn,
             minorUnits,
-            requiredColumn),
+            requiredColumn,
+            versionType),
         new LoadOptions.Layout(names, dialect, nullMarker),
         new ValueFormat(zone, dateOrder, epochUnit, decimalSeparator),
         parquetTimeZone == null ? zone : parseZone("--parquet-time-zone", parquetTimeZone));

@@ -8,9 +8,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The chunks of all files of a load, in order, and the position after them. One thread uses it. */
@@ -23,7 +21,7 @@ final class ChunkSequence implements Closeable {
 
   private final List<SourceFile> files;
   private final Opener opener;
-  private final Set<SourceFile> verifiedFiles;
+  private final FileChecks checks;
   private final Deque<PendingChunk> pendingChunks = new ArrayDeque<>();
   private @Nullable ChunkReader reader;
   private int fileIndex;
@@ -33,18 +31,21 @@ final class ChunkSequence implements Closeable {
   private @Nullable Chunk lastSkipped;
 
   ChunkSequence(TableDescription table, List<SourceFile> files, LoadOptions options) {
-    this(files, file -> ChunkReader.open(file, table, options), new HashSet<>());
+    this(
+        files,
+        file -> ChunkReader.open(file, table, options),
+        new FileChecks(table, files, options));
   }
 
-  private ChunkSequence(List<SourceFile> files, Opener opener, Set<SourceFile> verifiedFiles) {
+  private ChunkSequence(List<SourceFile> files, Opener opener, FileChecks checks) {
     this.files = files;
     this.opener = opener;
-    this.verifiedFiles = verifiedFiles;
+    this.checks = checks;
   }
 
   /** Returns another sequence of the same files, from their start. */
   ChunkSequence openCopy(Opener otherOpener) {
-    return new ChunkSequence(files, otherOpener, verifiedFiles);
+    return new ChunkSequence(files, otherOpener, checks);
   }
 
   ChunkSequence openCopy() {
@@ -107,10 +108,7 @@ final class ChunkSequence implements Closeable {
       Chunk chunk;
       try {
         if (reader == null) {
-          if (!verifiedFiles.contains(file)) {
-            Compression.verifyChecksums(file);
-            verifiedFiles.add(file);
-          }
+          checks.checkFile(file);
           reader = opener.openReader(file);
         }
         chunk = reader.readChunk();

@@ -1,17 +1,21 @@
 package io.snaproll.tool.load;
 
 import com.google.common.base.Splitter;
+import io.snaproll.ingest.parse.AmbiguousInputException;
+import io.snaproll.ingest.parse.CsvColumn;
 import io.snaproll.ingest.parse.ValueFormat;
 import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.schema.TableDescription.Field;
 import io.snaproll.schema.ValueText;
+import io.snaproll.tool.load.LoadOptions.VersionType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Matches the names of one file to the columns of the table, in any case. One thread uses it. */
 final class ColumnMapping {
@@ -21,6 +25,11 @@ final class ColumnMapping {
   private final LoadOptions options;
   private final List<TargetColumn> targets = new ArrayList<>();
   private final Map<String, List<TargetColumn>> targetsByName = new HashMap<>();
+
+  /** A partition column that no option skips, among those directly above the file. */
+  private @Nullable String unknownPartition;
+
+  private boolean hasSkippedUnknownName;
 
   /** Throws IllegalArgumentException if an option names no column. */
   ColumnMapping(TableDescription table, LoadOptions options, List<String> directories) {
@@ -37,18 +46,33 @@ final class ColumnMapping {
       target.acceptsTimestamps =
           target.getField().name().equals(table.versionColumn())
               && target.getField().type() == Kind.BIGINT;
+      target.versionType = columns.versionType();
+    }
+    if (columns.versionType() == VersionType.TIME
+        && targets.stream().noneMatch(target -> target.acceptsTimestamps)) {
+      throw new IllegalArgumentException(
+          "--version-type time needs a --rename to a BIGINT version");
     }
     for (String directory : directories) {
       List<String> parts = Splitter.on('=').limit(2).splitToList(directory);
       if (parts.size() == 2) {
         List<TargetColumn> matches = matchName(parts.getFirst());
         if (matches.isEmpty()) {
-          matches = matchName(PartitionValues.decodeName(parts.getFirst()));
+          String name = PartitionValues.decodeName(parts.getFirst());
+          matches = matchName(name);
+          if (matches.isEmpty()
+              && !columns.skipsUnknown()
+              && !isSkipped(name)
+              && !isSkipped(parts.getFirst())) {
+            unknownPartition = name;
+          }
         }
         for (TargetColumn target : matches) {
           target.isPartition = true;
           target.defaultText = PartitionValues.decodeText(target.getField(), parts.getLast());
         }
+      } else {
+        unknownPartition = null;
       }
     }
     columns.constants().forEach((name, text) -> getTarget("--set", name).defaultText = text);
@@ -95,12 +119,12 @@ final class ColumnMapping {
       return found;
     }
     found = matchName(name.strip());
-    if (found.isEmpty()
-        && !options.columns().skipsUnknown()
-        && !isSkipped(name.strip())
-        && !name.matches("__index_level_\\d+__")) {
-      throw new IllegalArgumentException(
-          "column " + ValueText.quote(name) + " is unknown in table " + table.name());
+    if (found.isEmpty() && !isSkipped(name.strip()) && !name.matches("__index_level_\\d+__")) {
+      if (!options.columns().skipsUnknown()) {
+        throw new IllegalArgumentException(
+            "column " + ValueText.quote(name) + " is unknown in table " + table.name());
+      }
+      hasSkippedUnknownName = true;
     }
     if (targetsByName.size() < MAX_CACHED_NAME_COUNT) {
       targetsByName.put(name, found);
@@ -108,21 +132,66 @@ final class ColumnMapping {
     return found;
   }
 
+  boolean hasSkippedUnknownName() {
+    return hasSkippedUnknownName;
+  }
+
+  boolean hasUnknownPartition() {
+    return unknownPartition != null;
+  }
+
+  CsvColumn describeTarget(TargetColumn target) {
+    return CsvColumn.describeField(target.getField(), table.versionColumn());
+  }
+
   /** Throws IllegalArgumentException if an option reads a column that has no source. */
   void checkSources(Predicate<TargetColumn> hasColumn) {
-    Predicate<TargetColumn> lacksSource =
-        target -> !hasColumn.test(target) && !target.isPartition && target.defaultText == null;
+    checkRenames(hasColumn);
+    checkRequiredColumn(hasColumn);
+  }
+
+  /** Returns whether {@link #checkSources} or {@link #checkPartitions} throws. */
+  boolean lacksSource(Predicate<TargetColumn> hasColumn) {
+    try {
+      checkSources(hasColumn);
+      checkPartitions(hasColumn);
+      return false;
+    } catch (IllegalArgumentException _) {
+      return true;
+    }
+  }
+
+  void checkRenames(Predicate<TargetColumn> hasColumn) {
     for (Map.Entry<String, String> rename : options.columns().renames()) {
-      if (lacksSource.test(getTarget("--rename", rename.getValue()))) {
+      if (!hasSource(getTarget("--rename", rename.getValue()), hasColumn)) {
         throw new IllegalArgumentException(
             "--rename names " + ValueText.quote(rename.getKey()) + ", which the file lacks");
       }
     }
-    if (findRequiredTarget().filter(lacksSource).isPresent()) {
+  }
+
+  void checkRequiredColumn(Predicate<TargetColumn> hasColumn) {
+    if (findRequiredTarget().filter(target -> !hasSource(target, hasColumn)).isPresent()) {
       throw new IllegalArgumentException(
           "--skip-rows-without names '%s', which the file lacks"
               .formatted(options.columns().requiredColumn()));
     }
+  }
+
+  /** An unknown partition column may be meant for a column that would otherwise load as NULL. */
+  void checkPartitions(Predicate<TargetColumn> hasColumn) {
+    for (TargetColumn target : targets.subList(0, table.columns().size())) {
+      if (unknownPartition != null && !hasSource(target, hasColumn)) {
+        throw new AmbiguousInputException(
+            "partition column %s is unknown in table %s, whose column %s the file lacks"
+                .formatted(
+                    ValueText.quote(unknownPartition), table.name(), target.getField().name()));
+      }
+    }
+  }
+
+  private static boolean hasSource(TargetColumn target, Predicate<TargetColumn> hasColumn) {
+    return hasColumn.test(target) || target.isPartition || target.defaultText != null;
   }
 
   /** Returns no column for a skipped or an unknown name. */

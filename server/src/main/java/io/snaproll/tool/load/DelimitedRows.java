@@ -3,11 +3,11 @@ package io.snaproll.tool.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.snaproll.common.ByteWriter;
+import io.snaproll.ingest.parse.CsvColumn;
 import io.snaproll.ingest.parse.CsvHeader;
 import io.snaproll.ingest.parse.CsvRowReader;
 import io.snaproll.ingest.parse.DelimitedReader;
 import io.snaproll.ingest.parse.StrictUtf8Reader;
-import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.tool.load.LoadOptions.Dialect;
 import io.snaproll.tool.load.LoadOptions.Layout;
 import io.snaproll.tool.load.TargetColumn.Notation;
@@ -19,6 +19,7 @@ import java.io.Reader;
 import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,8 @@ final class DelimitedRows implements SourceRows, DelimitedReader.Sink {
             new SequenceInputStream(new ByteArrayInputStream(header.line()), input));
     reader =
         layout.dialect() == Dialect.CSV
-            ? new CsvRowReader(text, header, layout.nullMarker(), this)
+            ? new CsvRowReader(
+                text, header, layout.nullMarker(), layout.declaredDialect() != null, this)
             : new DialectReader(text, header, layout, this);
   }
 
@@ -62,7 +64,8 @@ final class DelimitedRows implements SourceRows, DelimitedReader.Sink {
       return CsvHeader.read(input);
     }
     return layout.dialect() == Dialect.ESCAPED
-        ? new CsvHeader(0, (String.join("\t", layout.names()) + "\n").getBytes(UTF_8), '\t')
+        ? new CsvHeader(
+            0, (String.join("\t", layout.names()) + "\n").getBytes(UTF_8), '\t', List.of())
         : CsvHeader.create(input, layout.names());
   }
 
@@ -78,9 +81,11 @@ final class DelimitedRows implements SourceRows, DelimitedReader.Sink {
   }
 
   @Override
-  public boolean isText(int fieldIndex) {
+  public CsvColumn describeColumn(int fieldIndex) {
     return targetsByField.get(fieldIndex).stream()
-        .anyMatch(target -> target.getField().type() == Kind.VARCHAR);
+        .map(mapping::describeTarget)
+        .min(Comparator.comparing(CsvColumn::content))
+        .orElse(CsvColumn.SKIPPED);
   }
 
   @Override

@@ -1,13 +1,17 @@
 package io.snaproll.tool.load;
 
+import io.snaproll.ingest.parse.CsvColumn;
 import io.snaproll.ingest.parse.CsvHeader;
 import io.snaproll.ingest.parse.DelimitedReader;
+import io.snaproll.ingest.parse.HiddenRows;
+import io.snaproll.ingest.parse.TotalsRows;
 import io.snaproll.tool.load.LoadOptions.Dialect;
 import io.snaproll.tool.load.LoadOptions.Layout;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,9 @@ final class DialectReader implements DelimitedReader {
   private final StringBuilder field = new StringBuilder();
   private final List<@Nullable String> fields = new ArrayList<>();
   private final List<Integer> fieldIndexes = new ArrayList<>();
+  private final BitSet quotedPositions = new BitSet();
+  private final CsvHeader header;
+  private @Nullable TotalsRows totals;
   private long lineNumber;
   private long nextLineNumber;
   private int rowLength;
@@ -34,25 +41,33 @@ final class DialectReader implements DelimitedReader {
     this.text = text;
     this.layout = layout;
     this.sink = sink;
+    this.header = header;
     delimiter = header.delimiter();
     nextLineNumber = header.lineNumber();
   }
 
   @Override
   public boolean readRow() throws IOException {
-    try {
-      for (lineNumber = nextLineNumber; peekCharacter() != END; lineNumber = nextLineNumber) {
+    for (lineNumber = nextLineNumber; ; lineNumber = nextLineNumber) {
+      try {
+        if (peekCharacter() == END) {
+          return false;
+        }
         readFields();
-        if (fieldIndexes.isEmpty()) {
+        if (totals == null) {
           fields.forEach(name -> fieldIndexes.add(sink.claimField(name == null ? "" : name)));
         } else if (fields.size() > 1 || fields.getFirst() != null) {
-          sendRow();
+          sendRow(totals);
           return true;
         }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("line " + lineNumber + ": " + e.getMessage(), e);
       }
-      return false;
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("line " + lineNumber + ": " + e.getMessage(), e);
+      if (totals == null) {
+        List<CsvColumn> columns = fieldIndexes.stream().map(sink::describeColumn).toList();
+        totals = new TotalsRows(columns);
+        HiddenRows.checkTitles(header, columns);
+      }
     }
   }
 
@@ -61,7 +76,7 @@ final class DialectReader implements DelimitedReader {
     return lineNumber;
   }
 
-  private void sendRow() {
+  private void sendRow(TotalsRows totalsRows) {
     if (fields.size() != fieldIndexes.size()) {
       throw new IllegalArgumentException(
           "the row has %d fields, not %d".formatted(fields.size(), fieldIndexes.size()));
@@ -70,9 +85,12 @@ final class DialectReader implements DelimitedReader {
     for (int i = 0; i < fields.size(); i++) {
       String value = fields.get(i);
       if (value != null) {
-        sink.setField(fieldIndexes.get(i), value.toCharArray(), 0, value.length());
+        char[] characters = value.toCharArray();
+        sink.setField(fieldIndexes.get(i), characters, 0, characters.length);
+        totalsRows.addField(i, characters, 0, characters.length, quotedPositions.get(i));
       }
     }
+    totalsRows.endRow();
   }
 
   private void readFields() throws IOException {
@@ -82,6 +100,7 @@ final class DialectReader implements DelimitedReader {
     do {
       field.setLength(0);
       boolean quoted = layout.dialect() == Dialect.SPARK && peekCharacter() == '"';
+      quotedPositions.set(fields.size(), quoted);
       fields.add(quoted ? readQuotedField() : readUnquotedField());
       separator = readCharacter();
     } while (separator == delimiter);

@@ -39,6 +39,30 @@ final class LegacyLoads {
 
   @Nullable Match findMatch(StatusSource statuses) throws IOException, InterruptedException {
     LoadOptions options = request.options();
+    compareOptions(options, statuses);
+    LoadOptions earlierOptions = options.deriveRelease2Options(this::isPartition);
+    if (bestMatch == null && !earlierOptions.equals(options)) {
+      compareOptions(earlierOptions, statuses);
+      // Other options may give other values, and count blank lines as rows.
+      return bestMatch == null ? null : new Match(false, -1);
+    }
+    return bestMatch;
+  }
+
+  private boolean isPartition(String name) {
+    return request.files().stream()
+        .flatMap(file -> file.directories().stream())
+        .filter(directory -> directory.contains("="))
+        .map(directory -> directory.substring(0, directory.indexOf('=')))
+        .anyMatch(
+            encoded ->
+                encoded.equalsIgnoreCase(name)
+                    || PartitionValues.decodeName(encoded).equalsIgnoreCase(name));
+  }
+
+  private void compareOptions(LoadOptions options, StatusSource statuses)
+      throws IOException, InterruptedException {
+    loadIds.clear();
     List<Field> columns = table.columns();
     // An added column is nullable, and follows all others.
     for (int count = columns.size(); count > 0; count--) {
@@ -52,7 +76,6 @@ final class LegacyLoads {
     if (options.columns().equals(LoadOptions.Columns.UNCHANGED)) {
       compareChunks(file -> Release1ParquetReader.openReader(file, table, options), statuses);
     }
-    return bestMatch;
   }
 
   /** Returns false if {@code opener} cannot read the files, or gives a first chunk seen before. */

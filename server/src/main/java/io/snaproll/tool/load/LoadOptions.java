@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public record LoadOptions(
             texts.forEach((old, text) -> add.accept("replace\0" + name + "\0" + old, text)));
     columns.minorUnits.forEach((name, digits) -> add.accept("minor-units\0" + name, digits));
     add.accept("skip-rows-without", columns.requiredColumn);
+    add.accept("version-type", columns.versionType);
     add.accept("columns", layout.names.isEmpty() ? null : String.join(",", layout.names));
     add.accept("dialect", layout.declaredDialect);
     add.accept("null", layout.nullMarker);
@@ -45,12 +47,35 @@ public record LoadOptions(
   }
 
   /**
+   * Returns these options without those that release 2 did not need. It ignored unknown partition
+   * columns, took text for RFC 4180, and converted no number to a version.
+   */
+  LoadOptions deriveRelease2Options(Predicate<String> isPartition) {
+    return new LoadOptions(
+        new Columns(
+            columns.renames,
+            columns.skippedNames.stream().filter(name -> !isPartition.test(name)).toList(),
+            columns.skipsUnknown,
+            columns.constants,
+            columns.replacements,
+            columns.minorUnits,
+            columns.requiredColumn,
+            columns.renames.isEmpty() ? null : VersionType.COUNTER),
+        layout.dialect() == Dialect.CSV
+            ? new Layout(layout.names, null, layout.nullMarker)
+            : layout,
+        valueFormat,
+        parquetTimeZone);
+  }
+
+  /**
    * How the columns of the files become those of the table.
    *
    * @param renames a name in the file, and a column that takes its values
    * @param replacements by column, the new text of each old one
    * @param minorUnits by column, a number of digits or the column of the currency
    * @param requiredColumn a row in which it is NULL is skipped
+   * @param versionType what a number is that is renamed to the version
    */
   public record Columns(
       List<Map.Entry<String, String>> renames,
@@ -59,9 +84,10 @@ public record LoadOptions(
       Map<String, String> constants,
       Map<String, Map<String, String>> replacements,
       Map<String, String> minorUnits,
-      @Nullable String requiredColumn) {
+      @Nullable String requiredColumn,
+      @Nullable VersionType versionType) {
     static final Columns UNCHANGED =
-        new Columns(List.of(), List.of(), false, Map.of(), Map.of(), Map.of(), null);
+        new Columns(List.of(), List.of(), false, Map.of(), Map.of(), Map.of(), null, null);
   }
 
   /** {@code names} is empty if the files have a header. */
@@ -72,6 +98,12 @@ public record LoadOptions(
     Dialect dialect() {
       return declaredDialect == null ? Dialect.CSV : declaredDialect;
     }
+  }
+
+  public enum VersionType {
+    /** A time since 1970, which becomes microseconds. */
+    TIME,
+    COUNTER
   }
 
   public enum Dialect {

@@ -53,7 +53,7 @@ final class LoadPlanner {
     if (status.position() == null) {
       String link = fetchRetainedStatus(contentId).position();
       if (link == null) {
-        return planAfterUpgrade(status.upgradeTimeMillis());
+        return planAfterUpgrade(status);
       }
       commandId = link.substring(0, link.indexOf('-'));
       sharesFirstFile = link.endsWith(request.formatFirstFileSuffix());
@@ -102,13 +102,14 @@ final class LoadPlanner {
   }
 
   /** Earlier releases recorded no files, so only a file that is older than the upgrade is known. */
-  private Plan planAfterUpgrade(@Nullable Long upgradeTimeMillis)
-      throws IOException, InterruptedException {
+  private Plan planAfterUpgrade(LoadStatus status) throws IOException, InterruptedException {
+    Long upgradeTimeMillis = status.upgradeTimeMillis();
     LegacyLoads.Match match =
         upgradeTimeMillis == null
             ? null
             : new LegacyLoads(request, table, chunks).findMatch(this::fetchRetainedStatus);
     if (upgradeTimeMillis == null || match == null) {
+      checkNotForgotten(status.unrecordedExpiryMillis());
       return new Plan(chunks, null);
     }
     if (!match.hasSameRows()) {
@@ -122,6 +123,16 @@ final class LoadPlanner {
           "an earlier release loaded the same rows, and the files were written after the upgrade");
     }
     return new Plan(chunks, null);
+  }
+
+  private void checkNotForgotten(@Nullable Long expiryMillis) {
+    for (SourceFile file : request.files()) {
+      if (expiryMillis != null && file.modifiedMillis() <= expiryMillis) {
+        throw new IllegalArgumentException(
+            "%s is older than the lake's upgrade, and the earlier release kept only its last 1,000 loads, so it may have loaded the file; name only files that were not loaded, with --reload, which sends all rows and replaces later rows of an equal version"
+                .formatted(file));
+      }
+    }
   }
 
   private void checkModifiedAfter(long loadedMillis) {

@@ -3,12 +3,10 @@ package io.snaproll.tool.load;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.ByteWriter;
-import io.snaproll.tool.load.TargetColumn.Notation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +32,7 @@ final class MappedChunkReader implements ChunkReader {
     this.file = file;
     this.rows = rows;
     requiredTarget = mapping.findRequiredTarget().orElse(null);
-    targets =
-        mapping.getTargets().stream()
-            .sorted(Comparator.comparing(target -> !target.isCurrency))
-            .toList();
+    targets = mapping.getTargets().stream().sorted(TargetColumn.WRITE_ORDER).toList();
     fieldHashers =
         targets.stream()
             .map(
@@ -97,11 +92,7 @@ final class MappedChunkReader implements ChunkReader {
       for (int i = 0; i < targets.size(); i++) {
         TargetColumn target = targets.get(i);
         int startOffset = row.size();
-        if (rows.hasColumn(target)) {
-          rows.writeField(target, row);
-        } else {
-          target.writeValue(target.defaultText, Notation.STANDARD, row);
-        }
+        rows.writeValue(target, row);
         if (row.size() == startOffset) {
           if (target.equals(requiredTarget)) {
             return false;
@@ -122,8 +113,7 @@ final class MappedChunkReader implements ChunkReader {
       }
       return true;
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          rows.getLocationUnit() + " " + rows.getLocation() + ": " + e.getMessage(), e);
+      throw rows.createRowError(e);
     }
   }
 

@@ -164,6 +164,9 @@ final class ParquetRows implements SourceRows {
       target.writeValue(column.findText(batchRowIndex), column.getNotation(), csv);
     } else {
       column.writeField(batchRowIndex, csv);
+      if (target.hasLocalNumbers(column.getNotation())) {
+        target.checkNotation(column.findText(batchRowIndex));
+      }
     }
   }
 

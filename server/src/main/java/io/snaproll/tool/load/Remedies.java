@@ -7,6 +7,7 @@ import java.util.Map;
 final class Remedies {
   private static final ImmutableMap<String, String> REMEDIES_BY_CAUSE =
       ImmutableMap.<String, String>builder()
+          .put("partition column", "pass --rename, or --skip to drop it")
           .put(
               "is unknown in table",
               "pass --rename, --skip or --skip-unknown, or --columns if the file has no header")
@@ -22,7 +23,7 @@ final class Remedies {
           .put("cannot hold a fraction", "pass --minor-units if the file has major units")
           .put("may mean NULL", "pass --null '\\N', or --dialect escaped for a tab-separated dump")
           .put("may be an escape", "pass --dialect escaped or raw")
-          .put("if its quotes are text", "pass --dialect raw if they are")
+          .put("if its quotes are text", "pass --dialect raw if they are text")
           .put("after closing quote", "pass --dialect spark if a backslash escapes it, or raw")
           .buildOrThrow();
 

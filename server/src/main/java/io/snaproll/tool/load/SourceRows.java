@@ -15,6 +15,21 @@ interface SourceRows extends Closeable {
   /** Writes the current row's value of a column that the file has, as a CSV field. */
   void writeField(TargetColumn target, ByteWriter csv);
 
+  /** Like {@link #writeField}, with the default value if the current row lacks the column. */
+  default void writeValue(TargetColumn target, ByteWriter csv) {
+    if (hasColumn(target)) {
+      writeField(target, csv);
+    } else {
+      target.writeValue(target.defaultText, TargetColumn.Notation.STANDARD, csv);
+    }
+  }
+
+  /** Adds the current row's location to {@code cause}. */
+  default IllegalArgumentException createRowError(IllegalArgumentException cause) {
+    return new IllegalArgumentException(
+        getLocationUnit() + " " + getLocation() + ": " + cause.getMessage(), cause);
+  }
+
   default String getLocationUnit() {
     return "line";
   }

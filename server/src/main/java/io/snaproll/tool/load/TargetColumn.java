@@ -8,7 +8,9 @@ import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.schema.TableDescription.Field;
 import io.snaproll.schema.ValueText;
+import io.snaproll.tool.load.LoadOptions.VersionType;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.Currency;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -19,14 +21,18 @@ import org.jspecify.annotations.Nullable;
  * so the node refuses what the column cannot hold. One thread uses it.
  */
 final class TargetColumn {
+  /** A row's currency must be written before its amounts. */
+  static final Comparator<TargetColumn> WRITE_ORDER =
+      Comparator.comparing(target -> !target.isCurrency);
+
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?\\d{0,40}\\.?\\d{1,40}([eE][+-]?\\d\\d?)?");
 
   /** No currency has more. */
   private static final int MAX_MINOR_DIGIT_COUNT = 4;
 
-  /** The year 2000 in seconds since 1970. A smaller version is a counter. */
-  private static final BigDecimal MIN_VERSION_SECONDS = BigDecimal.valueOf(946_684_800);
+  /** One year. A number that would be a time within it around 1970 is a counter. */
+  private static final BigDecimal MIN_TIME_SECONDS = BigDecimal.valueOf(365 * 86_400);
 
   enum Notation {
     /** The file has a typed value, whose text has a decimal point. */
@@ -58,6 +64,9 @@ final class TargetColumn {
 
   /** Whether a timestamp becomes its microseconds since 1970. */
   boolean acceptsTimestamps;
+
+  /** With {@link #acceptsTimestamps}, what a number is; null if that is unknown. */
+  @Nullable VersionType versionType;
 
   private @Nullable String lastText;
 
@@ -103,7 +112,7 @@ final class TargetColumn {
     return usesFormat || isScaled() || isCurrency || acceptsTimestamps || !replacements.isEmpty();
   }
 
-  /** Writes a CSV field. A row's currency must be written before its amounts. */
+  /** Writes a CSV field. The columns of a row are written in {@link #WRITE_ORDER}. */
   void writeValue(@Nullable String text, Notation notation, ByteWriter csv) {
     try {
       lastText = text == null || !needsConversion(notation) ? text : convertValue(text, notation);
@@ -111,8 +120,34 @@ final class TargetColumn {
         CsvFields.writeQuoted(lastText, csv);
       }
     } catch (IllegalArgumentException e) {
-      throw createValueError(String.valueOf(text), e.getMessage());
+      throw createValueError(text, e);
     }
+    if (hasLocalNumbers(notation) && !needsConversion(notation)) {
+      checkNotation(text);
+    }
+  }
+
+  /** Compares a number that is sent unconverted with those of the file's earlier rows. */
+  void checkNotation(@Nullable String text) {
+    try {
+      if (text != null) {
+        notations.checkUnparsedNumber(text);
+      }
+    } catch (IllegalArgumentException e) {
+      throw createValueError(text, e);
+    }
+  }
+
+  private IllegalArgumentException createValueError(
+      @Nullable String text, IllegalArgumentException cause) {
+    IllegalArgumentException error = createValueError(String.valueOf(text), cause.getMessage());
+    error.initCause(cause);
+    return error;
+  }
+
+  /** Returns whether the values are numbers whose notations must agree. */
+  boolean hasLocalNumbers(Notation notation) {
+    return isNumeric() && notation == Notation.LOCAL && format.decimalSeparator() == null;
   }
 
   IllegalArgumentException createValueError(String text, @Nullable String reason) {
@@ -130,10 +165,7 @@ final class TargetColumn {
         isNumeric() && notation == Notation.STANDARD
             ? text
             : format.normalizeValue(field.type(), text);
-    if (value != null
-        && isNumeric()
-        && notation == Notation.LOCAL
-        && format.decimalSeparator() == null) {
+    if (value != null && hasLocalNumbers(notation)) {
       notations.checkNumber(text, value);
     }
     if (value == null || !isScaled()) {
@@ -152,10 +184,22 @@ final class TargetColumn {
   }
 
   private boolean isEpochTime(String text) {
+    if (versionType == VersionType.COUNTER || !NUMBER.matcher(text).matches()) {
+      return false;
+    }
+    if (versionType == VersionType.TIME) {
+      return true;
+    }
     ValueFormat.EpochUnit unit = format.epochUnit();
-    return unit != null
-        && NUMBER.matcher(text).matches()
-        && unit.convertToSeconds(new BigDecimal(text)).compareTo(MIN_VERSION_SECONDS) >= 0;
+    // Both readings of microseconds are the same version.
+    if (unit == null
+        || unit == ValueFormat.EpochUnit.MICROSECONDS
+        || unit.convertToSeconds(new BigDecimal(text)).abs().compareTo(MIN_TIME_SECONDS) < 0) {
+      return false;
+    }
+    throw new IllegalArgumentException(
+        "the version may be a time that becomes microseconds, or a number to keep; pass"
+            + " --version-type time, or counter if the table has such numbers as versions");
   }
 
   private boolean isScaled() {
