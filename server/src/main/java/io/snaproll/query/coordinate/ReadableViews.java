@@ -74,11 +74,12 @@ final class ReadableViews {
    */
   boolean canRead(List<Query> queries, long snapshotId) {
     SchemaCatalog.Versions versions = catalog.getVersions();
-    if (versions.getLatest().version() > 0 || cluster.mayLackEntries(MAX_GRANT_AGE_MILLIS)) {
-      for (Query query : queries) {
-        if (findRefusal(versions, query, snapshotId) != null) {
-          return false;
-        }
+    for (Query query : queries) {
+      boolean mayRefuse =
+          versions.getLatest().version() > 0
+              || (query.requiresGrant() && cluster.mayLackEntries(MAX_GRANT_AGE_MILLIS));
+      if (mayRefuse && findRefusal(versions, query, snapshotId) != null) {
+        return false;
       }
     }
     return true;
