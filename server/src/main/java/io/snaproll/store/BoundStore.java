@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,7 @@ public final class BoundStore implements ObjectStore {
   private final String fingerprintKey;
   private final String fingerprint;
   private final Latency latency;
+  private final DownloadLimiter downloadLimiter = new DownloadLimiter(System::nanoTime);
   private final List<String> replacedSentinelKeys = new ArrayList<>();
   private volatile @Nullable String sentinelKey;
   private volatile boolean lastCheckFoundCopy;
@@ -162,8 +164,12 @@ public final class BoundStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] getRange(String key, long offset, int length) throws IOException {
-    checkBeforeRequest();
-    return checkIfMissing(store.getRange(key, offset, length));
+    StoreRequest<Optional<byte[]>> read =
+        () -> {
+          checkBeforeRequest();
+          return Optional.ofNullable(store.getRange(key, offset, length));
+        };
+    return checkIfMissing(downloadLimiter.sendRead(length, read).orElse(null));
   }
 
   /** Also checks an object that exists, so its presence is evidence about the store. */
