@@ -217,6 +217,10 @@ final class CheckpointWriter {
 
   /** Writes a checkpoint that shares no segment and covers one snapshot. */
   private Checkpoint writeCells(Shard shard, long snapshotId) throws IOException {
+    // Nothing else fetches the segments of a shard that is not served.
+    for (Segment segment : shard.listSegments()) {
+      segment.loadAll();
+    }
     Draft draft = new Draft(shard.shardId(), snapshotId, List.of());
     draft.appendSegment(writer -> ShardEncoder.writeCells(shard, writer));
     return draft.publish(snapshotId);

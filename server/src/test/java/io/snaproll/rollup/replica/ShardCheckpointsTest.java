@@ -254,6 +254,19 @@ class ShardCheckpointsTest {
   }
 
   @Test
+  void mappedShardThatLostItsCheckpointFetchesItsSegmentsToWriteAnother() throws IOException {
+    long id = commitHistory();
+    fixture.writeCheckpoints(id, id);
+    fixture.replaceDisk();
+    Shard mapped = fixture.openArchived(id).shards[0];
+    fixture.lake.store().delete(ShardCheckpoints.getKey(0, id));
+
+    fixture.writer.writeChanges(mapped, id, createRetention(id));
+
+    assertArchivedTotal(id);
+  }
+
+  @Test
   void restoreCopiesATableThatFitsHoweverManyLayersRepeatItsSeries() throws IOException {
     long id = 0;
     for (int i = 1; i <= 70; i++) {
