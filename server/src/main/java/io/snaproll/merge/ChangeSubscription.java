@@ -50,6 +50,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   private final Runnable closeListener;
   private final Trigger refetchTrigger;
   private final List<BucketBuffer> buffers = new ArrayList<>();
+  private final List<ReplicaComparison> comparisons = new ArrayList<>();
   private final Map<Member, PendingFetch> pendingFetches = new HashMap<>();
   private final ChangeSources sources;
   private Map<Member, BitSet> bucketIdsBySource = Map.of();
@@ -182,6 +183,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     for (int id = buffers.size(); id < layout.countActiveBuckets(coveredSnapshotId); id++) {
       long startId = Math.max(firstSnapshotId, layout.getSplitSnapshotId(id) + 1);
       buffers.add(new BucketBuffer(context, id, startId, this::handleLakeRead));
+      comparisons.add(new ReplicaComparison(cluster.lake().catalog()));
     }
   }
 
@@ -239,6 +241,10 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     boolean endsFetch = reply.endsFetch();
     for (ChangeRange range : reply.ranges()) {
       BucketBuffer buffer = buffers.get(range.bucketId());
+      // A relay may also send the differently cut chunks of a legacy segment.
+      if (!sender.isReader()) {
+        comparisons.get(range.bucketId()).checkRange(sender.nodeId(), range);
+      }
       buffer.add(range);
       // The buffer is full, or an earlier reply was lost.
       endsFetch |= buffer.getEnd().isBefore(range.end());

@@ -2,7 +2,9 @@ package io.snaproll.merge;
 
 import static io.snaproll.merge.MergeFixture.ALL_SHARD_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeFixture.Subscriber;
 import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
@@ -33,16 +35,7 @@ final class MergeGuardTest {
   @Test
   void bufferOfASlowSubscriberStopsGrowingAndResumesWithoutAHole() throws IOException {
     MergeFixture fixture = new MergeFixture(1);
-    ChangeSubscription.Context context =
-        new ChangeSubscription.Context(
-            fixture.client.cluster,
-            1,
-            ALL_SHARD_IDS,
-            () -> null,
-            Runnable::run,
-            Runnable::run,
-            new FailureLog(fixture.client));
-    BucketBuffer buffer = new BucketBuffer(context, 0, 1, () -> {});
+    BucketBuffer buffer = new BucketBuffer(createContext(fixture), 0, 1, () -> {});
     byte[] changes = new byte[1 << 20];
 
     for (long snapshotId = 1; snapshotId <= 100; snapshotId++) {
@@ -56,6 +49,47 @@ final class MergeGuardTest {
     assertThat(buffer.getEnd().snapshotId()).isEqualTo(nextSnapshotId);
     buffer.add(createRange(nextSnapshotId, changes));
     assertThat(buffer.getEnd().snapshotId()).isEqualTo(nextSnapshotId + 1);
+  }
+
+  @Test
+  void subscriptionStopsAtReplicasThatDisagree() throws IOException {
+    MergeFixture fixture = new MergeFixture(1);
+    ChangeRange first = createRange(1, new byte[] {1});
+    ChangeRange omitted = new ChangeRange(0, first.start(), first.end(), List.of());
+
+    deliverRanges(fixture, first, createRange(2, new byte[] {2}), first);
+
+    for (List<ChangeRange> ranges :
+        List.of(
+            List.of(first, createRange(1, new byte[] {2})),
+            List.of(first, omitted),
+            List.of(omitted, first))) {
+      assertThatIllegalStateException()
+          .isThrownBy(() -> deliverRanges(fixture, ranges.getFirst(), ranges.getLast()))
+          .withMessageContaining("different changes for bucket_id=0 at snapshot=1");
+    }
+  }
+
+  /** Each range comes from another merge node. */
+  private static void deliverRanges(MergeFixture fixture, ChangeRange... ranges) {
+    ChangeSubscription subscription =
+        new ChangeSubscription(createContext(fixture), 1, () -> {}, () -> {});
+    for (int i = 0; i < ranges.length; i++) {
+      subscription.deliver(
+          new Member("node" + i, i, "local", i, List.of(Member.Role.MERGE)),
+          new ChangeMessages.ChunksFetched(1, 1, List.of(ranges[i]), List.of(), false));
+    }
+  }
+
+  private static ChangeSubscription.Context createContext(MergeFixture fixture) {
+    return new ChangeSubscription.Context(
+        fixture.client.cluster,
+        1,
+        ALL_SHARD_IDS,
+        () -> null,
+        Runnable::run,
+        Runnable::run,
+        new FailureLog(fixture.client));
   }
 
   private static ChangeRange createRange(long snapshotId, byte[] changes) {
