@@ -88,6 +88,9 @@ final class Cursors {
             "cursor %s is at position %s, not at %s"
                 .formatted(update.name(), position, update.expectedPosition()));
       }
+      if (update.name().startsWith(CursorUpdate.LOAD_PREFIX)) {
+        break;
+      }
     }
     return null;
   }
@@ -98,6 +101,12 @@ final class Cursors {
     for (CursorUpdate update : events.cursorUpdates()) {
       if (positionsByName.putLast(update.name(), update.position()) == null) {
         List<String> loadNames = listLoadNames();
+        if (hasHistory) {
+          loadNames =
+              loadNames.stream()
+                  .filter(name -> isFileName(name) == isFileName(update.name()))
+                  .toList();
+        }
         if (loadNames.size() > rules.maxLoadCursorCount()) {
           positionsByName.remove(loadNames.getFirst());
           if (hasHistory) {
@@ -129,6 +138,10 @@ final class Cursors {
         .toList();
   }
 
+  private static boolean isFileName(String name) {
+    return name.startsWith(CursorUpdate.FILE_ID_PREFIX, name.lastIndexOf('/') + 1);
+  }
+
   private void recordExpiry(String name) {
     if (expiredNames == null) {
       expiredNames = BloomFilter.create(NAME_FUNNEL, EXPECTED_EXPIRED_COUNT, FALSE_MATCH_RATE);
@@ -137,7 +150,7 @@ final class Cursors {
   }
 
   private void recordWriter(int tableId, List<CursorUpdate> updates) {
-    CursorUpdate update = updates.size() == 1 ? updates.getFirst() : null;
+    CursorUpdate update = updates.isEmpty() ? null : updates.getFirst();
     if (update != null
         && update.name().startsWith(CursorUpdate.LOAD_PREFIX)
         && Strings.nullToEmpty(update.expectedPosition()).startsWith(LoadHistory.START_PREFIX)) {

@@ -44,14 +44,19 @@ public final class IngestPath {
     return node.getIngest().submit(batches, scopedKey, bodyDigest);
   }
 
-  /** Commits {@code batches} only if the caller's load is at {@code previousPosition}. */
+  /**
+   * Commits {@code batches} only if the caller's load is at {@code previousPosition}. The same
+   * commit sets the cursor of {@code fileId} to {@code filePosition}, wherever it is.
+   */
   public static CompletableFuture<Long> submitLoadChunk(
       Node node,
       Caller caller,
       List<RowBatch> batches,
       String loadId,
       @Nullable String previousPosition,
-      String position) {
+      String position,
+      @Nullable String fileId,
+      String filePosition) {
     CursorUpdate update =
         new CursorUpdate(
             formatCursorName(caller, loadId),
@@ -59,7 +64,15 @@ public final class IngestPath {
                 ? null
                 : checkLoadValue("Load-Previous-Position", previousPosition),
             checkLoadValue("Load-Position", position));
-    List<CursorUpdate> updates = List.of(update);
+    List<CursorUpdate> updates =
+        fileId == null
+            ? List.of(update)
+            : List.of(
+                update,
+                new CursorUpdate(
+                    formatCursorName(caller, checkLoadValue("Load-File-Id", fileId)),
+                    null,
+                    checkLoadValue("Load-File-Position", filePosition)));
     return node.getIngest()
         .submit(batches, updates)
         .exceptionallyCompose(

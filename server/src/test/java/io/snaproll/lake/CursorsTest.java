@@ -64,6 +64,21 @@ final class CursorsTest {
     assertThat(getStatus("load/0")).isEqualTo(new LoadStatus(null, false, false, 7L, 7L));
   }
 
+  @Test
+  void letsNoFileDisplaceOrRefuseALoad() {
+    commitEvents(0, new CursorUpdate("load/w/idle", null, "1"));
+    CursorUpdate load = new CursorUpdate("load/w/a", null, "1");
+    for (int i = 0; i <= RULES.maxLoadCursorCount(); i++) {
+      commitEvents(0, load, new CursorUpdate("load/w/file." + i, null, "1"));
+    }
+    assertThat(getStatus("load/w/idle").position()).isEqualTo("1");
+    assertThat(getStatus("load/w/file.0").expired()).isTrue();
+    CursorUpdate file = new CursorUpdate("load/w/file.1", null, "2");
+    assertThat(cursors.findConflict(List.of(new CursorUpdate("load/w/a", "1", "2"), file)))
+        .isNull();
+    assertThat(cursors.findConflict(List.of(load, file))).isNotNull();
+  }
+
   private LoadStatus getStatus(String name) {
     return cursors.getLoadStatus(name, RULES);
   }

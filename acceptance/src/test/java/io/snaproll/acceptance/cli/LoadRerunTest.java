@@ -130,6 +130,24 @@ class LoadRerunTest {
   }
 
   @Test
+  void sendsNoFileAgainUnderAnotherListOfPaths() throws IOException {
+    Path first = writeOrder("a.csv", "a", 1);
+    Path second = writeOrder("b.csv", "b", 10);
+    assertLoaded(first);
+    assertLoaded(second);
+    correctOrder("b", 90);
+    Path third = writeOrder("c.csv", "c", 100);
+    assertLoaded(first, second, third);
+    assertSellerTotal(3, 191);
+
+    Path fourth = writeOrder("d.csv", "d", 1_000);
+    assertRefused("name only the new files", fourth, second);
+    assertRefused("pass --resume", third, fourth);
+    assertLoaded("--resume", third, fourth);
+    assertSellerTotal(4, 1_191);
+  }
+
+  @Test
   void continuesALoadOfRelease2() throws IOException {
     Path file =
         Files.writeString(

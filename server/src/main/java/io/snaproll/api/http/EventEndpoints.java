@@ -149,7 +149,9 @@ final class EventEndpoints {
         body.batches(),
         loadId,
         headers.get("Load-Previous-Position"),
-        headers.get("Load-Position", ""));
+        headers.get("Load-Position", ""),
+        headers.get("Load-File-Id"),
+        headers.get("Load-File-Position", ""));
   }
 
   CompletableFuture<ApiResponse> getLoad(ApiRequest request, String loadId) {

@@ -33,6 +33,15 @@ final class ChunkSender {
     CompletableFuture<HttpResponse<String>> response;
 
     Request(Chunk chunk, @Nullable String previousPosition, @Nullable String position) {
+      this(chunk, previousPosition, position, Map.of());
+    }
+
+    Request(
+        Chunk chunk,
+        @Nullable String previousPosition,
+        @Nullable String position,
+        Map<String, String> fileHeaders) {
+      headers.putAll(fileHeaders);
       this.chunk = chunk;
       this.position = position;
       headers.put("Content-Type", chunk.contentType());
@@ -68,7 +77,8 @@ final class ChunkSender {
     sentPosition = position;
   }
 
-  void send(Chunk chunk, String position) throws IOException, InterruptedException {
+  void send(Chunk chunk, String position, String fileId, FilePosition filePosition)
+      throws IOException, InterruptedException {
     if (chunk.countRows() == 0) {
       checkHeader(chunk);
       return;
@@ -76,7 +86,12 @@ final class ChunkSender {
     if (requests.size() == MAX_IN_FLIGHT_COUNT) {
       awaitFirst();
     }
-    requests.add(new Request(chunk, sentPosition, position));
+    requests.add(
+        new Request(
+            chunk,
+            sentPosition,
+            position,
+            Map.of("Load-File-Id", fileId, "Load-File-Position", filePosition.formatPosition())));
     sentPosition = position;
   }
 

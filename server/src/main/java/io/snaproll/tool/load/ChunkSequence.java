@@ -27,6 +27,7 @@ final class ChunkSequence implements Closeable {
   private int fileIndex;
   private long finishedFileBytes;
   private LoadPosition position = LoadPosition.createStart();
+  private LoadPosition filePosition = position;
   private int positionFileIndex = -1;
   private @Nullable Chunk lastSkipped;
 
@@ -62,7 +63,9 @@ final class ChunkSequence implements Closeable {
       if (next.fileIndex != positionFileIndex) {
         positionFileIndex = next.fileIndex;
         position = position.addFile(files.get(positionFileIndex));
+        filePosition = LoadPosition.createStart();
       }
+      filePosition = filePosition.addRows(next.chunk);
       position = position.addRows(next.chunk);
     }
     return next.chunk;
@@ -100,6 +103,26 @@ final class ChunkSequence implements Closeable {
 
   LoadPosition getPosition() {
     return position;
+  }
+
+  /** Returns the position within the file of the last consumed row, as if it were the only file. */
+  LoadPosition getFilePosition() {
+    return filePosition;
+  }
+
+  /** Returns the file of the last consumed row, or the first file. */
+  SourceFile getFile() {
+    return files.get(Math.max(0, positionFileIndex));
+  }
+
+  /** After {@link #peekRows} has returned rows, returns their file and all later ones. */
+  List<SourceFile> listPendingFiles() {
+    return files.subList(pendingChunks.getLast().fileIndex, files.size());
+  }
+
+  /** After {@link #peekRows} has returned rows, returns how many precede them in their file. */
+  long countConsumedFileRows() {
+    return pendingChunks.getLast().fileIndex == positionFileIndex ? filePosition.rowCount() : 0;
   }
 
   private boolean readPendingChunk() throws IOException {

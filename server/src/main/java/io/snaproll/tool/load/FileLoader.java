@@ -84,7 +84,12 @@ public final class FileLoader {
       if (chunk == null) {
         break;
       }
-      sender.send(chunk, chunks.getPosition().withRunId(runId).formatPosition());
+      LoadPosition inFile = chunks.getFilePosition();
+      sender.send(
+          chunk,
+          chunks.getPosition().withRunId(runId).formatPosition(),
+          request.computeFileId(chunks.getFile()),
+          new FilePosition(inFile.rowCount(), inFile.rowsHash(), commandId, runId));
     }
     sender.awaitAll();
   }

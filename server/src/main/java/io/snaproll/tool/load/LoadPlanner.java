@@ -47,6 +47,17 @@ final class LoadPlanner {
     if (request.mode() == Mode.RELOAD || contentId == null) {
       return new Plan(chunks, null);
     }
+    Plan plan = planByCommand(contentId);
+    try {
+      new LoadedFiles(request, this::fetchRetainedStatus).applyToPlan(plan);
+    } catch (IOException | RuntimeException e) {
+      plan.chunks.close();
+      throw e;
+    }
+    return plan;
+  }
+
+  private Plan planByCommand(String contentId) throws IOException, InterruptedException {
     String commandId = request.computeCommandId();
     LoadStatus status = fetchRetainedStatus(commandId);
     boolean sharesFirstFile = true;

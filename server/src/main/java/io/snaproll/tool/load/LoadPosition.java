@@ -24,8 +24,12 @@ record LoadPosition(long rowCount, long rowsHash, long filesHash, long modifiedM
 
   static LoadPosition parsePosition(String text) {
     List<String> parts = Splitter.on('-').splitToList(text);
-    long[] fields = parts.stream().mapToLong(part -> Long.parseUnsignedLong(part, RADIX)).toArray();
+    long[] fields = parts.stream().mapToLong(LoadPosition::parseNumber).toArray();
     return new LoadPosition(fields[0], fields[1], fields[2], fields[3], fields[4]);
+  }
+
+  static long parseNumber(String text) {
+    return Long.parseUnsignedLong(text, RADIX);
   }
 
   static String formatNumber(long value) {

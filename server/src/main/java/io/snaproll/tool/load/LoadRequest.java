@@ -2,6 +2,7 @@ package io.snaproll.tool.load;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.TableDescription;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -15,6 +16,8 @@ import java.util.List;
  */
 public record LoadRequest(
     String table, List<Path> paths, List<SourceFile> files, LoadOptions options, Mode mode) {
+  static final String COMMAND_ID_PREFIX = "command.";
+
   /** What happens to rows that an earlier run may have loaded. */
   public enum Mode {
     /** A rerun skips them and a new load sends them; a command that may be either is refused. */
@@ -32,7 +35,19 @@ public record LoadRequest(
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table).putInt(paths.size());
     paths.forEach(path -> hash.putString(path.toAbsolutePath().normalize().toString()));
     options.listSettings().forEach(hash::putString);
-    return "command." + HexFormat.of().formatHex(hash.get().toByteArray());
+    return COMMAND_ID_PREFIX + HexFormat.of().formatHex(hash.get().toByteArray());
+  }
+
+  /**
+   * Returns the id of the cursor that has the {@link FilePosition} of {@code file} as it is now.
+   */
+  String computeFileId(SourceFile file) {
+    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table);
+    hash.putString(file.formatAbsoluteName())
+        .putLong(file.sizeBytes())
+        .putLong(file.modifiedMillis());
+    options.listSettings().forEach(hash::putString);
+    return CursorUpdate.FILE_ID_PREFIX + HexFormat.of().formatHex(hash.get().toByteArray());
   }
 
   /** Returns the id of the cursor that names the last command that began with these rows. */
