@@ -15,4 +15,7 @@ at `maxconn`, because each needed a second connection. The stall fits a defect o
 **A regression of the fix**, found by an independent model tester of the core: HAProxy frees its copy of a request at the first response head, a 100 too. If the node then failed, the retry ended in
 HAProxy's HTML 500, on which clients do not fail over. The configuration now turns that into 503 with `Retry-After`. Such a read got 504 before even without a fault.
 
-**Tests.** `HaproxyTest.slowReadWithASessionTokenOutlastsTheTimeoutOfTiles`, `slowReadThatFailsLateGetsARetryableRefusal` and `LoadBalancerTest.repeatsATileThatTimesOut`.
+The same tester showed that Node.js' `fetch` fails on a 100 that it did not ask for. Python's `http.client` takes any other 1xx for the final response, so no one status suits both. A request with
+`Sec-Fetch-Mode`, which every `fetch` sends, gets 102. HAProxy 2.6 can neither drop an interim response nor, as an attempt showed, change its status.
+
+**Tests.** `HaproxyTest.slowReadWithASessionTokenOutlastsTheTimeoutOfTiles`, `slowReadOfNodeJsOutlastsTheTimeoutOfTiles`, `slowReadThatFailsLateGetsARetryableRefusal` and `LoadBalancerTest.repeatsATileThatTimesOut`.

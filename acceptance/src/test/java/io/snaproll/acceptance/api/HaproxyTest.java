@@ -38,6 +38,10 @@ class HaproxyTest {
 
   private static final int GROUPS_PER_REQUEST = 10_000;
   private static final String LABEL = "x".repeat(1_000);
+  private static final String SLOW_READ_BODY =
+      """
+      {"query":"SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b"}
+      """;
   private static final int CURL_PARTIAL_FILE = 18;
   private static final int CURL_TIMEOUT = 28;
 
@@ -50,9 +54,11 @@ class HaproxyTest {
 
   @BeforeEach
   void createLake() throws IOException {
-    ProcessBuilder lookup = new ProcessBuilder("sh", "-c", "command -v haproxy && command -v curl");
+    ProcessBuilder lookup =
+        new ProcessBuilder("sh", "-c", "command -v haproxy && command -v curl && command -v node");
     assumeTrue(
-        Launcher.runToCompletion(lookup).exitCode() == 0, "haproxy and curl must be on the PATH");
+        Launcher.runToCompletion(lookup).exitCode() == 0,
+        "haproxy, curl and node must be on the PATH");
     Path schemaFile = Files.writeString(directory.resolve("schema.sql"), SCHEMA);
     requireSuccess(
         Launcher.runCommand("init", "--lake", directory.resolve("lake"), "--schema", schemaFile));
@@ -115,6 +121,23 @@ class HaproxyTest {
   }
 
   @Test
+  void slowReadOfNodeJsOutlastsTheTimeoutOfTiles() throws Exception {
+    startTlsNode();
+    startHaproxy("haproxy.cfg");
+    String script =
+        """
+        const [url, body] = process.argv.slice(1);
+        fetch(url, { method: "POST", body, signal: AbortSignal.timeout(5000) })
+          .then((response) => console.log(response.status), (error) => console.log(error.name));
+        """;
+    String url = "https://127.0.0.1:%d/v1/sql?min_snapshot=1".formatted(ports.getHttpPort(1));
+    ProcessBuilder fetch = new ProcessBuilder("node", "--eval", script, url, SLOW_READ_BODY);
+    fetch.environment().put("NODE_EXTRA_CA_CERTS", certificateFile.toString());
+
+    assertThat(requireSuccess(Launcher.runToCompletion(fetch)).strip()).isEqualTo("TimeoutError");
+  }
+
+  @Test
   void slowReadThatFailsLateGetsARetryableRefusal() throws Exception {
     Process node = startTlsNode();
     startHaproxy("haproxy.cfg");
@@ -147,8 +170,7 @@ class HaproxyTest {
 
   private ProcessBuilder createSlowRead(String... options) {
     ProcessBuilder curl = createCurl(1, "/v1/sql?min_snapshot=" + snapshotId, options);
-    String query = "SELECT count(*) FROM generate_series(1, 99999) a, generate_series(1, 99999) b";
-    curl.command().addAll(List.of("--include", "--data-binary", "{\"query\":\"" + query + "\"}"));
+    curl.command().addAll(List.of("--include", "--data-binary", SLOW_READ_BODY));
     return curl;
   }
 

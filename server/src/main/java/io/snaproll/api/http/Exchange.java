@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.access.RequestOwners;
@@ -61,7 +62,7 @@ abstract class Exchange {
             connection.services.environment(), getRouter().getMemory(), connection.getId());
   }
 
-  abstract void writeContinue();
+  abstract void writeInterimResponse(HttpResponseStatus status);
 
   /**
    * Writes the head and {@code response.body()}. Returns whether they have left; otherwise {@link
@@ -116,7 +117,7 @@ abstract class Exchange {
     }
     ApiRouter.checkBodySize(head, contentLength);
     if (expectsContinue) {
-      writeContinue();
+      writeInterimResponse(HttpResponseStatus.CONTINUE);
     }
   }
 
@@ -293,7 +294,12 @@ abstract class Exchange {
     Runnable task =
         () -> {
           if (state == State.ANSWERING) {
-            writeContinue();
+            // Node.js' fetch fails on an unsolicited 100, and Python's http.client on any other
+            // 1xx.
+            writeInterimResponse(
+                head.headers().contains("Sec-Fetch-Mode")
+                    ? HttpResponseStatus.PROCESSING
+                    : HttpResponseStatus.CONTINUE);
             reportProcessing();
           }
         };

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -302,8 +303,8 @@ final class Http1Connection extends HttpConnection
     }
 
     @Override
-    void writeContinue() {
-      var _ = context.writeAndFlush(ResponseBuffers.frameContinue());
+    void writeInterimResponse(HttpResponseStatus status) {
+      var _ = context.writeAndFlush(ResponseBuffers.frameInterimResponse(status));
     }
 
     @Override

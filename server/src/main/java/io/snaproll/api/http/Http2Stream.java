@@ -114,9 +114,8 @@ final class Http2Stream extends Exchange {
   }
 
   @Override
-  void writeContinue() {
-    writeHead(
-        new ApiResponse(HttpResponseStatus.CONTINUE, "", Unpooled.EMPTY_BUFFER, null), -1, false);
+  void writeInterimResponse(HttpResponseStatus status) {
+    writeHead(new ApiResponse(status, "", Unpooled.EMPTY_BUFFER, null), -1, false);
   }
 
   @Override

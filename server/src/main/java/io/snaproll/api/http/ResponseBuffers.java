@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpResponseStatus;
 
 /**
  * Allocates response bodies, and frames them for HTTP/1.1. It replaces Netty's encoder so that a
@@ -32,8 +33,8 @@ final class ResponseBuffers {
     return Unpooled.buffer(PREFIX_BYTES).setIndex(PREFIX_BYTES, PREFIX_BYTES);
   }
 
-  static ByteBuf frameContinue() {
-    return Unpooled.wrappedBuffer(encodeText("HTTP/1.1 100 Continue\r\n\r\n"));
+  static ByteBuf frameInterimResponse(HttpResponseStatus status) {
+    return Unpooled.wrappedBuffer(encodeText("HTTP/1.1 " + status + "\r\n\r\n"));
   }
 
   /** A negative {@code contentLength} is left out. */

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.snaproll.node.TestNode;
@@ -64,7 +65,7 @@ class ExchangeTest {
     }
 
     @Override
-    void writeContinue() {}
+    void writeInterimResponse(HttpResponseStatus status) {}
 
     @Override
     boolean writeResponse(ApiResponse response, int contentLength) {
