@@ -17,4 +17,4 @@ joins and grouping sets.
 On release 2, with the test's column `xmin` renamed, 44 of the 200 statements of its rule `subqueries` differ, 46 of `text`, 160 of `names`, 41 of `parameters`
 and none of `joins`.
 
-**Cost.** A condition that only PostgreSQL's planner derives, such as one through a join's equality, no longer reaches the shards.
+**Cost.** The planner's derivations had to be [written again](sql-pushdown-regressions.md).

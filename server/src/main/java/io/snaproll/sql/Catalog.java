@@ -82,7 +82,14 @@ final class Catalog {
                   view.name(),
                   // Unlike a view, a table has system columns, such as xmin.
                   IntStream.range(0, relation.columns().size())
-                      .mapToObj(i -> "c" + i + " " + relation.columns().get(i).type())
+                      .mapToObj(
+                          i ->
+                              "c"
+                                  + i
+                                  + " "
+                                  + (relation.isChar(i)
+                                      ? "bpchar"
+                                      : relation.columns().get(i).type()))
                       .collect(joining(", ")),
                   PostgresEngine.formatViewPath(view),
                   names.stream().map(name -> '"' + name + '"').collect(joining(", "))));
@@ -91,12 +98,18 @@ final class Catalog {
             i == view.unitDimensionIndex()
                 ? "unit"
                 : i < view.dimensions().size() ? "dimension" : "measure";
+        // Only the catalog gets the length of a CHAR(n), since the table would pad its values.
         sql.append(
             """
             COMMENT ON COLUMN public."%1$s"."%2$s" IS '%3$s';
-            UPDATE pg_attribute SET attnotnull = %4$s WHERE attrelid = 'public."%1$s"'::regclass AND attname = '%2$s';
+            UPDATE pg_attribute SET attnotnull = %4$s, atttypmod = %5$d WHERE attrelid = 'public."%1$s"'::regclass AND attname = '%2$s';
             """
-                .formatted(view.name(), names.get(i), role, !relation.isNullable(i)));
+                .formatted(
+                    view.name(),
+                    names.get(i),
+                    role,
+                    !relation.isNullable(i),
+                    relation.columns().get(i).field().typeModifier()));
       }
     }
     return sql + "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC";

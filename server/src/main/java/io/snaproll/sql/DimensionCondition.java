@@ -64,13 +64,11 @@ record DimensionCondition(
         && conditions.add(added);
   }
 
-  /** Returns null if the query path cannot evaluate a condition on a column of {@code view}. */
+  /**
+   * Returns null if the query path cannot evaluate a condition on the dimension at {@code index}.
+   */
   static @Nullable DimensionCondition tryConvert(
-      ColumnCondition condition, View view, WorkLimits limits) {
-    int index = condition.columnIndex();
-    if (index >= view.dimensions().size()) {
-      return null;
-    }
+      ColumnCondition condition, View view, int index, WorkLimits limits) {
     Column dimension = view.dimensions().get(index);
     if (condition.typeOid() == 0) {
       return new DimensionCondition(index, dimension, condition.operator(), List.of());
@@ -83,8 +81,10 @@ record DimensionCondition(
     limits.reserve(text == null ? 0 : SqlMemory.estimateDecodedBytes(text.length()));
     try {
       Object value = text == null ? null : type.parseValue(text);
-      return new DimensionCondition(
-          index, dimension, condition.operator(), List.of(new Term(type.type(), _ -> value)));
+      return view.getTextType(index).isChar() && hasPadding(value)
+          ? null
+          : new DimensionCondition(
+              index, dimension, condition.operator(), List.of(new Term(type.type(), _ -> value)));
     } catch (SqlException e) {
       // Such as infinity, or an array of two dimensions.
       return null;
@@ -120,6 +120,12 @@ record DimensionCondition(
     SqlType type = dimension.type().isInteger() ? SqlType.BIGINT : SqlType.of(dimension.type());
     List<Term> terms = new ArrayList<>();
     for (Expression constant : constants) {
+      if (relation.isChar(index)) {
+        terms.add(
+            compiler.compileCharOperand(
+                constant, operator == Operator.EQUALS_ANY, constants.size() == 1));
+        continue;
+      }
       terms.add(
           operator == Operator.EQUALS_ANY
               ? compiler.compileArray(constant, type)
@@ -188,6 +194,18 @@ record DimensionCondition(
   /** Returns whether a condition that {@link #listsValues} admits at most one. */
   boolean hasAtMostOneValue(Frame frame) {
     return listValues(frame).stream().filter(Objects::nonNull).distinct().count() <= 1;
+  }
+
+  boolean hasPaddedOperand(Frame frame) {
+    return listValues(frame).stream().anyMatch(DimensionCondition::hasPadding);
+  }
+
+  /**
+   * The query path removes the padding from a filter on a CHAR, but an operand of type text keeps
+   * it.
+   */
+  private static boolean hasPadding(@Nullable Object value) {
+    return !Objects.equals(value, Values.trimPadding(value));
   }
 
   /** Returns what {@link QueryBuilder#addCondition} takes. */

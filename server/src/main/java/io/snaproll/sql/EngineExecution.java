@@ -21,15 +21,15 @@ import io.snaproll.sql.engine.EngineConnection;
 import io.snaproll.sql.engine.EnginePool;
 import io.snaproll.sql.engine.PostgresEngine;
 import io.snaproll.sql.engine.QueryTree;
+import io.snaproll.sql.engine.ScanConditions;
+import io.snaproll.sql.engine.StatementConditions;
 import io.snaproll.sql.engine.UnitChecker;
 import io.snaproll.sql.engine.ViewUsage;
 import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -110,15 +110,19 @@ final class EngineExecution {
       QueryTree tree = parsed.description().tree();
       EngineCatalog objects =
           EngineCatalog.read(connection, tree, name -> catalog.getRelation(name).view(), planning);
-      Map<QueryTree, ColumnCondition> conditions =
-          ColumnCondition.evaluateAll(connection, binding, tree, objects, planning);
+      ScanConditions conditions =
+          new ScanConditions(
+              StatementConditions.evaluate(connection, binding, tree, objects, planning),
+              objects,
+              planning);
       List<ViewScan> scans = new ArrayList<>();
       for (ViewUsage usage : ViewUsage.analyze(tree, objects, conditions)) {
         scans.add(new ViewScan(catalog.getRelation(usage.view().name()), usage, context));
       }
       // The newest view chooses the snapshot, since it may not exist at one that the others have.
       scans.sort(Comparator.comparingInt(scan -> -scan.view().id()));
-      UnitChecker.check(tree, objects, findSingleValues(conditions), planning);
+      UnitChecker.check(
+          tree, objects, conditions, condition -> findSingleValue(condition, planning), planning);
       return new EnginePlan(
           prepared.isCopy()
               ? new EngineConnection.Binding(
@@ -131,30 +135,27 @@ final class EngineExecution {
     }
   }
 
-  /** Returns the conditions that admit at most one value, each with its text. */
-  private Map<QueryTree, String> findSingleValues(Map<QueryTree, ColumnCondition> conditions) {
-    Map<QueryTree, String> valuesByCondition = new HashMap<>();
-    conditions.forEach(
-        (node, condition) -> {
-          String text = requireNonNullElse(condition.value(), "");
-          if (condition.operator() == Operator.IN || condition.operator() == Operator.IS_NULL) {
-            valuesByCondition.put(node, text);
-          } else if (condition.operator() == Operator.EQUALS_ANY) {
-            context.reserve(SqlMemory.estimateDecodedBytes(text.length()));
-            Object array =
-                text.isEmpty()
-                    ? List.of()
-                    : new ParameterType(SqlType.TEXT, true).parseOrEncode(text);
-            if (array instanceof List<?> elements) {
-              List<?> values = elements.stream().filter(Objects::nonNull).distinct().toList();
-              if (values.size() <= 1) {
-                valuesByCondition.put(
-                    node, values.isEmpty() ? "" : Values.format(SqlType.TEXT, values.getFirst()));
-              }
-            }
-          }
-        });
-    return valuesByCondition;
+  /** Returns null unless {@code condition} admits at most one value. */
+  private static @Nullable String findSingleValue(
+      ColumnCondition condition, RequestContext context) {
+    String text = requireNonNullElse(condition.value(), "");
+    if (condition.operator() != Operator.EQUALS_ANY) {
+      return condition.operator() == Operator.IN || condition.operator() == Operator.IS_NULL
+          ? text
+          : null;
+    }
+    try (RequestContext decoding = context.createChild()) {
+      decoding.reserve(SqlMemory.estimateDecodedBytes(text.length()));
+      Object array =
+          text.isEmpty() ? List.of() : new ParameterType(SqlType.TEXT, true).parseOrEncode(text);
+      if (!(array instanceof List<?> elements)) {
+        return null;
+      }
+      List<?> values = elements.stream().filter(Objects::nonNull).distinct().toList();
+      return values.size() > 1
+          ? null
+          : values.isEmpty() ? "" : Values.format(SqlType.TEXT, values.getFirst());
+    }
   }
 
   /** Returns the first answer, whose snapshot the others have too. */

@@ -34,10 +34,16 @@ final class ExpressionCompiler {
   /** The parameters that the client has not typed. All uses of one must imply the same type. */
   private final Map<Integer, ParameterType> impliedTypesByIndex = new HashMap<>();
 
+  private final boolean keepsFirstTypes;
   private boolean hasUntypedTimeOperand;
 
-  /** Adds the types that it infers to {@code parameterTypes}. */
-  ExpressionCompiler(List<SqlType> slotTypes, List<ParameterType> parameterTypes) {
+  /**
+   * Adds the types that it infers to {@code parameterTypes}. If {@code keepsFirstTypes}, a
+   * parameter's later uses may imply other types than its first.
+   */
+  ExpressionCompiler(
+      List<SqlType> slotTypes, List<ParameterType> parameterTypes, boolean keepsFirstTypes) {
+    this.keepsFirstTypes = keepsFirstTypes;
     this.slotTypes = slotTypes;
     this.parameterTypes = parameterTypes;
   }
@@ -123,6 +129,30 @@ final class ExpressionCompiler {
     throw Planner.createNoTileError();
   }
 
+  /**
+   * Compiles a constant that a CHAR dimension is compared with. One of type text keeps its padding,
+   * but not in a list, which cannot be told from a chain of ORs here.
+   */
+  Term compileCharOperand(Expression constant, boolean isArray, boolean isSingle) {
+    if (constant instanceof Parameter(int index)) {
+      declareParameter(index);
+      Planner.requireTile(!impliedTypesByIndex.containsKey(index));
+      if (parameterTypes.get(index).type() == SqlType.UNKNOWN) {
+        parameterTypes.set(index, isArray ? ParameterType.CHAR_ARRAY : ParameterType.CHAR);
+      }
+      ParameterType type = parameterTypes.get(index);
+      if (type.convertsToChar() && type.isArray() == isArray) {
+        return new Term(SqlType.TEXT, frame -> Values.trimPadding(frame.parameters.get(index)));
+      }
+    }
+    Term term = isArray ? compileArray(constant, SqlType.TEXT) : compile(constant, SqlType.TEXT);
+    if (constant instanceof StringLiteral || constant instanceof NullLiteral) {
+      return new Term(SqlType.TEXT, frame -> Values.trimPadding(term.evaluate(frame)));
+    }
+    Planner.requireTile(isSingle && !constant.isCallOf(Operator.COALESCE));
+    return term;
+  }
+
   /** If {@code isArray}, the value is a List of values of the term's type. */
   private Term compileParameter(Parameter parameter, SqlType defaultType, boolean isArray) {
     int index = parameter.index();
@@ -130,10 +160,13 @@ final class ExpressionCompiler {
       SqlType inferred = defaultType.isInteger() ? SqlType.BIGINT : defaultType;
       parameterTypes.set(index, new ParameterType(inferred, isArray));
       ParameterType implied = new ParameterType(defaultType, isArray);
-      Planner.requireTile(impliedTypesByIndex.computeIfAbsent(index, _ -> implied).equals(implied));
+      Planner.requireTile(
+          keepsFirstTypes
+              || impliedTypesByIndex.computeIfAbsent(index, _ -> implied).equals(implied));
     }
     ParameterType type = parameterTypes.get(index);
-    Planner.requireTile(type.type() != SqlType.INTERVAL && type.type() != SqlType.ENCODED);
+    Planner.requireTile(
+        type.type() != SqlType.INTERVAL && type.type() != SqlType.ENCODED && !type.isChar());
     if (type.isArray() != isArray) {
       throw SqlState.DATATYPE_MISMATCH.createError(
           "parameter $%d must %sbe an array".formatted(index + 1, isArray ? "" : "not "));

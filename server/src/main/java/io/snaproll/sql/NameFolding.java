@@ -2,8 +2,8 @@ package io.snaproll.sql;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.Token;
 import io.snaproll.schema.syntax.Token.Kind;
@@ -17,8 +17,9 @@ import java.util.Set;
 
 /**
  * Lets the names of one query match the schema's in any case. The engine has each column as it was
- * declared, but in lower case if the query names it only without quotes, or if the query's views
- * spell it differently. So PostgreSQL's own rules choose a name's scope. One thread uses it.
+ * declared, but in lower case if the query names it only without quotes. If the query's views spell
+ * it differently, only a column whose DDL has no quotes is in lower case, as in PostgreSQL. So
+ * PostgreSQL's own rules choose a name's scope. One thread uses it.
  */
 final class NameFolding {
   private final Map<String, String> viewNamesByLowerCase = new HashMap<>();
@@ -28,6 +29,8 @@ final class NameFolding {
   private final Map<String, String> labelsByEngineName = new HashMap<>();
 
   private final Set<String> foldedColumnNames = new HashSet<>();
+  private final SetMultimap<String, String> spellingsByLowerCase = LinkedHashMultimap.create();
+  private final SetMultimap<Integer, String> triedNamesByTokenIndex = HashMultimap.create();
   private String sql;
 
   NameFolding(String sql, Catalog catalog) {
@@ -35,7 +38,7 @@ final class NameFolding {
     List<Token> tokens = readTokens();
     Set<String> words = new HashSet<>();
     Set<String> quotedNames = new HashSet<>();
-    SetMultimap<String, String> spellingsByLowerCase = HashMultimap.create();
+    Set<String> quotedDeclarations = new HashSet<>();
     for (int i = 0; i < tokens.size(); i++) {
       Token token = tokens.get(i);
       ViewRelation relation = token.isIdentifier() ? catalog.findRelation(token.text()) : null;
@@ -43,6 +46,9 @@ final class NameFolding {
         for (ResultColumn column : relation.columns()) {
           spellingsByLowerCase.put(Ascii.toLowerCase(column.name()), column.name());
           addName(columnNamesByLowerCase, column.name());
+          if (relation.view().selectSql().contains('"' + column.name() + '"')) {
+            quotedDeclarations.add(column.name());
+          }
         }
       }
       if (token.kind() == Kind.WORD && !isFunctionOrTimeField(tokens, i)) {
@@ -58,13 +64,14 @@ final class NameFolding {
     }
     spellingsByLowerCase.forEach(
         (lowerCase, spelling) -> {
-          if (!spelling.equals(lowerCase)
-              && (spellingsByLowerCase.get(lowerCase).size() > 1
-                  || (words.contains(lowerCase) && !quotedNames.contains(spelling)))) {
+          boolean folds =
+              spellingsByLowerCase.get(lowerCase).size() > 1
+                  ? !quotedDeclarations.contains(spelling)
+                  : words.contains(lowerCase);
+          if (folds && !spelling.equals(lowerCase) && !quotedNames.contains(spelling)) {
             foldedColumnNames.add(spelling);
           }
         });
-    foldQuotedNames(tokens, Sets.intersection(foldedColumnNames, quotedNames));
   }
 
   /** As in {@code count(*)}, {@code extract(day FROM x)} and {@code INTERVAL '1' DAY}. */
@@ -113,10 +120,7 @@ final class NameFolding {
         return true;
       }
       if (!isQualifier) {
-        String declared = columnNamesByLowerCase.get(lowerCase);
-        return !isView
-            && declared != null
-            && tryReplaceName(token, foldedColumnNames.contains(declared) ? lowerCase : declared);
+        return !isView && tryNextSpelling(token, triedNamesByTokenIndex.get(index));
       }
     }
     return false;
@@ -130,18 +134,16 @@ final class NameFolding {
     return differs;
   }
 
-  private void foldQuotedNames(List<Token> tokens, Set<String> spellings) {
-    StringBuilder folded = new StringBuilder(sql);
-    for (Token token : tokens) {
-      if (token.kind() == Kind.QUOTED_NAME && spellings.contains(token.text())) {
-        String lowerCase = Ascii.toLowerCase(token.text());
-        folded.replace(token.start() + 1, token.end() - 1, lowerCase);
-        if (labelsByEngineName.containsKey(token.text())) {
-          labelsByEngineName.put(lowerCase, token.text());
-        }
+  private boolean tryNextSpelling(Token token, Set<String> triedNames) {
+    String lowerCase = Ascii.toLowerCase(token.text());
+    triedNames.add(token.text());
+    for (String declared : spellingsByLowerCase.get(lowerCase)) {
+      String name = foldedColumnNames.contains(declared) ? lowerCase : declared;
+      if (triedNames.add(name)) {
+        return tryReplaceName(token, name);
       }
     }
-    sql = folded.toString();
+    return false;
   }
 
   private List<Token> readTokens() {

@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 public record ParameterType(SqlType type, boolean isArray, int oid) {
   public static final ParameterType UNKNOWN = new ParameterType(SqlType.UNKNOWN, false, 0);
 
-  private static final Set<Integer> OTHER_TEXT_OIDS = Set.of(19, 1_043);
-  private static final Set<Integer> OTHER_TEXT_ARRAY_OIDS = Set.of(1_003, 1_015);
+  static final ParameterType CHAR = new ParameterType(SqlType.TEXT, false, 1_042);
+  static final ParameterType CHAR_ARRAY = new ParameterType(SqlType.TEXT, true, 1_014);
+
+  private static final Set<Integer> VARCHAR_OIDS = Set.of(1_043, 1_015);
+  private static final Set<Integer> OTHER_TEXT_OIDS = Set.of(19, 1_042, 1_043);
+  private static final Set<Integer> OTHER_TEXT_ARRAY_OIDS = Set.of(1_003, 1_014, 1_015);
 
   public ParameterType(SqlType type, boolean isArray) {
     this(type, isArray, isArray ? type.arrayOid() : type.oid());
@@ -30,6 +34,15 @@ public record ParameterType(SqlType type, boolean isArray, int oid) {
       }
     }
     return ofEncoded(oid);
+  }
+
+  boolean isChar() {
+    return equals(CHAR) || equals(CHAR_ARRAY);
+  }
+
+  /** Returns whether PostgreSQL ignores the padding of a value that is compared with a CHAR. */
+  boolean convertsToChar() {
+    return isChar() || VARCHAR_OIDS.contains(oid);
   }
 
   static ParameterType ofEncoded(int oid) {

@@ -32,29 +32,45 @@ final class Planner {
     this.compiler = compiler;
   }
 
-  /** Adds the types that it infers to {@code parameterTypes}. */
+  /**
+   * Adds the types that it infers to {@code parameterTypes}. If {@code typesByWhere}, a parameter
+   * has the type of its first use in WHERE, which is only for a statement that PostgreSQL refuses.
+   */
   static Plan createPlan(
-      Statement.Select statement, Catalog catalog, List<ParameterType> parameterTypes) {
+      Statement.Select statement,
+      Catalog catalog,
+      List<ParameterType> parameterTypes,
+      boolean typesByWhere) {
     ViewRelation view =
         statement.from() == null ? null : catalog.getRelation(statement.from().name());
     List<ResultColumn> sourceColumns = view == null ? List.of() : view.columns();
     ResolvedSelect select = ResolvedSelect.resolve(statement, sourceColumns);
     ExpressionCompiler compiler =
-        new ExpressionCompiler(Lists.transform(sourceColumns, ResultColumn::type), parameterTypes);
+        new ExpressionCompiler(
+            Lists.transform(sourceColumns, ResultColumn::type), parameterTypes, typesByWhere);
     Planner planner = new Planner(select, compiler);
     requireTile(view != null || (!select.isGrouped() && select.conditions().isEmpty()));
+    if (typesByWhere && view != null) {
+      var _ = planner.createPushdown(view);
+    }
     Projection projection =
         Projection.compile(Lists.transform(select.outputs(), Planner::removeSums), compiler);
     // In WHERE, the dimension's type rules out PostgreSQL's reading of such an operand.
-    requireTile(!compiler.hasUntypedTimeOperand());
+    requireTile(typesByWhere || !compiler.hasUntypedTimeOperand());
     Pushdown pushdown = view == null ? null : planner.createPushdown(view);
     List<ResultColumn> columns = new ArrayList<>();
     for (int i = 0; i < select.outputs().size(); i++) {
       SqlType type = projection.outputs().get(i).type();
       // A parameter may be a varchar or a name, which would be the result's type too.
-      requireTile(
-          type != SqlType.TEXT || !select.outputs().get(i).contains(Parameter.class::isInstance));
-      columns.add(new ResultColumn(select.names().get(i), type));
+      Expression output = select.outputs().get(i);
+      requireTile(type != SqlType.TEXT || !output.contains(Parameter.class::isInstance));
+      // COALESCE and NULLIF would convert their other operands to CHAR.
+      requireTile(view == null || !output.contains(node -> comparesChar(node, view)));
+      String name = select.names().get(i);
+      columns.add(
+          output instanceof Slot(int index)
+              ? new ResultColumn(type, sourceColumns.get(index).field().withName(name))
+              : new ResultColumn(name, type));
     }
     return new Plan(
         columns,
@@ -62,6 +78,13 @@ final class Planner {
         projection,
         planner.compileCount(statement.offset()),
         planner.compileCount(statement.limit()));
+  }
+
+  private static boolean comparesChar(Expression node, ViewRelation view) {
+    return node instanceof Call call
+        && call.operator() != Operator.CAST
+        && call.operands().stream()
+            .anyMatch(operand -> operand instanceof Slot(int index) && view.isChar(index));
   }
 
   static void requireTile(boolean isTile) {

@@ -50,23 +50,36 @@ public final class Prepared {
   /** Returns null for a query that the engine must answer or refuse. */
   static @Nullable Prepared tryCreate(
       Statement statement, Catalog catalog, List<ParameterType> declaredTypes) {
-    List<ParameterType> types = new ArrayList<>(declaredTypes);
     if (statement instanceof Statement.Read read) {
-      try {
-        Plan plan = read.tile() == null ? null : Planner.createPlan(read.tile(), catalog, types);
-        return plan == null ? null : new Prepared(statement, catalog, plan, types, plan.columns());
-      } catch (SqlException e) {
-        return null;
-      }
+      return tryCreateTile(read, catalog, declaredTypes, false);
     }
+    List<ParameterType> types = new ArrayList<>(declaredTypes);
     if (statement instanceof Statement.Assign assign) {
-      var _ = new ExpressionCompiler(List.of(), types).compileValue(assign.value());
+      var _ = new ExpressionCompiler(List.of(), types, false).compileValue(assign.value());
     }
     List<ResultColumn> columns =
         statement instanceof Statement.Show(String name)
             ? List.of(new ResultColumn(name, SqlType.TEXT))
             : List.of();
     return new Prepared(statement, catalog, null, types, columns);
+  }
+
+  /** {@link Planner#createPlan} describes {@code typesByWhere}. */
+  static @Nullable Prepared tryCreateTile(
+      Statement.Read read,
+      Catalog catalog,
+      List<ParameterType> declaredTypes,
+      boolean typesByWhere) {
+    List<ParameterType> types = new ArrayList<>(declaredTypes);
+    try {
+      Plan plan =
+          read.tile() == null
+              ? null
+              : Planner.createPlan(read.tile(), catalog, types, typesByWhere);
+      return plan == null ? null : new Prepared(read, catalog, plan, types, plan.columns());
+    } catch (SqlException e) {
+      return null;
+    }
   }
 
   /** Returns an upper bound of the heap that it takes. */

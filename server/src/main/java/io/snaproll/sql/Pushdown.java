@@ -33,8 +33,18 @@ record Pushdown(
     return builder.build(shape, endRow);
   }
 
+  /** Returns whether the query path can answer it with the parameters of {@code frame}. */
+  boolean canRun(Frame frame) {
+    for (DimensionCondition condition : conditions) {
+      if (relation.isChar(condition.dimensionIndex()) && condition.hasPaddedOperand(frame)) {
+        return false;
+      }
+    }
+    return separatesUnits(frame);
+  }
+
   /** Returns whether each row has one unit; the query path refuses any other query. */
-  boolean separatesUnits(Frame frame) {
+  private boolean separatesUnits(Frame frame) {
     int unitIndex = relation.view().unitDimensionIndex();
     return unitIndex < 0
         || shape.groupBy().contains(unitIndex)

@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -62,6 +63,10 @@ public final class SqlService {
   private static final int TAGGED_CACHE_HEAP_DIVISOR = 512;
   private static final long EVALUATION_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_TAGGED_SCHEMA_COUNT = 2;
+
+  /** An undefined or ambiguous operator, and a parameter of conflicting types. */
+  private static final Set<String> TYPE_RESOLUTION_CODES =
+      Set.of("42883", "42725", "42P08", "42804");
 
   /** Parsed statements, of which an engine may still describe one. */
   private record Preparation(CompletableFuture<List<Prepared>> statements) {}
@@ -209,7 +214,7 @@ public final class SqlService {
     try {
       return plan == null
               || Iterables.any(frame.parameters, EncodedValue.class::isInstance)
-              || (plan.pushdown() != null && !plan.pushdown().separatesUnits(frame))
+              || (plan.pushdown() != null && !plan.pushdown().canRun(frame))
           ? null
           : selectTile(plan, frame, request.options(), request.executor(), context);
     } catch (SqlException e) {
@@ -418,9 +423,22 @@ public final class SqlService {
     context.reserve(SqlMemory.estimateParseBytes(key.text()));
     Statement.Read read = (Statement.Read) StatementParser.parseScript(key.text()).getFirst();
     EngineConnection connection = engine.connect(key.catalog().getEngineSql(read.query()));
-    EngineStatement parsed =
-        EngineStatement.describe(
-            connection, read.query(), key.catalog(), key.declaredTypes(), context);
+    EngineStatement parsed;
+    try {
+      parsed =
+          EngineStatement.describe(
+              connection, read.query(), key.catalog(), key.declaredTypes(), context);
+    } catch (SqlException e) {
+      // A tile can type parameters that PostgreSQL cannot, as in SUM(n) / $1 ... CURRENT_DATE - $1.
+      Prepared tile =
+          TYPE_RESOLUTION_CODES.contains(e.code())
+              ? Prepared.tryCreateTile(read, key.catalog(), key.declaredTypes(), true)
+              : null;
+      if (tile == null) {
+        throw e;
+      }
+      return tile;
+    }
     return new Prepared(
         read,
         key.catalog(),

@@ -7,6 +7,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.runtime.WorkLimits;
+import io.snaproll.schema.TextType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.engine.EncodedValue;
 import io.snaproll.sql.error.SqlState;
@@ -40,6 +41,15 @@ public final class Values {
 
   public static DimensionValue ofText(String text) {
     return DimensionValue.ofText(text.getBytes(UTF_8));
+  }
+
+  /** Returns a text or an array of texts without trailing spaces. */
+  static @Nullable Object trimPadding(@Nullable Object value) {
+    return switch (value) {
+      case DimensionValue text -> DimensionValue.ofText(TextType.trimPadding(text.text()));
+      case List<?> elements -> elements.stream().map(Values::trimPadding).toList();
+      case null, default -> value;
+    };
   }
 
   public static Object parse(SqlType type, String text) {

@@ -4,12 +4,16 @@ import static io.snaproll.query.execute.ResultRows.NO_LONG;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.ResultRows;
+import io.snaproll.schema.Column;
 import io.snaproll.schema.Measure;
+import io.snaproll.schema.TextType;
 import io.snaproll.schema.View;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Slot;
+import io.snaproll.sql.engine.EngineConnection;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +29,25 @@ final class ViewRelation {
     this.view = view;
     columns =
         Stream.concat(
-                view.dimensions().stream()
-                    .map(d -> new ResultColumn(d.name(), SqlType.of(d.type()))),
+                IntStream.range(0, view.dimensions().size())
+                    .mapToObj(i -> describeDimension(view, i)),
                 view.measures().stream().map(m -> new ResultColumn(m.name(), SqlType.NUMERIC)))
             .toList();
     types = columns.stream().map(ResultColumn::type).toArray(SqlType[]::new);
     measures = view.measures().toArray(Measure[]::new);
     dimensionCount = view.dimensions().size();
+  }
+
+  private static ResultColumn describeDimension(View view, int index) {
+    Column dimension = view.dimensions().get(index);
+    TextType type = view.getTextType(index);
+    // The modifier of a CHAR(n) includes the header of a value.
+    int modifier = type.length() == 0 ? -1 : type.length() + Integer.BYTES;
+    return type.isChar()
+        ? new ResultColumn(
+            SqlType.TEXT,
+            new EngineConnection.Field(dimension.name(), ParameterType.CHAR.oid(), -1, modifier))
+        : new ResultColumn(dimension.name(), SqlType.of(dimension.type()));
   }
 
   View view() {
@@ -48,6 +64,10 @@ final class ViewRelation {
 
   boolean isMeasure(Expression expression) {
     return expression instanceof Slot(int index) && index >= dimensionCount;
+  }
+
+  boolean isChar(int column) {
+    return column < dimensionCount && view.getTextType(column).isChar();
   }
 
   boolean isNullable(int column) {

@@ -1,5 +1,7 @@
 package io.snaproll.sql;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.math.LongMath;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.query.execute.ResultRows;
@@ -13,15 +15,18 @@ import io.snaproll.rollup.DimensionFilter;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.View;
+import io.snaproll.schema.syntax.Operator;
 import io.snaproll.sql.engine.ColumnCondition;
 import io.snaproll.sql.engine.PostgresEngine;
 import io.snaproll.sql.engine.ViewUsage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -39,10 +44,11 @@ import org.jspecify.annotations.Nullable;
 final class ViewScan {
   private final ViewRelation relation;
   private final ViewUsage usage;
-  private final List<List<DimensionCondition>> conditionsByScan = new ArrayList<>();
+  private final ListMultimap<Integer, List<DimensionCondition>> alternativesByDimension =
+      ArrayListMultimap.create();
 
-  /** The conditions that the shards evaluate exactly as the engine does. */
-  private final List<ColumnCondition> acceptedConditions = new ArrayList<>();
+  /** The dimensions that are read only by conditions which the shards apply to every row. */
+  private final Set<Integer> filterOnlyDimensions = new HashSet<>();
 
   /** For each summed dimension that WHERE reads, a value that satisfies its conditions. */
   private final Map<Integer, DimensionValue> substitutes = new HashMap<>();
@@ -50,14 +56,36 @@ final class ViewScan {
   ViewScan(ViewRelation relation, ViewUsage usage, WorkLimits limits) {
     this.relation = relation;
     this.usage = usage;
-    for (List<ColumnCondition> conditions : usage.conditionsByReference()) {
-      conditionsByScan.add(new ArrayList<>());
+    for (int dimension = 0; dimension < view().dimensions().size(); dimension++) {
+      addAlternatives(dimension, limits);
+    }
+  }
+
+  private void addAlternatives(int dimension, WorkLimits limits) {
+    List<List<ColumnCondition>> alternatives = usage.listAlternatives(dimension);
+    if (alternatives.isEmpty()) {
+      alternativesByDimension.put(
+          dimension,
+          List.of(
+              new DimensionCondition(
+                  dimension, view().dimensions().get(dimension), Operator.IN, List.of())));
+      return;
+    }
+    List<ColumnCondition> commonConditions = new ArrayList<>(alternatives.getFirst());
+    for (List<ColumnCondition> conditions : alternatives) {
+      List<DimensionCondition> converted = new ArrayList<>();
+      Set<ColumnCondition> accepted = new HashSet<>();
       for (ColumnCondition condition : conditions) {
         if (DimensionCondition.tryAdd(
-            DimensionCondition.tryConvert(condition, view(), limits), conditionsByScan.getLast())) {
-          acceptedConditions.add(condition);
+            DimensionCondition.tryConvert(condition, view(), dimension, limits), converted)) {
+          accepted.add(condition);
         }
       }
+      alternativesByDimension.put(dimension, converted);
+      commonConditions.retainAll(accepted);
+    }
+    if (usage.isReadOnlyBy(dimension, commonConditions)) {
+      filterOnlyDimensions.add(dimension);
     }
   }
 
@@ -70,24 +98,25 @@ final class ViewScan {
     List<Integer> dimensions =
         new ArrayList<>(IntStream.range(0, view().dimensions().size()).boxed().toList());
     ShapeSpec.Columns allDimensions = new ShapeSpec.Columns(List.copyOf(dimensions), List.of());
-    List<Query> scans =
-        conditionsByScan.stream()
-            .map(
-                conditions ->
-                    new Pushdown(relation, allDimensions, conditions)
-                        .buildQuery(builders.get(), frame, Long.MAX_VALUE))
-            .toList();
     QueryBuilder builder = builders.get();
     for (int dimension : allDimensions.groupBy()) {
+      List<List<DimensionCondition>> alternatives = alternativesByDimension.get(dimension);
       List<DimensionFilter> filters =
-          scans.stream().map(scan -> scan.filters()[dimension]).filter(Objects::nonNull).toList();
-      if (!filters.isEmpty() && filters.size() == scans.size()) {
+          alternatives.stream()
+              .filter(conditions -> !conditions.isEmpty())
+              .map(
+                  conditions ->
+                      new Pushdown(relation, allDimensions, conditions)
+                          .buildQuery(builders.get(), frame, Long.MAX_VALUE)
+                          .filters()[dimension])
+              .filter(Objects::nonNull)
+              .toList();
+      if (filters.size() == alternatives.size()) {
         addUnion(builder, dimension, filters);
       }
       if (usage.acceptsSums()
           && dimension != view().unitDimensionIndex()
-          && (!usage.readsColumn(dimension)
-              || (scans.size() == 1 && trySubstitute(dimension, filters)))) {
+          && (!usage.readsColumn(dimension) || trySubstitute(dimension, filters))) {
         dimensions.removeIf(index -> index == dimension);
       }
     }
@@ -142,9 +171,9 @@ final class ViewScan {
     };
   }
 
-  /** With one filter that has a value or a bound, {@link #addUnion} admits no other rows. */
+  /** With equal filters that have a value or a bound, {@link #addUnion} admits no other rows. */
   private boolean trySubstitute(int dimension, List<DimensionFilter> filters) {
-    if (!filters.isEmpty() && usage.isReadOnlyBy(dimension, acceptedConditions)) {
+    if (!filters.isEmpty() && filterOnlyDimensions.contains(dimension)) {
       ColumnType type = view().dimensions().get(dimension).type();
       listValues(filters.getFirst()).stream()
           .flatMap(value -> listNeighbors(value, type))

@@ -1,30 +1,28 @@
 package io.snaproll.sql.engine;
 
-import com.google.common.collect.Iterables;
-import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.syntax.Operator;
-import io.snaproll.sql.error.SqlException;
-import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A conjunct that compares a column of its own query level with a constant, or tests it for NULL.
+ * A condition that compares a column of its own query level with a constant, or tests it for NULL.
  * Immutable.
  *
  * @param column a VAR
  * @param operator IN for one value, EQUALS_ANY, a comparison, IS_NULL, or NOT for IS NOT NULL
  * @param typeOid the type of the constant, or 0 if there is none
  * @param value the engine's text of the constant
- * @param isWritten false if it was derived from a condition on a subquery's output
+ * @param isPartial whether a NULL constant stands for an expression that is not constant
  */
 public record ColumnCondition(
-    QueryTree column, Operator operator, int typeOid, @Nullable String value, boolean isWritten) {
-  private static final int MAX_CONSTANT_COUNT = 1_024;
+    QueryTree column, Operator operator, int typeOid, @Nullable String value, boolean isPartial) {
+  static final int CHAR_OID = 1_042;
+  private static final int TEXT_OID = 25;
+  private static final int CHAR_ARRAY_OID = 1_014;
+  private static final int TEXT_ARRAY_OID = 1_009;
+  private static final int CHAR_TO_TEXT_FUNCTION_OID = 401;
   private static final Set<Integer> COLLATION_OIDS = Set.of(0, 100);
   private static final int IMPLICIT_CAST_FORMAT = 2;
 
@@ -39,72 +37,8 @@ public record ColumnCondition(
           ">", List.of(Operator.GREATER, Operator.LESS),
           ">=", List.of(Operator.AT_LEAST, Operator.AT_MOST));
 
-  /**
-   * Returns the conditions among the conjuncts of each WHERE, ON and FILTER, by their nodes. The
-   * engine evaluates their constants, outside the statement.
-   */
-  public static Map<QueryTree, ColumnCondition> evaluateAll(
-      EngineConnection connection,
-      EngineConnection.Binding binding,
-      QueryTree statement,
-      EngineCatalog catalog,
-      WorkLimits limits)
-      throws IOException {
-    ConstantFormatter formatter = new ConstantFormatter(catalog, binding);
-    Map<QueryTree, ColumnCondition> conditions = new HashMap<>();
-    Map<QueryTree, Integer> resultIndexes = new HashMap<>();
-    StringJoiner select = new StringJoiner(",", "SELECT ", "");
-    for (QueryTree clause :
-        Iterables.concat(
-            statement.findAll("FROMEXPR"),
-            statement.findAll("JOINEXPR"),
-            statement.findAll("AGGREF"),
-            statement.findAll("WINDOWFUNC"))) {
-      for (QueryTree node :
-          clause.get(clause.has("quals") ? "quals" : "aggfilter").listConjuncts()) {
-        ColumnCondition condition = match(node, catalog, formatter);
-        if (condition != null && condition.value == null) {
-          conditions.put(node, condition);
-        } else if (condition != null && resultIndexes.size() < MAX_CONSTANT_COUNT) {
-          conditions.put(node, condition);
-          resultIndexes.put(node, resultIndexes.size());
-          select.add(condition.value);
-        }
-      }
-    }
-    if (resultIndexes.isEmpty()) {
-      return conditions;
-    }
-    try {
-      List<@Nullable String> values =
-          connection
-              .queryText(
-                  new EngineConnection.Binding(select.toString(), binding.oids(), binding.values()),
-                  limits)
-              .getFirst();
-      resultIndexes.forEach(
-          (node, index) ->
-              conditions.computeIfPresent(
-                  node,
-                  (_, condition) ->
-                      new ColumnCondition(
-                          condition.column,
-                          condition.operator,
-                          condition.typeOid,
-                          values.get(index),
-                          true)));
-      return conditions;
-    } catch (SqlException e) {
-      // The statement reports a data exception itself, unless it never evaluates that constant.
-      if (e.isDataException()) {
-        return Map.of();
-      }
-      throw e;
-    }
-  }
-
   /** Returns a condition whose {@code value} is still the SQL of its constant. */
-  private static @Nullable ColumnCondition match(
+  static @Nullable ColumnCondition match(
       QueryTree node, EngineCatalog catalog, ConstantFormatter formatter) {
     if (node.is("NULLTEST") && isLocalColumn(node.get("arg"))) {
       return new ColumnCondition(
@@ -112,7 +46,10 @@ public record ColumnCondition(
           node.getInt("nulltesttype") == 0 ? Operator.IS_NULL : Operator.NOT,
           0,
           null,
-          true);
+          false);
+    }
+    if (node.getInt("subLinkType") == ScanConditions.ANY_SUBLINK_TYPE) {
+      return matchSubquery(node, catalog, formatter);
     }
     String name = catalog.getOperatorName(node);
     List<Operator> operators =
@@ -124,12 +61,54 @@ public record ColumnCondition(
     for (int i = 0; i < operators.size(); i++) {
       QueryTree column = removeExactCast(node.getList("args").get(i));
       QueryTree constant = node.getList("args").get(1 - i);
-      String sql = isLocalColumn(column) ? formatter.tryFormat(constant) : null;
-      if (sql != null && COLLATION_OIDS.contains(node.getInt("inputcollid"))) {
-        return new ColumnCondition(column, operators.get(i), constant.getTypeOid(), sql, true);
+      if (isLocalColumn(column) && COLLATION_OIDS.contains(node.getInt("inputcollid"))) {
+        String completeSql = formatter.tryFormat(constant);
+        String sql = completeSql == null ? formatter.tryFormatPartially(constant) : completeSql;
+        if (sql != null) {
+          return create(column, operators.get(i), constant.getTypeOid(), sql, completeSql == null);
+        }
       }
     }
     return null;
+  }
+
+  /** Matches {@code column IN (SELECT constant ...)}, which implies their equality. */
+  private static @Nullable ColumnCondition matchSubquery(
+      QueryTree link, EngineCatalog catalog, ConstantFormatter formatter) {
+    List<QueryTree> sides = listEqualSides(link.get("testexpr"), catalog);
+    QueryTree constant = QueryScopes.findOutput(link.get("subselect"), 0);
+    if (sides.isEmpty()
+        || !isLocalColumn(sides.getFirst())
+        || !sides.getLast().is("PARAM")
+        || constant == null) {
+      return null;
+    }
+    String sql = formatter.tryFormat(constant);
+    return sql == null
+        ? null
+        : create(sides.getFirst(), Operator.IN, constant.getTypeOid(), sql, false);
+  }
+
+  /** Returns the two operands of an equality without their exact casts, or else none. */
+  static List<QueryTree> listEqualSides(QueryTree node, EngineCatalog catalog) {
+    return node.is("OPEXPR") && catalog.getOperatorName(node).equals("=")
+        ? node.getList("args").stream().map(ColumnCondition::removeExactCast).toList()
+        : List.of();
+  }
+
+  /** Two CHARs compare as their conversions to text do, which remove the padding. */
+  private static ColumnCondition create(
+      QueryTree column, Operator operator, int typeOid, String sql, boolean isPartial) {
+    return switch (typeOid) {
+      case CHAR_OID -> new ColumnCondition(column, operator, TEXT_OID, sql + "::text", isPartial);
+      case CHAR_ARRAY_OID ->
+          new ColumnCondition(column, operator, TEXT_ARRAY_OID, sql + "::text[]", isPartial);
+      default -> new ColumnCondition(column, operator, typeOid, sql, isPartial);
+    };
+  }
+
+  static boolean convertsCharToText(QueryTree node) {
+    return node.getInt("funcid") == CHAR_TO_TEXT_FUNCTION_OID;
   }
 
   static QueryTree removeExactCast(QueryTree node) {
@@ -137,21 +116,19 @@ public record ColumnCondition(
         node.getInt("funcformat") == IMPLICIT_CAST_FORMAT
             && node.getList("args").size() == 1
             && EXACT_CAST_TARGET_OIDS.contains(node.getTypeOid());
-    return isExact
+    return isExact || convertsCharToText(node)
         ? node.getList("args").getFirst()
-        : node.is("RELABELTYPE") ? node.get("arg") : node;
+        : node.is("RELABELTYPE") && node.getTypeOid() != CHAR_OID ? node.get("arg") : node;
   }
 
   static boolean isLocalColumn(QueryTree node) {
     return node.is("VAR") && node.getInt("varlevelsup") == 0 && node.getInt("varattno") > 0;
   }
 
-  /** Returns the index of the column in its relation. */
-  public int columnIndex() {
-    return column.getInt("varattno") - 1;
-  }
-
-  ColumnCondition withColumn(QueryTree otherColumn) {
-    return new ColumnCondition(otherColumn, operator, typeOid, value, false);
+  /** Returns the condition with its constant's value, or null if that is not known. */
+  @Nullable ColumnCondition tryAssignValue(@Nullable String text) {
+    return isPartial && text == null
+        ? null
+        : new ColumnCondition(column, operator, typeOid, text, false);
   }
 }

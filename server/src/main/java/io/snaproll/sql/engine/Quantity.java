@@ -65,11 +65,25 @@ record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
       Unit ancestor = findAncestor(unit, leftUnits);
       ancestor = ancestor == null ? null : findAncestor(ancestor, rightUnits);
       if (ancestor == null) {
-        return null;
+        return left.size() == 1 && right.size() == 1
+            ? findConvertedUnits(left.iterator().next(), right.iterator().next())
+            : null;
       }
       common.add(ancestor);
     }
     return common;
+  }
+
+  /**
+   * Amounts of two known units that have different factors, as in usd + 1.08 * eur, are converted.
+   */
+  private static @Nullable Set<Unit> findConvertedUnits(Unit left, Unit right) {
+    List<Object> leftFactors = left.listFactors();
+    List<Object> rightFactors = right.listFactors();
+    if (!left.isUniform() || !right.isUniform() || leftFactors.equals(rightFactors)) {
+      return null;
+    }
+    return Set.of(leftFactors.isEmpty() ? left : rightFactors.isEmpty() ? right : Unit.CONVERTED);
   }
 
   private static @Nullable Unit findAncestor(Unit unit, Set<Unit> others) {

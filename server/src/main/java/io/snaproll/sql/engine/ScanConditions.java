@@ -1,74 +1,239 @@
 package io.snaproll.sql.engine;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import io.snaproll.schema.syntax.Operator;
+import io.snaproll.runtime.WorkLimits;
+import io.snaproll.sql.engine.QueryScopes.Relation;
+import io.snaproll.sql.engine.QueryScopes.Source;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds, for each range table entry of a statement, conditions such that removing the rows that
- * fail them leaves the result the same. Immutable.
+ * Finds, for a column of a relation, a restriction such that removing the rows that fail it leaves
+ * the statement's result the same, whatever the other relations contain. One thread uses it.
  *
  * <p>A join's rows that contain one row of a relation do not depend on that relation's other rows.
  * So removing a row removes only rows that the condition rejects, and adds only rows that an outer
  * join fills with NULL, which every condition but IS NULL rejects too.
+ *
+ * <p>Once a column is restricted to one value, it has that value or NULL wherever it is read. So an
+ * equality with it restricts another column as an equality with that value would.
  */
-final class ScanConditions {
-  private final Map<QueryTree, ColumnCondition> conditionsByNode;
-  private final ListMultimap<QueryTree, ColumnCondition> conditionsByRelation =
-      ArrayListMultimap.create();
+public final class ScanConditions {
+  /** A chain of CTEs is not bounded by the limit of nesting. */
+  private static final int MAX_DEPTH = 50;
 
-  ScanConditions(QueryTree statement, Map<QueryTree, ColumnCondition> conditionsByNode) {
-    this.conditionsByNode = conditionsByNode;
-    for (QueryTree query : statement.findAll("QUERY")) {
-      addClause(query, query.get("jointree"), _ -> true);
-      query.get("jointree").listJoins().forEach(join -> addClause(query, join, join::filtersInput));
+  static final int ANY_SUBLINK_TYPE = 2;
+  private static final int EXCEPT_OPERATION = 3;
+
+  final StatementConditions conditions;
+  private final QueryScopes scopes;
+  private final EngineCatalog catalog;
+  private final WorkLimits limits;
+  private final Map<Source, Restriction> directRestrictionsByColumn = new HashMap<>();
+
+  public ScanConditions(StatementConditions conditions, EngineCatalog catalog, WorkLimits limits) {
+    this.conditions = conditions;
+    this.catalog = catalog;
+    this.limits = limits;
+    scopes = conditions.scopes;
+  }
+
+  Restriction getRestriction(Source column) {
+    return getRestriction(column, 0);
+  }
+
+  private Restriction getRestriction(Source column, int depth) {
+    Restriction direct = getDirectRestriction(column, depth);
+    ColumnCondition equality =
+        direct.findEquality() == null ? findJoinedEquality(column, depth) : null;
+    return equality == null ? direct : Restriction.of(equality).intersect(direct);
+  }
+
+  /** Returns what the clauses of the column's own query and the readers of that query imply. */
+  private Restriction getDirectRestriction(Source column, int depth) {
+    limits.checkActivePeriodically();
+    Restriction restriction = directRestrictionsByColumn.get(column);
+    if (restriction != null || depth > MAX_DEPTH) {
+      return restriction == null ? Restriction.ALL_VALUES : restriction;
     }
+    QueryTree query = column.relation().query();
+    restriction = Restriction.ALL_VALUES;
+    for (QueryTree clause : listFilteringClauses(column.relation())) {
+      restriction = restriction.intersect(restrictByClause(column, clause));
+    }
+    if (!query.has("groupingSets")) {
+      restriction = restriction.intersect(restrictByClause(column, query.get("havingQual")));
+    }
+    restriction = restriction.intersect(restrictByReaders(column, depth));
+    directRestrictionsByColumn.put(column, restriction);
+    return restriction;
   }
 
-  List<ColumnCondition> getConditions(QueryTree relation) {
-    return conditionsByRelation.get(relation);
-  }
-
-  private void addClause(QueryTree query, QueryTree join, IntPredicate filtersRelation) {
-    for (QueryTree node : join.get("quals").listConjuncts()) {
-      ColumnCondition condition = conditionsByNode.get(node);
-      if (condition != null && filtersRelation.test(condition.column().getInt("varno"))) {
-        addCondition(query, condition);
+  private static List<QueryTree> listFilteringClauses(Relation relation) {
+    QueryTree from = relation.query().get("jointree");
+    List<QueryTree> clauses = new ArrayList<>(List.of(from.get("quals")));
+    for (QueryTree join : from.listJoins()) {
+      if (join.containsRelation(relation.number()) && join.filtersInput(relation.number())) {
+        clauses.add(join.get("quals"));
       }
     }
+    return clauses;
   }
 
-  private void addCondition(QueryTree query, ColumnCondition condition) {
-    if (condition.operator() == Operator.IS_NULL && condition.column().isNulledByQuery()) {
-      return;
-    }
-    QueryTree relation = query.getList("rtable").get(condition.column().getInt("varno") - 1);
-    conditionsByRelation.put(relation, condition);
-    QueryTree subquery = relation.get("subquery");
-    if (relation.has("groupexprs")) {
-      addIfColumn(query, relation.getList("groupexprs").get(condition.columnIndex()), condition);
-    } else if (relation.has("subquery") && commutesWithFilter(subquery)) {
-      QueryTree output = subquery.getList("targetList").get(condition.columnIndex());
-      addIfColumn(subquery, output.get("expr"), condition);
-    }
+  private Restriction restrictByClause(Source column, QueryTree clause) {
+    return conditions.deriveRestriction(
+        clause,
+        condition ->
+            column.equals(scopes.findUngroupedSource(condition.column()))
+                ? applyToColumn(Restriction.of(condition), condition.column())
+                : Restriction.ALL_VALUES);
   }
 
-  private void addIfColumn(QueryTree query, QueryTree expression, ColumnCondition condition) {
-    if (ColumnCondition.isLocalColumn(expression)) {
-      addCondition(query, condition.withColumn(expression));
-    }
+  private Restriction applyToColumn(Restriction restriction, QueryTree column) {
+    return scopes.isNulled(column) ? restriction.removeNullTests() : restriction;
   }
 
-  /** Returns whether a condition on an output that is a plain column could stand in WHERE. */
-  private static boolean commutesWithFilter(QueryTree query) {
-    return !query.has("setOperations")
-        && !query.has("groupingSets")
-        && !query.has("limitCount")
-        && !query.has("limitOffset")
-        && query.get("hasWindowFuncs").is("false")
-        && query.get("hasDistinctOn").is("false");
+  private Restriction restrictByReaders(Source column, int depth) {
+    QueryTree query = column.relation().query();
+    if (query.has("limitCount") || query.has("limitOffset")) {
+      return Restriction.ALL_VALUES;
+    }
+    if (query.has("setOperations")) {
+      return commutesWithSetOperations(column)
+          ? restrictOutput(query, column.index(), depth)
+          : Restriction.ALL_VALUES;
+    }
+    Restriction restriction = Restriction.ALL_VALUES;
+    List<QueryTree> outputs = query.getList("targetList");
+    for (int i = 0; i < outputs.size(); i++) {
+      QueryTree output = outputs.get(i);
+      if (column.equals(scopes.findUngroupedSource(output.get("expr")))
+          && output.get("resjunk").is("false")
+          && commutesWithFilter(query, output)) {
+        restriction =
+            restriction.intersect(
+                applyToColumn(restrictOutput(query, i, depth), output.get("expr")));
+      }
+    }
+    return restriction;
+  }
+
+  private Restriction restrictOutput(QueryTree query, int index, int depth) {
+    List<Restriction> restrictions = new ArrayList<>();
+    for (Relation reader : scopes.listReaders(query)) {
+      restrictions.add(getRestriction(new Source(reader, index), depth + 1));
+    }
+    if (!restrictions.isEmpty()) {
+      return Restriction.unite(restrictions);
+    }
+    Source tested = index == 0 ? findTestedColumn(query) : null;
+    ColumnCondition equality =
+        tested == null ? null : getRestriction(tested, depth + 1).findEquality();
+    return equality == null ? Restriction.ALL_VALUES : Restriction.of(equality);
+  }
+
+  /** Returns the column of a conjunct {@code column IN (subquery)} in WHERE, or null. */
+  private @Nullable Source findTestedColumn(QueryTree subquery) {
+    QueryTree parent = scopes.findParent(subquery);
+    if (parent == null) {
+      return null;
+    }
+    for (QueryTree link : parent.get("jointree").get("quals").listConjuncts()) {
+      List<QueryTree> sides = ColumnCondition.listEqualSides(link.get("testexpr"), catalog);
+      if (link.get("subselect").equals(subquery)
+          && link.getInt("subLinkType") == ANY_SUBLINK_TYPE
+          && !sides.isEmpty()
+          && sides.getLast().is("PARAM")) {
+        return scopes.findUngroupedSource(sides.getFirst());
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the rows of each value of {@code output} do not depend on the other rows. */
+  private static boolean commutesWithFilter(QueryTree query, QueryTree output) {
+    return !query.has("groupingSets")
+        && (query.get("hasDistinctOn").is("false")
+            || containsKey(query.getList("distinctClause"), output))
+        && query.getList("windowClause").stream()
+            .allMatch(window -> containsKey(window.getList("partitionClause"), output));
+  }
+
+  private static boolean containsKey(List<QueryTree> keys, QueryTree output) {
+    return keys.stream()
+        .anyMatch(key -> key.getInt("tleSortGroupRef") == output.getInt("ressortgroupref"));
+  }
+
+  /** A conversion to another type could change the values of a branch. */
+  private static boolean commutesWithSetOperations(Source column) {
+    QueryTree branch = column.relation().getEntry().get("subquery");
+    int typeOid = branch.getList("targetList").get(column.index()).get("expr").getTypeOid();
+    // The first element names the kind of the list.
+    return column.relation().query().get("setOperations").findAll("SETOPERATIONSTMT").stream()
+        .allMatch(
+            operation ->
+                operation.getInt("op") != EXCEPT_OPERATION
+                    && operation.getList("colTypes").get(column.index() + 1).is("" + typeOid));
+  }
+
+  /** Follows the equalities that filter {@code start}, until a column has one value. */
+  private @Nullable ColumnCondition findJoinedEquality(Source start, int depth) {
+    List<Source> columns = new ArrayList<>(List.of(start));
+    Set<Source> visited = new HashSet<>(columns);
+    for (int i = 0; i < columns.size(); i++) {
+      for (Source other : listEqualColumns(columns.get(i))) {
+        if (visited.add(other)) {
+          columns.add(other);
+          ColumnCondition equality = getDirectRestriction(other, depth + 1).findEquality();
+          equality = equality == null ? findInnerEquality(other) : equality;
+          if (equality != null) {
+            return equality;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private List<Source> listEqualColumns(Source column) {
+    List<Source> columns = new ArrayList<>();
+    for (QueryTree clause : listFilteringClauses(column.relation())) {
+      for (QueryTree conjunct : clause.listConjuncts()) {
+        limits.checkActivePeriodically();
+        List<QueryTree> sides = ColumnCondition.listEqualSides(conjunct, catalog);
+        for (int i = 0; i < sides.size(); i++) {
+          Source other = scopes.findUngroupedSource(sides.get(1 - i));
+          if (other != null && column.equals(scopes.findUngroupedSource(sides.get(i)))) {
+            columns.add(other);
+          }
+        }
+      }
+    }
+    return columns;
+  }
+
+  /** Returns an equality that the WHERE of a subquery puts on its output {@code column}. */
+  private @Nullable ColumnCondition findInnerEquality(Source column) {
+    Source inner = column;
+    for (int depth = 0; depth < MAX_DEPTH; depth++) {
+      QueryTree definition = scopes.findDefinition(inner);
+      inner =
+          definition != null && ColumnCondition.isLocalColumn(definition)
+              ? scopes.findUngroupedSource(definition)
+              : null;
+      if (inner == null) {
+        break;
+      }
+      QueryTree where = inner.relation().query().get("jointree").get("quals");
+      ColumnCondition equality = restrictByClause(inner, where).findEquality();
+      if (equality != null) {
+        return equality;
+      }
+    }
+    return null;
   }
 }

@@ -1,5 +1,6 @@
 package io.snaproll.sql.engine;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnName for messages
  * @param identity is equal only for values that are equal in each row
- * @param parent a unit that this one equals except where an outer join has made it NULL
+ * @param parent a unit that this one equals except where an outer join has made it NULL, or that
+ *     was scaled to this one
  */
 record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent) {
   /** How the value varies. */
@@ -23,6 +25,11 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
     /** That of a value, such as an array, which may hold amounts of several units. */
     MIXED
   }
+
+  /**
+   * The identity of a constant unit whose amounts have been multiplied or divided by a constant.
+   */
+  private record Scale(Object identity, Object factor) {}
 
   static final Unit CONVERTED = new Unit(Kind.CONVERTED, "", "", null);
 
@@ -44,6 +51,20 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
 
   Unit withColumnName(String otherName) {
     return new Unit(kind, otherName, identity, parent);
+  }
+
+  /** Returns the unit of a product with a constant, which may be a rate if this unit is known. */
+  Unit applyFactor(Object factor) {
+    return getRoot().kind == Kind.CONSTANT
+        ? new Unit(Kind.CONSTANT, columnName, new Scale(identity, factor), this)
+        : this;
+  }
+
+  List<Object> listFactors() {
+    return streamAncestors()
+        .flatMap(
+            unit -> unit.identity instanceof Scale scale ? Stream.of(scale.factor) : Stream.empty())
+        .toList();
   }
 
   boolean isSame(@Nullable Unit other) {

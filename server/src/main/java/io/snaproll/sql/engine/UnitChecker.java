@@ -11,9 +11,13 @@ import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +45,21 @@ public final class UnitChecker {
   private final WorkLimits limits;
   private final boolean namesFloatType;
 
+  private final ScanConditions scans;
+  private final Function<ColumnCondition, @Nullable String> singleValueFinder;
+  private boolean appliesRestrictions;
+
   private UnitChecker(
       QueryTree statement,
       EngineCatalog catalog,
-      Map<QueryTree, String> singleValuesByCondition,
+      ScanConditions scans,
+      Function<ColumnCondition, @Nullable String> singleValueFinder,
       WorkLimits limits) {
     this.catalog = catalog;
+    this.scans = scans;
+    this.singleValueFinder = singleValueFinder;
     this.limits = limits;
-    equalities = new UnitEqualities(catalog, singleValuesByCondition, this::evaluate);
+    equalities = new UnitEqualities(catalog, this::findSingleValue, this::evaluate);
     namesFloatType =
         statement.findAll("PARAM").stream()
                 .anyMatch(node -> FLOAT_OIDS.contains(node.getInt("paramtype")))
@@ -59,14 +70,53 @@ public final class UnitChecker {
                             && FLOAT_OIDS.contains(node.getInt("funcresulttype")));
   }
 
-  /** {@code singleValuesByCondition} has each conjunct that admits one value of its column. */
+  /** {@code singleValueFinder} returns null unless a condition admits at most one value. */
   public static void check(
       QueryTree statement,
       EngineCatalog catalog,
-      Map<QueryTree, String> singleValuesByCondition,
+      ScanConditions scans,
+      Function<ColumnCondition, @Nullable String> singleValueFinder,
       WorkLimits limits) {
-    new UnitChecker(statement, catalog, singleValuesByCondition, limits)
-        .checkQuery(statement, null);
+    UnitChecker checker = new UnitChecker(statement, catalog, scans, singleValueFinder, limits);
+    try {
+      checker.checkQuery(statement, null);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.GROUPING_ERROR) {
+        throw e;
+      }
+      // Either pass is a proof. A unit that is constant from the start hides an outer join on it.
+      checker.appliesRestrictions = true;
+      checker.checkQuery(statement, null);
+    }
+  }
+
+  private @Nullable String findSingleValue(QueryTree node) {
+    ColumnCondition condition = scans.conditions.findCondition(node);
+    return condition == null ? null : singleValueFinder.apply(condition);
+  }
+
+  /** Returns the unit of a view's rows on which the result depends, or null if there are none. */
+  private @Nullable Unit findUnit(View view, UnitScope scope) {
+    String name = view.dimensions().get(view.unitDimensionIndex()).name();
+    if (!appliesRestrictions) {
+      return Unit.createVariable(name);
+    }
+    var relation = new QueryScopes.Relation(scope.query, scope.relations.size() + 1);
+    Set<Optional<String>> values = new HashSet<>();
+    for (List<ColumnCondition> conditions :
+        scans
+            .getRestriction(new QueryScopes.Source(relation, view.unitDimensionIndex()))
+            .alternatives()) {
+      values.add(conditions.stream().map(singleValueFinder).filter(Objects::nonNull).findFirst());
+    }
+    if (values.size() != 1) {
+      return values.isEmpty() ? null : Unit.createVariable(name);
+    }
+    return values
+        .iterator()
+        .next()
+        .map(value -> Unit.createConstant(name, value))
+        .orElseGet(() -> Unit.createVariable(name));
   }
 
   /** Returns the query's columns. */
@@ -155,7 +205,10 @@ public final class UnitChecker {
           relation.get("eref").getList("colnames").size(),
           evaluate(relation.get("tablefunc"), scope));
     } else if (view != null && view.unitDimensionIndex() >= 0) {
-      Unit unit = Unit.createVariable(view.dimensions().get(view.unitDimensionIndex()).name());
+      Unit unit = findUnit(view, scope);
+      if (unit == null) {
+        return List.of();
+      }
       columns.addAll(Collections.nCopies(view.dimensions().size(), Quantity.NONE));
       columns.set(view.unitDimensionIndex(), Quantity.ofUnit(unit));
       for (int i = 0; i < view.measures().size(); i++) {
@@ -197,7 +250,10 @@ public final class UnitChecker {
       case "WINDOWFUNC" -> evaluateAggregate(node, scope, scope);
       case "BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "ROWCOMPAREEXPR" ->
           Quantity.combine(evaluateAll(node.children(), scope)).removeAmounts();
-      case "OPEXPR", "FUNCEXPR" -> evaluateCall(node, evaluateAll(node.getList("args"), scope));
+      case "OPEXPR", "FUNCEXPR" ->
+          ColumnCondition.convertsCharToText(node)
+              ? evaluate(node.getList("args").getFirst(), scope)
+              : evaluateCall(node, evaluateAll(node.getList("args"), scope));
       case "CASEEXPR" -> evaluateCase(node, scope);
       case "NULLIFEXPR" -> evaluateAll(node.getList("args"), scope).getFirst().withValue(null);
       case "COALESCEEXPR" -> {
@@ -290,7 +346,7 @@ public final class UnitChecker {
   private Quantity evaluateCall(QueryTree call, List<Quantity> operands) {
     Quantity all = Quantity.combine(operands);
     if (PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))) {
-      return convertValue(call, all);
+      return applyConstantFactor(call, convertValue(call, all));
     }
     if (NUMBER_OIDS.contains(call.getTypeOid())) {
       Set<Unit> common = Set.of();
@@ -309,6 +365,20 @@ public final class UnitChecker {
           "the query would convert an amount to floating point; cast it to float8 to accept that");
     }
     return finishValue(call, Quantity.unite(operands));
+  }
+
+  private Quantity applyConstantFactor(QueryTree call, Quantity product) {
+    for (QueryTree operand : call.getList("args")) {
+      if (operand.findFreeColumns().isEmpty()
+          && operand.findAll("AGGREF").isEmpty()
+          && operand.findAll("WINDOWFUNC").isEmpty()
+          && operand.findAll("QUERY").isEmpty()) {
+        Object factor = List.of(catalog.getOperatorName(call), operand.hashStructure());
+        return product.withAmounts(
+            product.amounts().stream().map(unit -> unit.applyFactor(factor)).collect(toSet()));
+      }
+    }
+    return product;
   }
 
   /** {@code owner} is the level over whose rows {@code call} aggregates. */

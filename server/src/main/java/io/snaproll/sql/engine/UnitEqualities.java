@@ -8,22 +8,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a {@link UnitScope} which units a condition makes equal. One thread uses it. */
 final class UnitEqualities {
-  private static final Set<Integer> TEXT_OIDS = Set.of(25, 1_043);
+  private static final Set<Integer> TEXT_OIDS = Set.of(25, 1_042, 1_043);
 
   private final EngineCatalog catalog;
-  private final Map<QueryTree, String> singleValuesByCondition;
+  private final Function<QueryTree, @Nullable String> singleValueFinder;
   private final BiFunction<QueryTree, UnitScope, Quantity> evaluator;
 
   UnitEqualities(
       EngineCatalog catalog,
-      Map<QueryTree, String> singleValuesByCondition,
+      Function<QueryTree, @Nullable String> singleValueFinder,
       BiFunction<QueryTree, UnitScope, Quantity> evaluator) {
     this.catalog = catalog;
-    this.singleValuesByCondition = singleValuesByCondition;
+    this.singleValueFinder = singleValueFinder;
     this.evaluator = evaluator;
   }
 
@@ -64,14 +65,11 @@ final class UnitEqualities {
     for (QueryTree conjunct : condition.listConjuncts()) {
       List<QueryTree> sides =
           conjunct.is("NULLTEST") ? List.of(conjunct.get("arg")) : conjunct.getList("args");
-      String value = singleValuesByCondition.get(conjunct);
+      List<QueryTree> columns =
+          sides.stream().filter(side -> !side.findFreeColumns().isEmpty()).toList();
+      String value = columns.size() == 1 ? singleValueFinder.apply(conjunct) : null;
       if (value != null) {
-        QueryTree column =
-            sides.stream()
-                .filter(side -> !side.findFreeColumns().isEmpty())
-                .findAny()
-                .orElseThrow();
-        Unit unit = findUnit(column, scope);
+        Unit unit = findUnit(columns.getFirst(), scope);
         // IS NULL also admits the rows that an outer join has added.
         if (unit != null && !(conjunct.is("NULLTEST") && unit.parent() != null)) {
           addEquality(unit, Unit.createConstant("", value), join, scope);

@@ -1,9 +1,10 @@
 package io.snaproll.sql.engine;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import io.snaproll.schema.View;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ public final class ViewUsage {
   private static final Set<Integer> NUMERIC_ADDITION_OIDS = Set.of(1_724, 1_725);
 
   private final View view;
-  private final List<List<ColumnCondition>> conditionsByReference = new ArrayList<>();
+  private final ListMultimap<Integer, List<ColumnCondition>> alternativesByDimension =
+      ArrayListMultimap.create();
 
   /** The VARs that read each column. */
   private final SetMultimap<Integer, QueryTree> readsByColumn = HashMultimap.create();
@@ -36,8 +38,7 @@ public final class ViewUsage {
   }
 
   public static List<ViewUsage> analyze(
-      QueryTree statement, EngineCatalog catalog, Map<QueryTree, ColumnCondition> conditions) {
-    ScanConditions scanConditions = new ScanConditions(statement, conditions);
+      QueryTree statement, EngineCatalog catalog, ScanConditions conditions) {
     boolean isDeterministic = !catalog.isVolatile(statement);
     Map<View, ViewUsage> usages = new HashMap<>();
     for (QueryTree query : statement.findAll("QUERY")) {
@@ -46,7 +47,11 @@ public final class ViewUsage {
         View view = catalog.findView(relations.get(i));
         if (view != null) {
           ViewUsage usage = usages.computeIfAbsent(view, _ -> new ViewUsage(view, isDeterministic));
-          usage.conditionsByReference.add(scanConditions.getConditions(relations.get(i)));
+          for (int dimension = 0; dimension < view.dimensions().size(); dimension++) {
+            var column = new QueryScopes.Source(new QueryScopes.Relation(query, i + 1), dimension);
+            usage.alternativesByDimension.putAll(
+                dimension, conditions.getRestriction(column).alternatives());
+          }
           usage.addReference(query, i + 1);
         }
       }
@@ -58,19 +63,18 @@ public final class ViewUsage {
     return view;
   }
 
-  /** Returns, for each reference, conditions that all rows satisfy on which the result depends. */
-  public List<List<ColumnCondition>> conditionsByReference() {
-    return conditionsByReference;
+  /** Each row on which the result depends satisfies all conditions of one of these lists. */
+  public List<List<ColumnCondition>> listAlternatives(int dimension) {
+    return alternativesByDimension.get(dimension);
   }
 
   public boolean readsColumn(int column) {
     return readsByColumn.containsKey(column);
   }
 
-  /** Returns whether nothing but {@code conditions}, in the view's own WHERE, reads a column. */
+  /** Returns whether nothing but {@code conditions} reads a column. */
   public boolean isReadOnlyBy(int column, List<ColumnCondition> conditions) {
     return conditions.stream()
-        .filter(ColumnCondition::isWritten)
         .map(ColumnCondition::column)
         .toList()
         .containsAll(readsByColumn.get(column));

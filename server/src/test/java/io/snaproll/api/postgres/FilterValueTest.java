@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.snaproll.api.http.RawHttpClient;
 import io.snaproll.common.Json;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,10 +35,7 @@ class FilterValueTest {
         CREATE MATERIALIZED VIEW cities AS SELECT city, COUNT(*) FILTER (WHERE city = 'Köln  ') AS match_count FROM shops GROUP BY 1;
         """);
     String event = "{\"city\":\"K\\u00f6ln  \",\"version\":1}";
-    snapshotId =
-        sendRequest(RawHttpClient.formatPost("/v1/tables/shops/events", event))
-            .required("snapshot_id")
-            .asLong();
+    snapshotId = node.commitEvents("shops", event);
     connection = SqlNode.connect(node.port, "options=-c%20snaproll.min_snapshot=" + snapshotId);
   }
 
@@ -70,11 +67,22 @@ class FilterValueTest {
   }
 
   @Test
-  @ExpectedFailure("(?s).*padded literal.*")
   void sqlIgnoresThePaddingOfALiteral() throws SQLException {
     assertThat(query(connection, "SELECT city FROM cities WHERE city = 'Köln  '"))
         .as("padded literal")
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT city FROM cities", "SELECT city FROM cities ORDER BY length(city)"})
+  void aCharHasItsTypeAndNoPadding(String sql) throws SQLException {
+    try (var statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      assertThat(rows.getMetaData().getColumnTypeName(1)).isEqualTo("bpchar");
+      assertThat(rows.getMetaData().getPrecision(1)).isEqualTo(6);
+      assertThat(SqlNode.readRows(rows)).containsExactly("Köln");
+    }
   }
 
   @Test
@@ -85,7 +93,6 @@ class FilterValueTest {
   }
 
   @Test
-  @ExpectedFailure("(?s).*different units.*")
   void anOptionalFilterSelectsOneUnit() throws SQLException {
     assertThat(
             query(

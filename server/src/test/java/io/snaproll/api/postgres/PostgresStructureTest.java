@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Ascii;
+import io.snaproll.common.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -41,7 +44,37 @@ class PostgresStructureTest {
           reference,
           "CREATE VIEW Returns AS "
               + RandomStatement.MIXED_CASE_SELECT.replace("COUNT(*)", "COUNT(*)::numeric"));
+      createInventory(reference);
     }
+  }
+
+  private static void createInventory(Connection reference) throws Exception {
+    String table = "CREATE TABLE stock (" + RandomStatement.STOCK_COLUMNS + ")";
+    node.changeSchema(
+        table
+            + " WITH (version_column = 'version'); CREATE MATERIALIZED VIEW inventory WITH"
+            + " (unit_column = 'code') AS "
+            + RandomStatement.PADDED_SELECT);
+    SplittableRandom random = new SplittableRandom(SEED);
+    List<String> lines = new ArrayList<>();
+    for (int id = 0; id < 200; id++) {
+      Map<String, Object> row = new HashMap<>(Map.of("id", id, "version", 1));
+      for (String column : List.of("code", "bin", "label", "note")) {
+        int index = random.nextInt(-1, RandomStatement.CODES.size());
+        row.put(column, index < 0 ? null : RandomStatement.CODES.get(index));
+      }
+      lines.add(Json.MAPPER.writeValueAsString(row));
+    }
+    node.commitEvents("stock", String.join("\n", lines));
+    query(reference, table);
+    query(
+        reference,
+        "INSERT INTO stock SELECT * FROM json_populate_recordset(NULL::stock, ?::json)",
+        lines.toString());
+    query(
+        reference,
+        "CREATE TABLE inventory AS SELECT code, label::text, slot, label_count::numeric, note_count::numeric, units FROM (%s)"
+            .formatted(RandomStatement.PADDED_SELECT));
   }
 
   @AfterAll
@@ -52,7 +85,8 @@ class PostgresStructureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"subqueries", "joins", "text", "names", "parameters"})
+  @ValueSource(
+      strings = {"subqueries", "joins", "text", "names", "parameters", "derivations", "padding"})
   void answersWhatPostgresAnswers(String rule) throws IOException {
     SplittableRandom random = new SplittableRandom(SEED);
     List<String> differences = new ArrayList<>();

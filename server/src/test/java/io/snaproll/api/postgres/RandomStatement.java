@@ -20,6 +20,20 @@ final class RandomStatement {
       WHERE size = 1 AND refund > 150 GROUP BY 1, 2, 3\
       """;
 
+  /** The statements of the rule "padding" read this view of {@link #STOCK_COLUMNS}. */
+  static final String PADDED_SELECT =
+      """
+      SELECT code, label, COALESCE(bin, 'a ') AS slot, COUNT(*) FILTER (WHERE code = label) AS label_count,
+      COUNT(*) FILTER (WHERE code = note OR bin IN ('b ', 'c')) AS note_count, SUM(id) AS units
+      FROM stock WHERE code <> 'c ' GROUP BY 1, 2, 3\
+      """;
+
+  static final String STOCK_COLUMNS =
+      "id BIGINT PRIMARY KEY, version INT NOT NULL, code CHAR(3), bin CHAR(2), label VARCHAR, note"
+          + " TEXT";
+
+  static final List<String> CODES = List.of("a", "a ", " a", "a\t", "b", "b ", "c", " ");
+
   /** Some differ only in a space that is not ASCII, or need quotes in an array. */
   static final List<String> NOTES =
       List.of("破損", "破損\u3000", "\u2003破損", "\u2028", " a", "a", "a\u00A0", "null", "a\tb", "now");
@@ -57,6 +71,115 @@ final class RandomStatement {
               SELECT r.seller_id, r.currency, SUM(r.sale_count), GROUPING(r.seller_id) FROM revenue r WHERE <filter> AND <filter> GROUP BY <grouping> (1, 2)
               SELECT to_char(MAX(r.seller_id), '9'), SUM(r.sale_count) FROM revenue r WHERE <filter> AND <filter> AND <filter>
               """),
+          Map.entry(
+              "derivations",
+              """
+              WITH r AS <materialized> (<derived>) SELECT seller_id, day, sale_count FROM r WHERE <option> AND <option>
+              WITH t AS <materialized> (<derived>) SELECT * FROM t r WHERE <option> UNION ALL SELECT * FROM t r WHERE <option>
+              WITH t AS <materialized> (<derived>), r AS (SELECT * FROM t r WHERE <option>) SELECT seller_id, (SELECT COUNT(*) FROM t WHERE t.seller_id = r.seller_id) FROM r WHERE <option>
+              SELECT * FROM ((<branch>) <set_operation> (<branch>) <set_operation> (<branch>)) r WHERE <option>
+              SELECT r.seller_id, h.seller_id, COUNT(*) FROM (<derived>) r <any_join> shipments h ON h.seller_id = r.seller_id AND <seller_filter> WHERE <seller_filter> GROUP BY 1, 2
+              SELECT r.seller_id, h.seller_id, COUNT(*) FROM (SELECT * FROM revenue r WHERE <option>) r <any_join> shipments h ON h.seller_id = r.seller_id GROUP BY 1, 2
+              SELECT r.seller_id, h.seller_id, x, COUNT(*) FROM revenue r <any_join> generate_series(0, 7) x ON x = r.seller_id AND x <comparison> <seller> <any_join> shipments h ON h.seller_id = x AND <seller_filter> WHERE <seller_filter> GROUP BY 1, 2, 3
+              SELECT seller_id, COUNT(h.size), COUNT(r.day) FROM revenue r <any_join> shipments h USING (seller_id) GROUP BY 1 HAVING seller_id = <seller> OR <guard>
+              SELECT r.seller_id, r.day, (SELECT SUM(sale_count) FROM shipments h WHERE h.seller_id = r.seller_id) FROM (<derived>) r WHERE <option>
+              SELECT r.seller_id, r.day FROM revenue r WHERE r.seller_id <not> IN (SELECT seller_id FROM shipments h WHERE <join_only_filter>) AND <option>
+              SELECT r.seller_id, r.day FROM revenue r WHERE <not> EXISTS (SELECT FROM shipments h WHERE h.seller_id = r.seller_id AND <join_only_filter>) AND <option>
+              SELECT r.seller_id, SUM(r.sale_count) FROM revenue r WHERE <option> AND <option> GROUP BY <grouping> (1) HAVING r.seller_id IS <not> NULL OR <guard>
+              SELECT MAX(currency), SUM(r.sale_count) FROM revenue r WHERE <option> AND <option>
+              SELECT s, d, SUM(r.sale_count) FROM revenue r <any_join> (<constants>) o(s, d) ON r.seller_id = s WHERE r.day <comparison> COALESCE(d + 1, '<day>') GROUP BY 1, 2
+              WITH o(s, d) AS (<constants>) SELECT SUM(r.sale_count) FROM revenue r, o WHERE (s IS NULL OR r.seller_id = s) AND r.day <comparison> d
+              """),
+          Map.entry(
+              "option",
+              """
+              <filter>
+              r.seller_id = <seller>
+              r.seller_id = <seller>
+              (<guard> OR <filter>)
+              (<filter> OR <filter> OR <guard>)
+              (<filter> AND <filter> OR r.seller_id = <seller> AND <guard>)
+              (r.seller_id = <seller> OR r.seller_id IS NULL)
+              r.seller_id IN (SELECT <optional_seller> WHERE <guard>)
+              (r.day < '<day>' OR r.day > '<day>')
+              NOT (<guard> AND <filter>)
+              CASE WHEN <guard> THEN <filter> WHEN <filter> THEN <guard> ELSE <filter> END
+              r.seller_id = COALESCE(<optional_seller>, r.seller_id)
+              r.seller_id <comparison> CASE WHEN <guard> THEN r.seller_id ELSE <optional_seller> END
+              r.day <comparison> GREATEST('<day>', DATE '<day>' + CASE <seller> WHEN 1 THEN 3 WHEN <optional_seller> THEN 1 END)
+              """),
+          Map.entry(
+              "guard",
+              """
+              <optional_seller> IS <not> NULL
+              <optional_seller> <comparison> <seller>
+              'All' <not> IN ('USD', 'All')
+              NOT (<seller> = 1 OR <optional_seller> > 2)
+              false
+              """),
+          Map.entry(
+              "branch",
+              """
+              SELECT seller_id, day, currency FROM (<derived>) r
+              SELECT seller_id, day, currency FROM revenue r WHERE <option>
+              SELECT seller_id, ship_time::date AS day, currency FROM shipments
+              SELECT size AS seller_id, DATE '<day>' AS day, currency FROM shipments
+              """),
+          Map.entry(
+              "constants",
+              """
+              SELECT <optional_seller>, DATE '<day>'
+              VALUES (<seller>, DATE '<day>')
+              SELECT generate_series(1, 2), DATE '<day>'
+              SELECT <seller> s, DATE '<day>' d GROUP BY <grouping> (1, 2)
+              SELECT c.* FROM generate_series(1, 2) x LEFT JOIN (SELECT <seller>, DATE '<day>') c ON x = 1
+              """),
+          Map.entry(
+              "seller_filter",
+              """
+              r.seller_id = <seller>
+              h.seller_id = <seller>
+              h.seller_id IS NULL
+              (r.seller_id = <seller> OR h.seller_id = <seller>)
+              <guard>
+              true
+              """),
+          Map.entry(
+              "padding",
+              """
+              SELECT code::text, slot::text, label, label_count, note_count FROM inventory WHERE <code_filter> <having_all>
+              SELECT SUM(label_count) FROM inventory WHERE <code_filter> AND <code_filter> <having>
+              SELECT SUM(label_count) FROM inventory WHERE slot >= '<code_text>'::text HAVING true
+              SELECT SUM(units) FROM inventory WHERE code = <code> <having>
+              SELECT COALESCE(code, 'a ')::text, NULLIF(slot, 'b ')::text FROM inventory WHERE <code_filter>
+              SELECT a.code::text, b.label, COUNT(*) FROM inventory a <join> inventory b ON a.code = b.label AND a.code = <code> GROUP BY 1, 2
+              SELECT code::text, SUM(units) FROM inventory JOIN (VALUES ('a'), ('b ')) c(code) USING (code) GROUP BY code
+              SELECT SUM(units * rate) FROM inventory JOIN (VALUES ('a', 2), ('b ', 3)) c(code, rate) USING (code)
+              SELECT COUNT(*) FROM (SELECT code FROM inventory UNION ALL SELECT label FROM inventory) t WHERE code = <code>
+              """),
+          Map.entry(
+              "code_filter",
+              """
+              code <comparison> <code>
+              slot <comparison> <code>
+              label <comparison> <code>
+              code IN (<code>, <code>)
+              (code = <code> OR code = <code>)
+              code BETWEEN <code> AND <code>
+              code = ANY('{"<code_text>","<code_text>"}')
+              code = ANY(<codes_parameter>)
+              code = COALESCE(<code>, <code>)
+              label::bpchar = <code>
+              """),
+          Map.entry(
+              "code", "'<code_text>'\n'<code_text>'::text\n<code_parameter>\n<code_parameter>"),
+          Map.entry(
+              "join_only_filter", "h.tier <comparison> 0.5\nh.seller_id <comparison> <seller>"),
+          Map.entry("having_all", " \nORDER BY label_count + 1"),
+          Map.entry(
+              "optional_seller", "<seller>\nNULL::int\nNULLIF(<seller>, 1)\n<seller_parameter>"),
+          Map.entry("set_operation", "UNION\nUNION ALL\nUNION ALL\nINTERSECT\nEXCEPT ALL"),
+          Map.entry("materialized", " \n \nMATERIALIZED\nNOT MATERIALIZED"),
           Map.entry(
               "text",
               """
@@ -217,6 +340,12 @@ final class RandomStatement {
       case "seller" -> Integer.toString(random.nextInt(6));
       case "day" -> SqlNode.FIRST_DAY.plusDays(random.nextInt(12)).toString();
       case "note" -> pickElement(NOTES);
+      case "code_text" -> pickElement(CODES);
+      case "code_parameter" -> addParameter(CODES, List.of(0, 25, 1_042, 1_043));
+      case "codes_parameter" ->
+          addParameter(
+              List.of("{\"<code_text>\",\"<code_text>\"}"), List.of(0, 1_009, 1_014, 1_015));
+      case "seller_parameter" -> addParameter(List.of("<seller>"), List.of(20, 23));
       case "array_parameter" -> addParameter(List.of("{<note>,<note>}"), List.of(0, 1_009, 1_015));
       case "number_parameter" -> addParameter(List.of("1", "0", "0.5"), List.of(0, 0, 23, 1_700));
       case "time_parameter" ->

@@ -13,6 +13,7 @@ import io.snaproll.access.TokenAuthenticator;
 import io.snaproll.api.http.ApiRouter;
 import io.snaproll.api.http.HttpServer;
 import io.snaproll.api.http.NodeMetrics;
+import io.snaproll.api.http.RawHttpClient;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.Json;
 import io.snaproll.lake.Command;
@@ -209,6 +210,17 @@ final class SqlNode implements AutoCloseable {
     long snapshotId = node.commitLines(lines.toString());
     node.waitUntilVisible(snapshotId);
     return snapshotId;
+  }
+
+  /** Commits JSON lines over HTTP, and returns their snapshot once it is visible. */
+  long commitEvents(String table, String lines) throws Exception {
+    try (RawHttpClient client = new RawHttpClient(httpPort)) {
+      client.send(RawHttpClient.formatPost("/v1/tables/" + table + "/events", lines));
+      long snapshotId =
+          Json.MAPPER.readTree(client.readResponse().body()).required("snapshot_id").asLong();
+      node.waitUntilVisible(snapshotId);
+      return snapshotId;
+    }
   }
 
   /** Applies {@code ddl}, and waits for its backfills. */

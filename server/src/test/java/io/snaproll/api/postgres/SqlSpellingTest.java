@@ -26,6 +26,7 @@ class SqlSpellingTest {
         """
         CREATE MATERIALIZED VIEW totals AS SELECT version AS "Day", COUNT(*) AS "RowCount"
         FROM sales GROUP BY 1;
+        CREATE MATERIALIZED VIEW later AS SELECT version + 1 AS day, COUNT(*) AS n FROM sales GROUP BY 1;
         """);
     connection = node.connect();
   }
@@ -41,6 +42,9 @@ class SqlSpellingTest {
     SELECT COUNT(*) = 1 FROM totals JOIN json_to_recordset('[{"Day":1}]') r("Day" int) USING ("Day")
     SELECT COUNT(*) = 1 FROM information_schema.columns WHERE column_name = 'RowCount'
     SELECT COUNT(*) = 1 FROM totals t WHERE "Day" = t.day AND "DAY" = rowcount
+    SELECT NOT EXISTS (SELECT FROM later WHERE day = "Day") FROM totals
+    SELECT COUNT(*) = 1 FROM totals NATURAL JOIN later
+    SELECT t.day + 1 = l."Day" AND t."DAY" + 1 = l."DAY" FROM totals t, later l
     """
         .lines();
   }

@@ -53,6 +53,12 @@ class SqlUnitsTest {
     SELECT SUM(COALESCE(h.weight, r.refund_cents)) FROM revenue r JOIN shipments h USING (seller_id) GROUP BY r.currency, h.currency
     SELECT SUM(gross_cents) FILTER (WHERE currency IN ('USD', 'JPY')) FROM revenue
     SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') + SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') / 100 + SUM(gross_cents) FILTER (WHERE currency = 'JPY') / 100 FROM revenue
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') + 1.08 * SUM(gross_cents) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
+    SELECT SUM(gross_cents * 1.08) FROM revenue WHERE currency = 'USD' OR currency = 'JPY'
+    SELECT SUM(gross_cents) FROM revenue WHERE currency = 'USD' OR seller_id = 1
+    SELECT SUM(gross_cents) FROM revenue WHERE currency = COALESCE(NULL, currency)
+    SELECT SUM(gross_cents) FROM revenue WHERE currency IN (SELECT 'USD' UNION SELECT 'JPY')
     SELECT SUM(round(gross_cents + length(currency))) FROM revenue
     SELECT SUM(gross_cents ORDER BY currency) FROM revenue
     SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
@@ -104,6 +110,11 @@ class SqlUnitsTest {
     SELECT code, (SELECT SUM(gross_cents) FROM revenue WHERE currency = code) - (SELECT SUM(weight) FROM shipments WHERE currency = code) FROM (VALUES ('USD'), ('JPY')) c(code)
     SELECT gross_cents - (SELECT AVG(gross_cents) FROM revenue WHERE currency = r.currency) FROM revenue r
     SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') / SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') + 1.08 * SUM(gross_cents) FILTER (WHERE currency = 'EUR') FROM revenue
+    SELECT SUM(g) FROM (SELECT gross_cents / 150 g FROM revenue WHERE currency = 'JPY' UNION ALL SELECT gross_cents * 1.08 FROM revenue WHERE currency = 'EUR') t
+    SELECT (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'USD') + (SELECT round(SUM(gross_cents * 1.08)) FROM revenue WHERE currency = 'EUR')
+    SELECT SUM(SUM(gross_cents)) OVER () FROM revenue GROUP BY currency, seller_id HAVING currency = 'USD'
+    SELECT SUM(gross_cents) FROM revenue WHERE currency IN (SELECT 'USD')
     SELECT refund_cents - lag(refund_cents) OVER (PARTITION BY currency ORDER BY day) FROM revenue
     SELECT json_agg(r), jsonb_object_agg(currency, gross_cents), string_agg(gross_cents || currency, ',') FROM revenue r
     SELECT SUM(CASE WHEN gross_cents > 0 THEN 1 END), SUM((refund_cents > 0)::int), COUNT(gross_cents) FROM revenue

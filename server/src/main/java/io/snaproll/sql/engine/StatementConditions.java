@@ -1,0 +1,185 @@
+package io.snaproll.sql.engine;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Lists;
+import io.snaproll.runtime.WorkLimits;
+import io.snaproll.sql.error.SqlException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of each WHERE, ON, HAVING and FILTER that are constant, or compare a column with a
+ * constant. The engine evaluates the constants, outside the statement. Immutable once {@link
+ * #evaluate} has returned.
+ */
+public final class StatementConditions {
+  private static final int MAX_CONSTANT_COUNT = 1_024;
+
+  final QueryScopes scopes;
+  private final Map<QueryTree, ColumnCondition> conditionsByNode = new HashMap<>();
+
+  /** No NOT encloses these nodes, so NULL counts as false. */
+  private final Map<QueryTree, Boolean> truthsByNode = new HashMap<>();
+
+  private StatementConditions(QueryTree statement) {
+    scopes = new QueryScopes(statement);
+  }
+
+  public static StatementConditions evaluate(
+      EngineConnection connection,
+      EngineConnection.Binding binding,
+      QueryTree statement,
+      EngineCatalog catalog,
+      WorkLimits limits)
+      throws IOException {
+    StatementConditions result = new StatementConditions(statement);
+    ConstantFormatter formatter = new ConstantFormatter(catalog, binding, result.scopes);
+    // A guard, such as $1 = '', comes first: it may keep a constant from being evaluated.
+    Map<QueryTree, String> sqlByNode = new LinkedHashMap<>();
+    result.visitOperands(
+        statement,
+        limits,
+        node -> {
+          String sql = formatter.tryFormat(node);
+          if (sql != null) {
+            sqlByNode.put(node, sql);
+          }
+          return sql == null;
+        });
+    queryValues(connection, binding, sqlByNode, limits)
+        .forEach((node, value) -> result.truthsByNode.put(node, "t".equals(value)));
+    sqlByNode.clear();
+    Map<QueryTree, ColumnCondition> unevaluated = new HashMap<>();
+    result.visitOperands(
+        statement,
+        limits,
+        node -> {
+          ColumnCondition condition = ColumnCondition.match(node, catalog, formatter);
+          if (condition != null && condition.value() == null) {
+            result.conditionsByNode.put(node, condition);
+          } else if (condition != null) {
+            unevaluated.put(node, condition);
+            sqlByNode.put(node, condition.value());
+          }
+          return true;
+        });
+    queryValues(connection, binding, sqlByNode, limits)
+        .forEach(
+            (node, value) ->
+                result.conditionsByNode.compute(
+                    node, (_, _) -> requireNonNull(unevaluated.get(node)).tryAssignValue(value)));
+    return result;
+  }
+
+  @Nullable ColumnCondition findCondition(QueryTree node) {
+    return conditionsByNode.get(node);
+  }
+
+  /** Returns what {@code clause} implies, if {@code restrict} gives that of each condition. */
+  Restriction deriveRestriction(QueryTree clause, Function<ColumnCondition, Restriction> restrict) {
+    Boolean isTrue = truthsByNode.get(clause);
+    ColumnCondition condition = conditionsByNode.get(clause);
+    if (isTrue != null) {
+      return isTrue ? Restriction.ALL_VALUES : Restriction.NO_VALUES;
+    } else if (condition != null) {
+      return restrict.apply(condition);
+    }
+    List<Restriction> alternatives = new ArrayList<>();
+    for (List<QueryTree> conjuncts : listAlternatives(clause)) {
+      Restriction restriction = Restriction.ALL_VALUES;
+      for (QueryTree conjunct : conjuncts) {
+        restriction = restriction.intersect(deriveRestriction(conjunct, restrict));
+      }
+      alternatives.add(restriction);
+    }
+    return Restriction.unite(alternatives);
+  }
+
+  /** Returns lists of operands, such that all of one list are true if {@code node} is. */
+  private List<List<QueryTree>> listAlternatives(QueryTree node) {
+    List<QueryTree> operands = node.getList("args");
+    List<List<QueryTree>> alternatives = new ArrayList<>();
+    if (node.get("boolop").is("and")) {
+      alternatives.add(operands);
+    } else if (node.get("boolop").is("or")) {
+      alternatives.addAll(Lists.transform(operands, List::of));
+    } else if (node.is("CASEEXPR") && !node.has("arg")) {
+      for (QueryTree branch : operands) {
+        alternatives.add(List.of(branch.get("expr"), branch.get("result")));
+        if (truthsByNode.getOrDefault(branch.get("expr"), false)) {
+          break;
+        }
+      }
+      if (!truthsByNode.getOrDefault(alternatives.getLast().getFirst(), false)) {
+        alternatives.add(List.of(node.get("defresult")));
+      }
+    } else {
+      alternatives.add(List.of());
+    }
+    alternatives.removeIf(
+        conjuncts -> conjuncts.stream().anyMatch(other -> !truthsByNode.getOrDefault(other, true)));
+    return alternatives.stream().anyMatch(truthsByNode.keySet()::containsAll)
+        ? List.of(List.of())
+        : alternatives;
+  }
+
+  /** Visits outer nodes first. {@code visitor} returns whether to visit a node's operands. */
+  private void visitOperands(QueryTree statement, WorkLimits limits, Predicate<QueryTree> visitor) {
+    List<QueryTree> nodes = new ArrayList<>();
+    for (String tag : List.of("FROMEXPR", "JOINEXPR", "QUERY", "AGGREF", "WINDOWFUNC")) {
+      for (QueryTree owner : statement.findAll(tag)) {
+        for (String field : List.of("quals", "havingQual", "aggfilter")) {
+          if (owner.has(field)) {
+            nodes.add(owner.get(field));
+          }
+        }
+      }
+    }
+    for (int i = 0; i < nodes.size(); i++) {
+      limits.checkActivePeriodically();
+      if (visitor.test(nodes.get(i))) {
+        listAlternatives(nodes.get(i)).forEach(nodes::addAll);
+      }
+    }
+  }
+
+  /** Returns the text of the first {@link #MAX_CONSTANT_COUNT} expressions' values. */
+  private static Map<QueryTree, @Nullable String> queryValues(
+      EngineConnection connection,
+      EngineConnection.Binding binding,
+      Map<QueryTree, String> sqlByNode,
+      WorkLimits limits)
+      throws IOException {
+    Map<QueryTree, @Nullable String> valuesByNode = new HashMap<>();
+    List<QueryTree> nodes = sqlByNode.keySet().stream().limit(MAX_CONSTANT_COUNT).toList();
+    if (nodes.isEmpty()) {
+      return valuesByNode;
+    }
+    String sql = nodes.stream().map(sqlByNode::get).collect(joining(",", "SELECT ", ""));
+    try {
+      List<@Nullable String> values =
+          connection
+              .queryText(
+                  new EngineConnection.Binding(sql, binding.oids(), binding.values()), limits)
+              .getFirst();
+      for (int i = 0; i < nodes.size(); i++) {
+        valuesByNode.put(nodes.get(i), values.get(i));
+      }
+    } catch (SqlException e) {
+      // The statement reports a data exception itself, unless it never evaluates that constant.
+      if (!e.isDataException()) {
+        throw e;
+      }
+    }
+    return valuesByNode;
+  }
+}

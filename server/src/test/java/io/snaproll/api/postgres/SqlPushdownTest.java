@@ -1,0 +1,109 @@
+package io.snaproll.api.postgres;
+
+import static io.snaproll.api.postgres.SqlNode.assertRefused;
+import static io.snaproll.api.postgres.SqlNode.query;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which conditions reach the shards. The engine fails if it gets seller 9's note, a U+0000. */
+class SqlPushdownTest {
+  @TempDir private static Path directory;
+  @AutoClose private static SqlNode node;
+  @AutoClose private static Connection connection;
+
+  @BeforeAll
+  static void startNode() throws Exception {
+    node = new SqlNode(directory, 60_000, 60);
+    node.commitEvents(
+        "sales",
+        """
+        {"id":900,"version":1,"seller_id":9,"day":"2027-01-01","currency":"CHF","note":"\\u0000","size":0,"cents":1,"refund":0}\
+        """);
+    connection = node.connect();
+  }
+
+  static Stream<String> listRestrictedStatements() {
+    return """
+    WITH t AS (TABLE shipments) SELECT MAX(note) FROM t WHERE seller_id < 3
+    WITH t AS NOT MATERIALIZED (TABLE shipments) SELECT MAX(a.note) FROM t a, t b WHERE a.seller_id = 1 AND b.seller_id = 2
+    SELECT MAX(note) FROM (SELECT seller_id, note FROM shipments UNION SELECT seller_id, 'a' FROM revenue) t WHERE seller_id = 1
+    SELECT MAX(note) FROM revenue r JOIN shipments h ON h.seller_id = r.seller_id WHERE r.seller_id = 1
+    SELECT MAX(note) FROM revenue LEFT JOIN shipments USING (seller_id) WHERE seller_id = 1
+    WITH r AS (SELECT * FROM revenue WHERE seller_id = 1) SELECT MAX(note) FROM r JOIN shipments USING (seller_id)
+    SELECT COUNT(*) FROM revenue r WHERE seller_id = 1 AND EXISTS (SELECT FROM shipments WHERE seller_id = r.seller_id AND note > '')
+    SELECT COUNT(*) FROM revenue WHERE seller_id = 1 AND seller_id IN (SELECT seller_id FROM shipments WHERE note > '')
+    SELECT MAX(note) FROM shipments WHERE seller_id = 1 OR seller_id = 2
+    SELECT MAX(note) FROM shipments WHERE seller_id = 1 AND gift OR seller_id = 1 AND size = 0
+    SELECT MAX(note) FROM shipments GROUP BY seller_id HAVING seller_id = 1
+    SELECT * FROM (SELECT seller_id, MAX(note) OVER (PARTITION BY seller_id) FROM shipments) t WHERE seller_id = 1
+    SELECT * FROM (SELECT DISTINCT ON (seller_id) seller_id, note FROM shipments) t WHERE seller_id = 1
+    WITH p AS (SELECT 2 AS seller) SELECT MAX(note) FROM shipments, p WHERE seller_id < seller + 1
+    SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE 'USD' IS NULL OR currency = 'USD'
+    SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE 'All' IN ('USD', 'x') OR currency = 'USD'
+    SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE currency = COALESCE(NULLIF('USD', ''), currency)
+    SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE CASE WHEN 'USD' = '' THEN true ELSE currency = 'USD' END
+    SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE currency = 'USD' AND gift OR currency = 'USD' AND size = 0
+    SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE currency = 'USD' AND ('' = '' OR ship_time > ''::text::date)
+    WITH p AS (SELECT upper('usd') AS code) SELECT MAX(note), SUM(gross_cents) FROM shipments, p WHERE currency = code
+    SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE 1 = 0
+    """
+        .lines();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRestrictedStatements")
+  void readsOnlyTheRowsThatTheResultDependsOn(String sql) throws SQLException {
+    assertThat(query(connection, sql)).as(sql).isNotEmpty();
+  }
+
+  @Test
+  void anOptionalFilterWithoutAValueSelectsEveryUnit() throws SQLException {
+    String sql = "SELECT SUM(gross_cents) FROM revenue WHERE ?::text IS NULL OR currency = ?";
+    assertThat(query(connection, sql, "CHF", "CHF")).containsExactly("1");
+    assertRefused(connection, sql.replace("?", "NULL"), "42803", "different units");
+    assertRefused(connection, "SELECT MAX(note) FROM shipments", "22021", "U+0000");
+  }
+
+  /** PostgreSQL cannot type these parameters, but release 2 answered the statements as tiles. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT SUM(gross_cents) / $1 FROM revenue WHERE currency = 'CHF' AND day > DATE"
+            + " '2027-01-05' - $1",
+        "SELECT DATE '2027-01-05' - $1, day FROM revenue WHERE seller_id = 9 AND day > DATE"
+            + " '2027-01-05' - $1",
+        "SELECT day + $1 FROM revenue WHERE seller_id = 9",
+        "SELECT $1, day FROM revenue WHERE seller_id = 9 AND seller_id > $1"
+      })
+  void aTileTypesAParameterByItsCondition(String sql) throws IOException {
+    try (RawPostgresClient client = RawPostgresClient.logIn(node.port)) {
+      assertThat(client.queryText(sql, List.of(0), List.of("7"))).hasSize(2);
+    }
+  }
+
+  @Test
+  void boundsTheAnalysisOfChainedCtes() throws SQLException {
+    StringBuilder sql = new StringBuilder("WITH t0 AS (SELECT seller_id, 1 AS n FROM revenue)");
+    for (int i = 1; i <= 300; i++) {
+      sql.append(
+          ", t%d AS MATERIALIZED (SELECT seller_id, GREATEST(%s) AS n FROM t%d WHERE seller_id IN (9, 1) OR seller_id = n)"
+              .formatted(i, String.join(",", Collections.nCopies(9, "n")), i - 1));
+    }
+    assertThat(query(connection, sql + " SELECT n FROM t300 WHERE seller_id = 9"))
+        .containsExactly("1");
+  }
+}
