@@ -11,5 +11,5 @@ With more than 16 partitions, a replay after missing offsets reaches its limit s
 A second tester found that a row written after 3 s was written again, with a higher version, at the partition's next change, which undid an operator's delete after a truncate.
 It is now written once. And below the positions before a restore, all upserts shared one version, so an operator's delete hid a later insert; each transaction now gets a higher one.
 
-Such a row also kept its values in the cursor until the partition's next change, where an erasure does not reach. Only its key stays now. A row of an unfinished
-replay still has its values there; `DebeziumFaultTest` has both cases, the second as an expected failure.
+Such a row also kept its values in the cursor until the partition's next change, where an erasure did not reach. Only its key stays now. A row of an unfinished
+replay has its values there, and [an erasure removes them](erased-value-in-kafka-cursor.md).

@@ -12,9 +12,16 @@ Found by independent model testers, on real PostgreSQL.
 
 `DebeziumKeyTest` has each. The shift now ends in a stop, with the rows that had moved.
 
+A second tester found two regressions of that fix, both with ordinary keys:
+
+| case | cause | fix |
+| --- | --- | --- |
+| A transaction with a key change, inserts and `ADD COLUMN` lost 11 changes without a stop | The old rows had another column, so they looked displaced. | A change of the columns clears the arrivals: PostgreSQL refuses `ALTER TABLE` while two rows share a key. Only the delete at a moved row's key is dropped; other differences stop. |
+| Renaming 100 text keys stopped the partition | Their range was that of their hashes. | It is that of their text. Over 64 moves to random keys among the old ones still stop. |
+
 ## What no record shows
 
 - A row that moves to a key and on, or is deleted there, gives a create and a delete with equal values. So does a row that displaces an equal row, or passes through an occupied key.
   Only the key's earlier state tells them apart, and the consumer has no state by key. Stopping would halt the common exchange through a temporary key.
 - Under `REPLICA IDENTITY USING INDEX`, an update of the primary key alone is one `u` with the new key and no old row, like any other update.
-  `replica.identity.autoset.values` would prevent it, but alters the user's tables, so the examples do not set it.
+  [The example connector now replaces that identity](debezium-settings.md).

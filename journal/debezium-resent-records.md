@@ -56,4 +56,10 @@ The example connectors now also enable idempotence. The rule does not rely on it
 ## Cost
 
 Cursors have format 3. After a restart of the connector, the reads of an incremental snapshot wait up to 3 s until that run has sent a change to the partition.
-A replaced run's reads only fill missing rows. On a compacted topic, a replaced run's record can still be a key's last, so that a consumer that lags never sees the right one.
+A replaced run's reads only fill missing rows.
+
+## Compaction
+
+A replaced run's record can be its key's last, so compaction removes the right one before a lagging consumer reads it; found by reading. The topic itself is then wrong.
+A partition of a compacted topic now stops at a replaced run's record, if offsets are missing since it last reached its end.
+If all earlier records of the newer run are gone too, the rest equals an ordinary restart. `DebeziumFaultTest` has both cases, the second as an expected failure.

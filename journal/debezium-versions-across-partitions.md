@@ -20,7 +20,8 @@ source positions order its changes. So:
 3. A repeat in an encoding that the connector has left never gets a new version, and waiting rows get theirs before the layout changes.
 4. Two source tables have no order at all: a copy in one transaction and a delete in the next loses the row under any versions. The later topic stops.
    A skip declares that the keys are disjoint or the other topic has ended, and continues above its versions. Topics that begin at once are compared again every 3 s.
-5. With another record key, a create stops after a failover to lower positions, as a delete already did.
+5. With another record key, a create stops after a failover, as a delete already did. A third tester lost a row in a quiet partition, whose own positions were below the new server's.
+   So a new GTID origin counts too, and at a run's first change, another partition whose positions are ahead.
 
 Refusing two topics at the node's start was rejected: it misses a topic that replaces another, and shards with disjoint keys are a valid use.
 Versions from the commit time would need no stop, but would rest on the source's clock.

@@ -4,6 +4,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
+import io.snaproll.ingest.kafka.CursorEraser;
 import io.snaproll.ingest.kafka.KafkaStatistics;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.maintenance.Maintenance;
@@ -82,7 +83,9 @@ public final class Node {
                 new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer()),
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())),
             number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number),
-            () -> new ErasedRollups(cluster.lake()).existInLake());
+            () -> new ErasedRollups(cluster.lake()).existInLake(),
+            (erasure, table) ->
+                CursorEraser.listUpdates(erasure, table, cluster.state()::findCursorPositions));
   }
 
   public void start() {

@@ -3,17 +3,26 @@ package io.snaproll.acceptance.kafka;
 import static io.snaproll.acceptance.Fixtures.formatJson;
 import static io.snaproll.acceptance.Fixtures.readMetric;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,13 +93,113 @@ class KafkaFaultTest {
     }
   }
 
+  @Test
+  void expiredTombstoneStopsThePartition() throws IOException {
+    broker.createTopic(
+        "changes",
+        1,
+        Map.of(
+            "cleanup.policy", "compact",
+            "segment.ms", "100",
+            "min.cleanable.dirty.ratio", "0",
+            "delete.retention.ms", "500"));
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of());
+        Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
+      produceChange(producer, 1, "deleted");
+      waitForMetric(cluster, "snaproll_events_total", 1);
+      assertThat(cluster.getNode(0).terminateProcess()).isZero();
+      KafkaBroker.await(producer.send(new ProducerRecord<>("changes", formatKey(1), null)));
+      waitUntil(
+          "compaction removes the tombstone",
+          () -> {
+            produceChange(producer, 2, "kept");
+            return readFirstOffset("changes") > 1;
+          });
+      cluster.startAllNodes();
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      String skip = formatJson("{'table':'t','topic':'changes','partition':0,'offset':1}");
+      cluster.getClient(0).sendWithRetries("POST", "/v1/kafka/skips", skip).requireStatus(204);
+      waitForMetric(cluster, "snaproll_events_total", 2);
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 0);
+    }
+  }
+
+  @Test
+  void erasureReachesARowThatWaitsForTheEndOfItsReplay() throws IOException {
+    String secret = "ada@example.com";
+    broker.createTopic("changes", 1, Map.of());
+    try (KafkaProducer<String, String> producer =
+        broker.createProducer(Map.of("transactional.id", "connector"))) {
+      producer.initTransactions();
+      // The markers look like compaction, so the repeat of key 1 waits for that of key 2.
+      for (int id : List.of(1, 2, 1)) {
+        producer.beginTransaction();
+        produceChange(producer, id, id == 1 ? secret : "kept");
+        producer.commitTransaction();
+      }
+    }
+    try (Cluster cluster =
+        createBuilder("--kafka-debezium=changes=t")
+            .setRetention(Duration.ofSeconds(2))
+            .enableFrequentMaintenance()
+            .addInitArguments("--shards", 4, "--buckets", 2)
+            .startCluster()) {
+      ApiClient client = cluster.getClient(0);
+      String skip = formatJson("{'table':'t','topic':'changes','partition':0,'offset':99}");
+      waitUntil(
+          "the cursor passes the last marker",
+          () ->
+              client.sendWithRetries("POST", "/v1/kafka/skips", skip).body().contains("offset 6"));
+      String erasure = formatJson("{'table':'t','columns':['note'],'keys':[['1']]}");
+      client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
+      waitUntil(
+          "the erasure is complete",
+          () -> client.getPath("/v1/erasure").body().contains("complete"));
+      cluster.killAllNodes();
+      for (Path file : Directories.listFiles(cluster.getLakeDirectory())) {
+        assertThat(Files.readString(file, ISO_8859_1).contains(secret)).as("%s", file).isFalse();
+      }
+    }
+  }
+
   private Cluster startCluster() throws IOException {
+    return createBuilder("--kafka-json=rows=t").startCluster();
+  }
+
+  private Cluster.Builder createBuilder(String topicOption) throws IOException {
     return Cluster.builder("kafka-fault")
         .setSchema(Files.writeString(directory.resolve("schema.sql"), SCHEMA))
         .addNode(Cluster.ALL_ROLES, "-Xmx512m")
-        .addNodeArguments(
-            "--kafka-json=rows=t", "--kafka-config", broker.writeClientConfig(Map.of()))
-        .startCluster();
+        .addNodeArguments(topicOption, "--kafka-config", broker.writeClientConfig(Map.of()));
+  }
+
+  private static void produceChange(KafkaProducer<String, String> producer, int id, String note) {
+    String change =
+        formatJson(
+            "{'op':'c','after':{'id':%d,'kind':1,'note':'%s'},'source':{'lsn':%d}}",
+            id, note, 100 * id);
+    KafkaBroker.await(producer.send(new ProducerRecord<>("changes", formatKey(id), change)));
+  }
+
+  private static String formatKey(int id) {
+    return formatJson("{'id':%d}", id);
+  }
+
+  /** Returns the offset of the topic's first record, or -1 if none arrives in time. */
+  private long readFirstOffset(String topic) {
+    TopicPartition partition = new TopicPartition(topic, 0);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            broker.createProperties(Map.of()),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(Set.of(partition));
+      consumer.seekToBeginning(Set.of(partition));
+      return consumer.poll(Duration.ofSeconds(5)).records(partition).stream()
+          .mapToLong(ConsumerRecord::offset)
+          .findFirst()
+          .orElse(-1);
+    }
   }
 
   private void produceRows(int firstId, int endId, String note) {

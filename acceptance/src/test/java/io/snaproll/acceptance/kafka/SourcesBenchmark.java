@@ -117,7 +117,7 @@ class SourcesBenchmark {
   private static String formatEnvelope(String row, long lsn) {
     return """
     {"before":null,"after":%s,"source":{"version":"3.7.1.Final","connector":"postgresql","name":"shop","ts_ms":1799144100000,\
-    "snapshot":"false","db":"shop","schema":"public","table":"orders","sequence":"[\\"%d\\",\\"%<d\\"]","txId":%<d,"lsn":%<d,"xmin":null},"transaction":null,"op":"c","ts_ms":1799144100020}\
+    "snapshot":null,"db":"shop","schema":"public","table":"orders","sequence":"[\\"%d\\",\\"%<d\\"]","txId":%<d,"lsn":%<d,"xmin":null},"transaction":null,"op":"c","ts_ms":1799144100020}\
     """
         .formatted(row, 200 * lsn);
   }

@@ -20,7 +20,7 @@ import tools.jackson.databind.node.MissingNode;
  * is most of a record, so it is parsed only when it changes. The consumer's thread owns it.
  */
 final class ConnectJsonReader {
-  private static final ObjectReader READER =
+  static final ObjectReader READER =
       Json.MAPPER.reader().with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
   /** A key or value, and the schemas of its row's fields by name, if it has any. */

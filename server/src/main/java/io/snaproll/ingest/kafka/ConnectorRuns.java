@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,32 @@ final class ConnectorRuns {
 
   /** The time of the first new change of a replaced run since the newest run's last record. */
   private @Nullable Long overlapStartMicros;
+
+  /** Whether offsets are missing since the partition's end was last reached. */
+  private boolean hasGap;
+
+  /** The replaced run whose records an operator has accepted after such a gap. */
+  private String acceptedRunId = "";
+
+  void recordGap() {
+    hasGap = true;
+  }
+
+  void recordPartitionEnd() {
+    hasGap = false;
+  }
+
+  /** Compaction keeps a key's last record, even if a replaced run has sent it. */
+  void checkRecord(String runId, BooleanSupplier compacted) {
+    if (hasGap && isReplaced(runId) && !runId.equals(acceptedRunId) && compacted.getAsBoolean()) {
+      throw new PartitionStoppedException(
+          ("connector run %s sent this record after it was replaced, and offsets are missing before"
+                  + " it, so compaction may have removed a newer record of its key. A skip"
+                  + " continues; take a snapshot afterwards, and delete the rows that it lacks")
+              .formatted(runId),
+          accepted -> accepted.sequencer.runs.acceptedRunId = runId);
+    }
+  }
 
   String getNewestRunId() {
     return newestRunId;

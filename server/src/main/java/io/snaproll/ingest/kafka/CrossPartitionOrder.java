@@ -71,6 +71,13 @@ final class CrossPartitionOrder {
     }
   }
 
+  /** A truncate has no key, so its repeat may be in any partition of the topic. */
+  boolean hasSkippedTruncate(SourcePosition position, DebeziumState state) {
+    return state.hasSkippedTruncate(position)
+        || loadCursors(topic::equals).stream()
+            .anyMatch(cursor -> cursor.state.hasSkippedTruncate(position));
+  }
+
   private boolean isAccepted(DebeziumState state, String otherTopic, List<Cursor> cursors) {
     return state.acceptedTopics.contains(otherTopic)
         || cursors.stream()
@@ -112,6 +119,54 @@ final class CrossPartitionOrder {
           });
     }
     state.recordLayout(layout, partitionCount);
+  }
+
+  /**
+   * Stops at the create of a movable row if the binlog may be another server's, whose positions do
+   * not order it after the row's delete. The partition with that delete may not have read it yet.
+   */
+  void checkFailover(Change change, DebeziumState state) {
+    SourcePosition position = change.position();
+    if (state.acceptsUnorderedCreates) {
+      return;
+    }
+    state.mayFollowFailover |=
+        hasOtherOrigin(state, position)
+            || (!change.runId().equals(state.movableRunId)
+                && loadCursors(topic::equals).stream()
+                    .anyMatch(cursor -> isAhead(cursor.state, position)));
+    state.movableRunId = change.runId();
+    if (change.operation().equals("c")
+        && (state.mayFollowFailover
+            || state.sequencer.versions.computeLead(position) > MAX_VERSION_LEAD)) {
+      throw new PartitionStoppedException(
+          ("%s may be below the positions before a failover, and the record key is not the primary"
+                  + " key of table %s, so the create may lose to a delete in another partition; use"
+                  + " that key, or one partition. A skip applies such creates from now on")
+              .formatted(position, table),
+          accepted -> accepted.acceptsUnorderedCreates = true);
+    }
+  }
+
+  private static boolean hasOtherOrigin(DebeziumState state, SourcePosition position) {
+    Change latest = state.sequencer.order.findLatest();
+    return latest != null
+        && latest.position().hasGtid()
+        && !latest.position().parseGtidOrigin().equals(position.parseGtidOrigin());
+  }
+
+  /** Returns whether a partition has seen a failover, or an earlier change at a higher position. */
+  private static boolean isAhead(DebeziumState other, SourcePosition position) {
+    Change latest = other.sequencer.order.findLatest();
+    if (latest == null || !other.sequencer.versions.hasFineScale()) {
+      return false;
+    }
+    boolean precedes =
+        hasOtherOrigin(other, position)
+            ? latest.position().timeMicros() <= position.timeMicros()
+            : latest.position().parseTransactionNumber() < position.parseTransactionNumber();
+    return other.sequencer.versions.computeLead(latest.position()) > MAX_VERSION_LEAD
+        || (precedes && position.isBefore(latest.position()));
   }
 
   /** Returns the highest version that other partitions assigned before {@code layout}. */

@@ -12,10 +12,12 @@ import io.snaproll.ingest.kafka.DebeziumState.DefaultValues;
 import io.snaproll.ingest.kafka.RowSequencer.TimeBound;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -44,9 +46,6 @@ final class DebeziumDecoder {
   /** Marks the create with which a change of the record key ends. */
   private static final String OLD_KEY_HEADER = "__debezium.oldkey";
 
-  /** The changes of a compressed transaction share a position, so they put versions ahead too. */
-  private static final long MAX_CREATE_VERSION_LEAD = 1 << 10;
-
   /** The events to commit, and the rows that were deferred instead, which need validation too. */
   static final class Output implements ObjLongConsumer<SourceRow> {
     final List<byte[]> events = new ArrayList<>();
@@ -70,9 +69,18 @@ final class DebeziumDecoder {
   private final int partitionCount;
   private final CrossPartitionOrder crossPartitionOrder;
   private final DeferredRows.Limits limits;
+  private final Supplier<Optional<Duration>> deleteRetention;
 
-  /** {@code topicCount} Debezium topics share the memory for deferred rows. */
-  DebeziumDecoder(int partitionCount, int topicCount, CrossPartitionOrder crossPartitionOrder) {
+  /**
+   * @param topicCount the Debezium topics that share the memory for deferred rows
+   * @param deleteRetention the topic's delete.retention.ms, if it is compacted
+   */
+  DebeziumDecoder(
+      int partitionCount,
+      int topicCount,
+      CrossPartitionOrder crossPartitionOrder,
+      Supplier<Optional<Duration>> deleteRetention) {
+    this.deleteRetention = deleteRetention;
     limits = DeferredRows.Limits.computeShare(partitionCount * Math.max(1, topicCount));
     this.partitionCount = partitionCount;
     this.crossPartitionOrder = crossPartitionOrder;
@@ -85,6 +93,10 @@ final class DebeziumDecoder {
     return copy;
   }
 
+  Optional<Duration> findDeleteRetention() {
+    return deleteRetention.get();
+  }
+
   void checkSource(DebeziumState state) {
     crossPartitionOrder.checkSource(state);
   }
@@ -95,6 +107,10 @@ final class DebeziumDecoder {
    */
   void decodeRecord(
       Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
+    state.sequencer.runs.checkRecord(
+        readHeader(record, RUN_ID_HEADER), () -> deleteRetention.get().isPresent());
+    state.ambiguousValues.hasExampleHeader =
+        readHeader(record, REPLACE_NULL_HEADER).equals("false");
     try {
       Message message = record.value() == null ? null : valueReader.readMessage(record.value());
       if (message == null || message.payload().isNull()) {
@@ -129,6 +145,10 @@ final class DebeziumDecoder {
       JsonNode envelope = valueReader.readMessage(record.value()).payload();
       recordDelete(record, envelope, state);
       Change change = findChange(record, envelope);
+      if (change != null && change.operation().equals("t")) {
+        state.recordTruncate(change.position());
+        sequencer.discardDeferredRows(isNewChange(change, state));
+      }
       if (state.isFenced(readHeader(record, RUN_ID_HEADER), 0) && !isNewChange(change, state)) {
         return null;
       }
@@ -141,7 +161,7 @@ final class DebeziumDecoder {
           sequencer.order = new ChangeOrder();
         }
       } else if (sequencer.order.classifyChange(change) == Relation.NEW) {
-        sequencer.addNewChange(change, List.of(), output);
+        sequencer.addNewChange(change, false, List.of(), output);
         return change.position();
       }
     } catch (JacksonException | IllegalArgumentException | ArithmeticException _) {
@@ -238,9 +258,7 @@ final class DebeziumDecoder {
     switch (operation) {
       case "c", "u", "d" -> decodeChange(table, record, message, keyEncoding, state, output);
       case "r" -> decodeRead(table, record, message, keyEncoding, state, output);
-      case "t" ->
-          throw new PartitionStoppedException(
-              "the source table was truncated, and table " + table + " still has its rows");
+      case "t" -> decodeTruncate(table, findChange(record, message.payload()), state);
       default ->
           throw new IllegalArgumentException(
               "op "
@@ -266,6 +284,7 @@ final class DebeziumDecoder {
       if (change != null && !isIncremental(message)) {
         state.sequencer.recordSnapshotTime(
             change.position(),
+            readConnectorTimeMicros(message),
             continuesStream(message.payload().path("source"), change.position()));
       }
       output.accept(
@@ -279,6 +298,15 @@ final class DebeziumDecoder {
     state.sequencer.addFencedChange(
         change.position(), () -> convertChange(table, message, state, output), output);
     return true;
+  }
+
+  /** A second stop at one truncate would have the operator delete the rows that followed it. */
+  private void decodeTruncate(Table table, @Nullable Change change, DebeziumState state) {
+    if (change == null || !crossPartitionOrder.hasSkippedTruncate(change.position(), state)) {
+      throw new PartitionStoppedException(
+          "the source table was truncated, and table " + table + " still has its rows");
+    }
+    state.sequencer.discardDeferredRows(false);
   }
 
   private static void recordDelete(
@@ -366,7 +394,9 @@ final class DebeziumDecoder {
     } else {
       crossPartitionOrder.checkLayout(read.position(), keyEncoding, partitionCount, state);
       sequencer.recordSnapshotTime(
-          read.position(), continuesStream(message.payload().path("source"), read.position()));
+          read.position(),
+          readConnectorTimeMicros(message),
+          continuesStream(message.payload().path("source"), read.position()));
       if (mayBeResent
           || sequencer.precedesOtherRun(read)
           || sequencer.precedesSnapshotTime(read.position())) {
@@ -375,6 +405,10 @@ final class DebeziumDecoder {
         sequencer.addSnapshotRow(row, read, output);
       }
     }
+  }
+
+  private static long readConnectorTimeMicros(Message message) {
+    return message.payload().path("ts_ms").longValue(0) * 1000;
   }
 
   private static boolean isIncremental(Message message) {
@@ -424,14 +458,19 @@ final class DebeziumDecoder {
     if (relation == Relation.NEW) {
       sequencer.checkFollowsSnapshot(change.position());
       crossPartitionOrder.checkLayout(change.position(), keyEncoding, partitionCount, state);
-      sequencer.addNewChange(change, rows.get(), output);
+      state.ambiguousValues.checkOldRow(table, change.operation(), message);
+      boolean updatesRow =
+          change.operation().equals("u")
+              && envelope.path("before").isObject()
+              && !DebeziumRows.changesPrimaryKey(table, envelope);
+      sequencer.addNewChange(change, updatesRow, rows.get(), output);
     } else {
       sequencer.addRepeatedChange(change, relation, rows, output);
     }
   }
 
   /** A change that takes a row out of a partition needs the version of its position. */
-  private static void checkMove(
+  private void checkMove(
       Table table, Change change, Relation relation, JsonNode envelope, DebeziumState state) {
     RowSequencer sequencer = state.sequencer;
     SourcePosition position = change.position();
@@ -449,17 +488,8 @@ final class DebeziumDecoder {
     if (unordered && (mayHaveMoved || change.operation().equals("d"))) {
       throw createUnorderedStop(table, position + " does not order the change");
     }
-    if (relation == Relation.NEW
-        && position.hasGtid()
-        && change.operation().equals("c")
-        && sequencer.versions.computeLead(position) > MAX_CREATE_VERSION_LEAD
-        && !state.acceptsUnorderedCreates) {
-      throw new PartitionStoppedException(
-          ("%s is below the positions before a failover, and the record key is not the primary key"
-               + " of table %s, so the create may lose to a delete in another partition; use that"
-               + " key, or one partition. A skip applies such creates from now on")
-              .formatted(position, table),
-          accepted -> accepted.acceptsUnorderedCreates = true);
+    if (relation == Relation.NEW && position.hasGtid()) {
+      crossPartitionOrder.checkFailover(change, state);
     }
   }
 

@@ -45,16 +45,18 @@ final class DebeziumRows {
     ObjectNode row = Json.MAPPER.createObjectNode();
     for (Map.Entry<String, JsonNode> entry : after.properties()) {
       int columnIndex = table.findColumnIndex(entry.getKey());
-      row.set(
-          entry.getKey(),
-          columnIndex < 0
-              ? entry.getValue()
-              : DebeziumValues.convert(
-                  table.columns().get(columnIndex), entry.getValue(), message));
+      if (columnIndex < 0) {
+        row.set(entry.getKey(), entry.getValue());
+      } else {
+        Column column = table.columns().get(columnIndex);
+        row.set(entry.getKey(), DebeziumValues.convert(column, entry.getValue(), message));
+        state.ambiguousValues.checkValue(column, entry.getValue(), message);
+      }
     }
     state.zeroKeyColumns.addAll(listZeroKeyColumns(table, after, message));
     checkColumns(table, after, state);
     checkDefaults(after, message, state);
+    checkUnknownDefaults(table, after, message, state);
     return row;
   }
 
@@ -108,6 +110,31 @@ final class DebeziumRows {
                   + " values from now on")
               .formatted(ambiguousName, ValueText.quote(after.path(ambiguousName).toString())),
           accepted -> accepted.defaultValues = DefaultValues.ACCEPTED);
+    }
+  }
+
+  /**
+   * Without a schema, any value of a nullable column may be its default. Only Debezium's own source
+   * block, which has a version, shows by its field snapshot that the converter replaces NULL.
+   */
+  private static void checkUnknownDefaults(
+      Table table, JsonNode after, Message message, DebeziumState state) {
+    JsonNode source = message.payload().path("source");
+    if (state.defaultValues != DefaultValues.AMBIGUOUS
+        || !message.fields().isEmpty()
+        || !source.has("version")
+        || !source.path("snapshot").stringValue("").equals("false")) {
+      return;
+    }
+    for (Column column : table.columns()) {
+      if (column.nullable() && after.hasNonNull(column.name())) {
+        throw new PartitionStoppedException(
+            ("the converter writes defaults in place of NULL, and no schema shows whether column %s"
+                    + " has one; set value.converter.replace.null.with.default=false, and take a"
+                    + " snapshot if it has. A skip accepts such values from now on")
+                .formatted(column.name()),
+            accepted -> accepted.defaultValues = DefaultValues.ACCEPTED);
+      }
     }
   }
 
@@ -240,7 +267,7 @@ final class DebeziumRows {
     return isZero(value) || value.equals(field.path("default"));
   }
 
-  private static boolean isZero(JsonNode value) {
+  static boolean isZero(JsonNode value) {
     return switch (value.getNodeType()) {
       case NULL -> true;
       case BOOLEAN -> !value.booleanValue();
@@ -251,7 +278,7 @@ final class DebeziumRows {
     };
   }
 
-  private static boolean isOptional(JsonNode field) {
+  static boolean isOptional(JsonNode field) {
     return field.path("optional").booleanValue(false);
   }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class DebeziumState {
   private static final int MAX_KEY_ENCODING_COUNT = 4;
+  private static final int MAX_TRUNCATE_COUNT = 8;
 
   /** Whether a value that equals its nullable column's default is that value, and not a NULL. */
   enum DefaultValues {
@@ -32,6 +33,10 @@ final class DebeziumState {
   RowSequencer sequencer = new RowSequencer();
   KeyMoves keyMoves = new KeyMoves();
   KeyMoves repeatedKeyMoves = new KeyMoves();
+  AmbiguousValues ambiguousValues = new AmbiguousValues();
+
+  /** The last truncates that an operator has skipped; see {@link SourcePosition#formatEventId}. */
+  private List<String> truncateIds = new ArrayList<>();
 
   /** The connector's name and the source table in the first envelope. */
   @Nullable String source;
@@ -75,6 +80,11 @@ final class DebeziumState {
    */
   boolean acceptsUnorderedCreates;
 
+  /** The run of the last change of a movable row, and whether a failover may have preceded one. */
+  @Nullable String movableRunId;
+
+  boolean mayFollowFailover;
+
   DebeziumState copy() {
     return Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(this), DebeziumState.class);
   }
@@ -82,6 +92,17 @@ final class DebeziumState {
   void acceptTopic(String topic, long highestVersion) {
     acceptedTopics.add(topic);
     sequencer.versions.inheritVersion(highestVersion);
+  }
+
+  void recordTruncate(SourcePosition position) {
+    truncateIds.add(position.formatEventId());
+    if (truncateIds.size() > MAX_TRUNCATE_COUNT) {
+      truncateIds.removeFirst();
+    }
+  }
+
+  boolean hasSkippedTruncate(SourcePosition position) {
+    return truncateIds.contains(position.formatEventId());
   }
 
   void recordLayout(int layout, int newPartitionCount) {
@@ -147,6 +168,10 @@ final class DebeziumState {
     return sequencer.order.findLatest() != null
         && (record.timestampType() != TimestampType.CREATE_TIME
             || record.timestamp() <= changeTimestampMillis);
+  }
+
+  long getMaxTimestampMillis() {
+    return maxTimestampMillis;
   }
 
   void recordTimestamp(ConsumerRecord<byte[], byte[]> record, boolean isChange) {

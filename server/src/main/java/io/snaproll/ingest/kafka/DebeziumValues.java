@@ -37,9 +37,13 @@ final class DebeziumValues {
             "a floating-point number of this size may be rounded; set the connector's"
                 + " decimal.handling.mode=precise");
       }
-      return value.isNull()
-          ? value
-          : convertValue(column.type(), value, message.getField(column.name()));
+      JsonNode field = message.getField(column.name());
+      if (mayBeWrapped(value, field) && getSourceType(field).contains("UNSIGNED")) {
+        throw new IllegalArgumentException(
+            "the source column is unsigned, so a value from 2^63 has wrapped; set the connector's"
+                + " bigint.unsigned.handling.mode=precise");
+      }
+      return value.isNull() ? value : convertValue(column.type(), value, field);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw new IllegalArgumentException(
           "column %s, value %s: %s"
@@ -49,6 +53,19 @@ final class DebeziumValues {
                   e.getMessage()),
           e);
     }
+  }
+
+  /** Returns whether {@code value} is a negative integer that may have 64 bits. */
+  static boolean mayBeWrapped(JsonNode value, JsonNode field) {
+    return value.isIntegralNumber()
+        && value.canConvertToLong()
+        && value.longValue() < 0
+        && (field.isMissingNode() || field.path("type").asString("").equals("int64"));
+  }
+
+  /** Returns empty text unless column.propagate.source.type selects the field's column. */
+  static String getSourceType(JsonNode field) {
+    return field.path("parameters").path("__debezium.source.column.type").asString("");
   }
 
   /** Returns whether a float or a double has fewer reliable digits than the column needs for it. */

@@ -7,10 +7,13 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,8 @@ final class DeferredRows {
   enum Kind {
     /** A new change, whose key a snapshot may have at a later state. */
     NEW,
+    /** An update of a row that a tombstone has deleted, so its replay will repeat that delete. */
+    BEFORE_TOMBSTONE,
     /** New, unless the next records show otherwise. */
     PROBABLY_NEW,
     /** A repeat of a change that may be unread. */
@@ -100,6 +105,24 @@ final class DeferredRows {
 
   private int sizeChars;
 
+  /** The keys of the entries that have had no create since a tombstone, and no gap to hide one. */
+  private Set<String> absentKeys = new TreeSet<>();
+
+  /** Has no effect unless {@code row} is a delete, which must have been added last. */
+  void recordTombstone(SourceRow row) {
+    if (row.deleted()) {
+      absentKeys.add(row.key());
+    }
+  }
+
+  void recordGap() {
+    absentKeys.clear();
+  }
+
+  boolean isAbsent(SourceRow row) {
+    return absentKeys.contains(row.key());
+  }
+
   boolean hasRows() {
     return !entries.isEmpty();
   }
@@ -115,10 +138,31 @@ final class DeferredRows {
     Entry previous = entries.get(row.key());
     // A repeat of a row that still waits is not in the lake either.
     boolean waits = kind == Kind.PROBABLY_APPLIED && previous != null && !previous.kind.isApplied();
+    boolean absent = kind == Kind.BEFORE_TOMBSTONE || (kind == Kind.WRITTEN && isAbsent(row));
     removeKey(row);
+    if (absent) {
+      absentKeys.add(row.key());
+    }
     Entry entry = new Entry(row, waits ? Kind.REPEATED : kind, bounds, awaitedKeyHash, null);
     entries.put(row.key(), entry);
     sizeChars += entry.computeSize();
+  }
+
+  /** Returns whether a row has changed. */
+  boolean replaceUpserts(UnaryOperator<SourceRow> replacement) {
+    List<SourceRow> previousRows = listRows();
+    entries.replaceAll(
+        (_, entry) ->
+            entry.kind == Kind.WRITTEN || entry.row.deleted()
+                ? entry
+                : new Entry(
+                    replacement.apply(entry.row),
+                    entry.kind,
+                    entry.bounds,
+                    entry.awaitedKeyHash,
+                    entry.version));
+    sizeChars = entries.values().stream().mapToInt(Entry::computeSize).sum();
+    return !listRows().equals(previousRows);
   }
 
   boolean hasRowsWithoutVersion() {
@@ -127,12 +171,13 @@ final class DeferredRows {
 
   boolean hasNewChange(SourceRow row) {
     Entry entry = entries.get(row.key());
-    return entry != null && entry.kind == Kind.NEW;
+    return entry != null && (entry.kind == Kind.NEW || entry.kind == Kind.BEFORE_TOMBSTONE);
   }
 
   /** Returns whether a row with the key of {@code row} was deferred. */
   boolean removeKey(SourceRow row) {
     Entry entry = entries.isEmpty() ? null : entries.remove(row.key());
+    absentKeys.remove(row.key());
     sizeChars -= entry == null ? 0 : entry.computeSize();
     return entry != null;
   }
@@ -183,14 +228,23 @@ final class DeferredRows {
         long version = versions.assignHighestVersion(entry.row.deleted());
         output.accept(entry.row, entry.selectVersion(versions, version));
         versions.recordUnordered(version);
-        // The values must not stay in the cursor, which an erasure does not rewrite.
-        addRow(
-            new SourceRow(entry.row.key(), entry.row.deleted(), ""),
-            Kind.WRITTEN,
-            entry.bounds,
-            null);
+        markWritten(entry);
       }
     }
+  }
+
+  /** Keeps only the keys of the selected rows, so that a replay of them is still deferred. */
+  void discardUpserts(Predicate<Kind> kinds) {
+    for (Entry entry : List.copyOf(entries.values())) {
+      if (kinds.test(entry.kind) && !entry.row.deleted()) {
+        markWritten(entry);
+      }
+    }
+  }
+
+  private void markWritten(Entry entry) {
+    addRow(
+        new SourceRow(entry.row.key(), entry.row.deleted(), ""), Kind.WRITTEN, entry.bounds, null);
   }
 
   void recordPartitionEnd(VersionSequence versions, ObjLongConsumer<SourceRow> output) {

@@ -49,6 +49,9 @@ public final class KafkaPosition {
   /** An operator has accepted whatever stops the partition here. */
   boolean skipRequested;
 
+  /** When the Debezium partition was first read, or a loss of its deletes was last accepted. */
+  @Nullable Long readStartMillis;
+
   /** Null for plain JSON, and before the first record. */
   @Nullable DebeziumState debezium;
 

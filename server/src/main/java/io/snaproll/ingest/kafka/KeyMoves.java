@@ -2,14 +2,18 @@ package io.snaproll.ingest.kafka;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
 import io.snaproll.ingest.kafka.ChangeOrder.Change;
 import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
 import io.snaproll.ingest.kafka.DebeziumRows.OldRow;
 import io.snaproll.schema.Table;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -25,7 +29,9 @@ import tools.jackson.databind.JsonNode;
 final class KeyMoves {
   private static final int MAX_MOVE_COUNT = 64;
 
-  private record Range(long min, long max) {}
+  private static final int MAX_SORT_KEY_LENGTH = 100;
+
+  private record Range(String min, String max) {}
 
   /** The hash of each arrived row's other columns, by the hash of its key. */
   private Map<Long, Long> valueHashes = new LinkedHashMap<>();
@@ -33,10 +39,14 @@ final class KeyMoves {
   /** Those whose delete had the same values, which shows that deletes have the whole old row. */
   private Set<Long> matchedKeyHashes = new TreeSet<>();
 
+  /** Those that an insert, and no change of the key, has put there. */
+  private Set<Long> insertedKeyHashes = new TreeSet<>();
+
   /** Of each key column in all arrived rows, the forgotten ones included. */
   private List<Range> keyRanges = new ArrayList<>();
 
   private String transaction = "";
+  private int columnsHash;
   private boolean hasMoves;
   private long forgottenMoveCount;
   private long deleteLsn;
@@ -54,8 +64,15 @@ final class KeyMoves {
     if (position.database() != SourcePosition.Database.POSTGRESQL) {
       return false;
     }
-    if (!position.transaction().equals(transaction) || position.offset() < deleteLsn) {
+    JsonNode after = message.payload().path("after");
+    JsonNode image = after.isObject() ? after : message.payload().path("before");
+    int newColumnsHash = hashColumns(image, message);
+    // PostgreSQL refuses ALTER TABLE while two rows share a key. Format 2 has no columnsHash.
+    if (!position.transaction().equals(transaction)
+        || position.offset() < deleteLsn
+        || (columnsHash != 0 && columnsHash != newColumnsHash)) {
       transaction = position.transaction();
+      insertedKeyHashes.clear();
       valueHashes.clear();
       matchedKeyHashes.clear();
       keyRanges.clear();
@@ -63,13 +80,9 @@ final class KeyMoves {
       forgottenMoveCount = 0;
       deleteLsn = 0;
     }
-    JsonNode after = message.payload().path("after");
+    columnsHash = newColumnsHash;
     // Several rows may share a record key.
-    long keyHash =
-        DebeziumRows.hashImage(
-            0,
-            after.isObject() ? after : message.payload().path("before"),
-            name -> DebeziumRows.isKeyColumn(table, name));
+    long keyHash = DebeziumRows.hashImage(0, image, name -> DebeziumRows.isKeyColumn(table, name));
     if (change.operation().equals("c")) {
       boolean matched =
           position.offset() == deleteLsn && hashValues(table, after) == deleteValueHash;
@@ -77,6 +90,9 @@ final class KeyMoves {
       // Without a schema, a default in an old row cannot be told from a logged value.
       if (moved || matched || (!transaction.isEmpty() && !message.fields().isEmpty())) {
         addArrival(table, keyHash, after, matched);
+        if (!moved && !matched) {
+          insertedKeyHashes.add(keyHash);
+        }
       }
       return false;
     }
@@ -84,8 +100,7 @@ final class KeyMoves {
     if (change.operation().equals("d")) {
       deleteLsn = position.offset();
       deleteValueHash = hashValues(table, message.payload().path("before"));
-      valueHashes.remove(keyHash);
-      matchedKeyHashes.remove(keyHash);
+      removeArrival(keyHash);
     } else if (!displaced) {
       valueHashes.computeIfPresent(keyHash, (_, _) -> hashValues(table, after));
       matchedKeyHashes.remove(keyHash);
@@ -99,19 +114,24 @@ final class KeyMoves {
       matchedKeyHashes.add(keyHash);
     }
     for (int i = 0; i < table.keyColumnIndexes().size(); i++) {
-      long ordinal = computeOrdinal(table, i, after);
+      String sortKey = formatSortKey(table, i, after);
       if (i == keyRanges.size()) {
-        keyRanges.add(new Range(ordinal, ordinal));
+        keyRanges.add(new Range(sortKey, sortKey));
       }
       Range range = keyRanges.get(i);
-      keyRanges.set(i, new Range(Math.min(range.min, ordinal), Math.max(range.max, ordinal)));
+      keyRanges.set(
+          i, new Range(Comparators.min(range.min, sortKey), Comparators.max(range.max, sortKey)));
     }
     if (valueHashes.size() > MAX_MOVE_COUNT) {
-      Long oldest = valueHashes.keySet().iterator().next();
-      valueHashes.remove(oldest);
-      matchedKeyHashes.remove(oldest);
+      removeArrival(valueHashes.keySet().iterator().next());
       forgottenMoveCount++;
     }
+  }
+
+  private void removeArrival(long keyHash) {
+    valueHashes.remove(keyHash);
+    matchedKeyHashes.remove(keyHash);
+    insertedKeyHashes.remove(keyHash);
   }
 
   private boolean isDisplaced(
@@ -144,7 +164,8 @@ final class KeyMoves {
     if (!repeated && forgottenMoveCount > 0) {
       throw createOverflowStop(table);
     }
-    if (!repeated && (oldRow == OldRow.UNKNOWN || !hasMoves)) {
+    if (!repeated
+        && (oldRow == OldRow.UNKNOWN || !deleted || insertedKeyHashes.contains(keyHash))) {
       throw new PartitionStoppedException(
           ("the old row differs from the row that transaction %s gave its key, so table %s may have"
                   + " a DEFERRABLE primary key that two rows share. A skip drops the change, which"
@@ -167,16 +188,32 @@ final class KeyMoves {
     return IntStream.range(0, keyRanges.size())
         .allMatch(
             i -> {
-              long ordinal = computeOrdinal(table, i, image);
-              return ordinal >= keyRanges.get(i).min && ordinal <= keyRanges.get(i).max;
+              String sortKey = formatSortKey(table, i, image);
+              return sortKey.compareTo(keyRanges.get(i).min) >= 0
+                  && sortKey.compareTo(keyRanges.get(i).max) <= 0;
             });
   }
 
-  private static long computeOrdinal(Table table, int keyIndex, JsonNode image) {
+  private static String formatSortKey(Table table, int keyIndex, JsonNode image) {
     JsonNode value = image.path(table.columns().get(table.keyColumnIndexes().get(keyIndex)).name());
     return value.isIntegralNumber() && value.canConvertToLong()
-        ? value.longValue()
-        : value.toString().hashCode();
+        ? HexFormat.of().toHexDigits(value.longValue() ^ Long.MIN_VALUE)
+        : Ascii.truncate(value.toString(), MAX_SORT_KEY_LENGTH, "").replaceAll("\\p{Cs}", "");
+  }
+
+  private static int hashColumns(JsonNode image, Message message) {
+    int hash = 1;
+    for (String name : image.propertyNames()) {
+      JsonNode field = message.getField(name);
+      hash =
+          Objects.hash(
+              hash,
+              name,
+              field.path("type").asString(""),
+              field.path("name").asString(""),
+              field.path("parameters").path("scale").asString(""));
+    }
+    return hash;
   }
 
   private static long hashValues(Table table, JsonNode image) {

@@ -14,6 +14,7 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -143,6 +144,45 @@ final class PartitionReader {
       }
     }
     checkedSchemaVersion = schema.version();
+  }
+
+  /**
+   * Stops if compaction may have removed a tombstone from the offsets that a fetch has passed.
+   * Kafka keeps one for delete.retention.ms after it has removed the key's earlier records. That
+   * was after the preceding record's time, and after the first read if a row of the key was read.
+   */
+  void checkDeleteRetention(
+      List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long nowMillis) {
+    if (!source.debezium()) {
+      return;
+    }
+    if (position.readStartMillis == null) {
+      position.readStartMillis = nowMillis;
+    }
+    long startMillis =
+        Math.max(
+            position.readStartMillis,
+            position.debezium == null ? 0 : position.debezium.getMaxTimestampMillis());
+    long gapOffset = position.offset;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      if (record.offset() == gapOffset) {
+        gapOffset++;
+        startMillis = Math.max(startMillis, record.timestamp());
+      }
+    }
+    if (gapOffset >= nextOffset || startMillis >= nowMillis) {
+      return;
+    }
+    Optional<Duration> retention = debezium.findDeleteRetention();
+    if (retention.isPresent() && nowMillis - startMillis > retention.get().toMillis()) {
+      consumeSkip(
+          ("offset %d is missing, and may be older than the topic's delete.retention.ms=%d, so"
+                  + " compaction may have removed deletes. A skip continues; delete the rows that"
+                  + " the source lacks")
+              .formatted(gapOffset, retention.get().toMillis()),
+          position.offset);
+      position.readStartMillis = nowMillis;
+    }
   }
 
   boolean hasProgress() {

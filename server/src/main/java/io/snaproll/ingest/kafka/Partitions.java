@@ -61,6 +61,7 @@ final class Partitions {
   private final KafkaSettings settings;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
+  private final DeleteRetentions deleteRetentions;
   private final @Nullable DeadLetters deadLetters;
 
   /** With {@code group.protocol=consumer}, the consumer's own set changes on another thread. */
@@ -92,6 +93,7 @@ final class Partitions {
     this.settings = settings;
     this.consumer = consumer;
     this.admin = admin;
+    deleteRetentions = new DeleteRetentions(admin, cluster.environment(), REQUEST_TIMEOUT);
     this.deadLetters = deadLetters;
     connectionCountMetric =
         consumer.metrics().values().stream()
@@ -173,7 +175,8 @@ final class Partitions {
                 source.table(),
                 partition.topic(),
                 partition.partition(),
-                prefix -> cluster.state().findCursorPositions(prefix)));
+                prefix -> cluster.state().findCursorPositions(prefix)),
+            () -> deleteRetentions.find(partition.topic()));
     readers.put(
         partition,
         new PartitionReader(
@@ -273,6 +276,10 @@ final class Partitions {
     if (divergentOffset != null) {
       handleTruncation(partition, reader, divergentOffset);
       return;
+    }
+    if (next != null) {
+      reader.checkDeleteRetention(
+          records, next.offset(), cluster.environment().currentTimeMillis());
     }
     reader.readRecords(records, schema, output);
     long nowMillis = cluster.environment().monotonicMillis();

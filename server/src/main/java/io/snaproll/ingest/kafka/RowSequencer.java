@@ -12,6 +12,7 @@ import io.snaproll.ingest.kafka.DeferredRows.Limits;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,9 @@ final class RowSequencer {
   /** A blocking snapshot may hold the changes up to this time, whatever their positions; or 0. */
   private long snapshotTimeMicros;
 
+  /** The connector's time of that snapshot's first read, if its query began later than that. */
+  private long firstReadTimeMicros;
+
   /** Depends on the node's options, so it is not stored. */
   transient Limits limits = Limits.computeShare(1);
 
@@ -78,8 +82,19 @@ final class RowSequencer {
     return deferred.listRows();
   }
 
+  /** Returns whether {@code replacement} has changed one of the upserts. */
+  boolean replaceDeferredRows(UnaryOperator<SourceRow> replacement) {
+    return deferred.replaceUpserts(replacement);
+  }
+
   void removeDeferredRow(SourceRow row) {
     deferred.removeKey(row);
+  }
+
+  /** Records a truncate. Only the repeats among the rows are known to precede a repeated one. */
+  void discardDeferredRows(boolean isNewTruncate) {
+    deferred.discardUpserts(
+        kind -> isNewTruncate || kind == Kind.REPEATED || kind == Kind.PROBABLY_APPLIED);
   }
 
   void recordRun(String runId) {
@@ -89,6 +104,8 @@ final class RowSequencer {
   /** Records that the partition lacks some offsets before the next record. */
   void recordGap() {
     order.recordGap();
+    runs.recordGap();
+    deferred.recordGap();
   }
 
   /** Records that the gap before the next record may hold changes that nothing supersedes. */
@@ -130,7 +147,9 @@ final class RowSequencer {
         || (lostVersion > 0 && versions.findVersionBefore(position) < lostVersion);
   }
 
-  void addNewChange(Change change, List<SourceRow> rows, ObjLongConsumer<SourceRow> output) {
+  /** With {@code updatesRow}, the change's old row shows that its key had a row. */
+  void addNewChange(
+      Change change, boolean updatesRow, List<SourceRow> rows, ObjLongConsumer<SourceRow> output) {
     SourcePosition position = change.position();
     Change latest = order.findLatest();
     runs.recordNewChange(change.runId(), position.timeMicros());
@@ -150,7 +169,8 @@ final class RowSequencer {
     boolean precedesTime =
         !precedesPosition
             && position.timeMicros() > 0
-            && position.timeMicros() <= snapshotTimeMicros;
+            && snapshotTimeMicros > 0
+            && position.timeMicros() <= Math.max(snapshotTimeMicros, firstReadTimeMicros);
     boolean behind = mayPrecedeRows || precedesPosition || precedesTime;
     if (behind) {
       versions.recordChangeBeforeSnapshot();
@@ -167,8 +187,10 @@ final class RowSequencer {
     }
     for (SourceRow row : rows) {
       long rowVersion = versions.assignVersion(version, row.deleted());
+      boolean precedesTombstone = mayPrecedeRows && updatesRow && deferred.isAbsent(row);
       if ((deferred.removeKey(row) && mayPrecedeRows) || precedesTime) {
-        deferred.addRow(row, Kind.NEW, Bounds.UNKNOWN, null);
+        deferred.addRow(
+            row, precedesTombstone ? Kind.BEFORE_TOMBSTONE : Kind.NEW, Bounds.UNKNOWN, null);
         continue;
       }
       output.accept(row, rowVersion);
@@ -302,6 +324,7 @@ final class RowSequencer {
       return;
     }
     deferred.addRow(row, Kind.PROBABLY_NEW, Bounds.UNKNOWN, null);
+    deferred.recordTombstone(row);
     limitDeferredRows(
         order.isReplaying() ? limits.maxSizeChars() : limits.maxReadSizeChars(), 0, true, output);
   }
@@ -323,14 +346,22 @@ final class RowSequencer {
 
   /**
    * Records a snapshot's read. A blocking snapshot has the position of the paused stream, but shows
-   * the table at its own time.
+   * the table at some time between its own and {@code connectorTimeMicros} of its first read.
    */
-  void recordSnapshotTime(SourcePosition read, boolean continuesStream) {
+  void recordSnapshotTime(SourcePosition read, long connectorTimeMicros, boolean continuesStream) {
     SourcePosition previous = versions.findSnapshotPosition();
-    boolean mayBeBlocking = continuesStream || order.findLatest() != null;
+    // Before the stream's first commit, only an earlier snapshot shows that this one is blocking.
+    boolean followsSnapshot =
+        previous != null
+            && previous.computeVersion() <= read.computeVersion()
+            && previous.timeMicros() < read.timeMicros();
+    boolean mayBeBlocking = continuesStream || followsSnapshot || order.findLatest() != null;
     if (mayBeBlocking && read.timeMicros() > 0) {
-      snapshotTimeMicros =
-          Math.max(snapshotTimeMicros, computeMaxTimeMicros(read) + SNAPSHOT_START_MICROS);
+      long timeMicros = computeMaxTimeMicros(read) + SNAPSHOT_START_MICROS;
+      if (timeMicros > snapshotTimeMicros) {
+        snapshotTimeMicros = timeMicros;
+        firstReadTimeMicros = connectorTimeMicros;
+      }
     } else if (previous != null && previous.computeVersion() > read.computeVersion()) {
       snapshotTimeMicros = 0;
     }
@@ -380,6 +411,7 @@ final class RowSequencer {
 
   /** Records that the partition has no further record yet. */
   void recordPartitionEnd(ObjLongConsumer<SourceRow> output) {
+    runs.recordPartitionEnd();
     deferred.recordPartitionEnd(versions, output);
     if (!order.isReplaying() && !deferred.hasRows()) {
       gapBeforeLatest = false;
@@ -396,7 +428,12 @@ final class RowSequencer {
             && (snapshot == null
                 || (latest != null && !precedesSnapshot(latest.position(), snapshot)));
     deferred.writeProvisionally(
-        kind -> !kind.isApplied() && (caughtUp || kind != Kind.REPEATED), versions, output);
+        kind ->
+            !kind.isApplied()
+                && kind != Kind.BEFORE_TOMBSTONE
+                && (caughtUp || kind != Kind.REPEATED),
+        versions,
+        output);
   }
 
   private void limitDeferredRows(long replayVersion, ObjLongConsumer<SourceRow> output) {

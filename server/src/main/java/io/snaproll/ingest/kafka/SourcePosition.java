@@ -117,6 +117,11 @@ record SourcePosition(
     return database == Database.POSTGRESQL ? offset : computeVersion() - step / 2;
   }
 
+  /** Returns a text that a repeat of a statement's only event has too, from any server. */
+  String formatEventId() {
+    return "%s/%d/%d".formatted(transaction, hasGtid() ? 0 : computeEventOffset(), timeMicros);
+  }
+
   /** Returns the transaction's id or the GTID's number, or 0. */
   long parseTransactionNumber() {
     return transaction.isEmpty()

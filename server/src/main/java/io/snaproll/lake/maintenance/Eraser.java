@@ -3,13 +3,18 @@ package io.snaproll.lake.maintenance;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.DataReferences;
+import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.datafile.PackEraser;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +30,13 @@ public final class Eraser implements Job {
     boolean hasErasedValues() throws IOException;
   }
 
+  /** Returns the updates that remove an erasure's values from the rows that wait in cursors. */
+  public interface CursorSearch {
+    List<CursorUpdate> listUpdates(Erasure erasure, Table table);
+  }
+
   private final Cluster cluster;
+  private final CursorSearch cursorSearch;
   private final BucketCounter bucketCounter;
   private final RollupSearch rollupSearch;
   private final StorePool deletePool;
@@ -35,7 +46,9 @@ public final class Eraser implements Job {
       Cluster cluster,
       BucketCounter bucketCounter,
       RollupSearch rollupSearch,
+      CursorSearch cursorSearch,
       StorePool deletePool) {
+    this.cursorSearch = cursorSearch;
     this.rollupSearch = rollupSearch;
     this.cluster = cluster;
     this.bucketCounter = bucketCounter;
@@ -52,19 +65,27 @@ public final class Eraser implements Job {
     LakeState state = cluster.state();
     long baseId = state.getLatest().id();
     Erasures erasures = state.getErasures();
-    int number = erasures.count();
     return switch (erasures.phase()) {
-      // Each report is a new snapshot too, without which an idle bucket would write no checkpoint.
-      case KEY_INDEX ->
-          Job.propose(
-              cluster,
-              baseId,
-              new Command.ReportErasedBuckets(number, bucketCounter.countErasedBuckets(number)));
+      case KEY_INDEX -> Job.propose(cluster, baseId, createKeyIndexCommand(erasures));
       case EVENT_FILES ->
           rewriteNextPack(state.findPack(erasures.progress() + 1), erasures, baseId);
       case REPLACED_FILES -> deleteReplacedFiles(state.getDataReferences(), erasures);
       case COMPLETE -> Job.done();
     };
+  }
+
+  /** A waiting row that is written before the cutoff is erased like any other event. */
+  private Command createKeyIndexCommand(Erasures erasures) throws IOException {
+    Schema schema = cluster.lake().schema();
+    Erasure erasure = erasures.last();
+    List<CursorUpdate> updates =
+        cursorSearch.listUpdates(erasure, schema.tables().get(erasure.tableId()));
+    if (!updates.isEmpty()) {
+      return new Command.CommitEvents(List.of(), 1, List.of(), updates, schema.version());
+    }
+    // Each report is a new snapshot too, without which an idle bucket would write no checkpoint.
+    int number = erasures.count();
+    return new Command.ReportErasedBuckets(number, bucketCounter.countErasedBuckets(number));
   }
 
   private CompletableFuture<?> rewriteNextPack(

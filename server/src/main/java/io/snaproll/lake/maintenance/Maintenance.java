@@ -45,6 +45,7 @@ public final class Maintenance {
   private final List<GarbageSource> garbageSources;
   private final Eraser.BucketCounter bucketCounter;
   private final Eraser.RollupSearch rollupSearch;
+  private final Eraser.CursorSearch cursorSearch;
   private final LongAdder failureCount = new LongAdder();
 
   /**
@@ -56,7 +57,9 @@ public final class Maintenance {
       long intervalMillis,
       List<GarbageSource> garbageSources,
       Eraser.BucketCounter bucketCounter,
-      Eraser.RollupSearch rollupSearch) {
+      Eraser.RollupSearch rollupSearch,
+      Eraser.CursorSearch cursorSearch) {
+    this.cursorSearch = cursorSearch;
     this.rollupSearch = rollupSearch;
     this.bucketCounter = bucketCounter;
     this.cluster = cluster;
@@ -82,7 +85,7 @@ public final class Maintenance {
     PackMerger merger = new PackMerger(cluster, scale, this::isMaintainer);
     repeat("pack-merge", packCheckMillis, merger);
 
-    Eraser eraser = new Eraser(cluster, bucketCounter, rollupSearch, deletePool);
+    Eraser eraser = new Eraser(cluster, bucketCounter, rollupSearch, cursorSearch, deletePool);
     repeat("erase", packCheckMillis, eraser);
     repeat("log", intervalMillis, new LogTrimmer(cluster, deletePool, scale));
     LongSupplier activeBase =

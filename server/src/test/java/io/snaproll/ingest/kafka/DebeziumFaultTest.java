@@ -2,10 +2,15 @@ package io.snaproll.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.lake.Erasure;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.Table;
 import io.snaproll.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single cases of resent batches, replaced runs and snapshots. */
@@ -125,23 +130,37 @@ final class DebeziumFaultTest extends DebeziumFixture {
     assertThat(decodeCursor().encode()).doesNotContain("987654321");
   }
 
-  @Test
-  @ExpectedFailure("not to contain")
-  void keepsNoValueOfAnUnfinishedReplayInTheCursor() {
+  @ParameterizedTest
+  @CsvSource({
+    "BIGINT,987654321,null",
+    "BIGINT NOT NULL,987654321,0",
+    "DATE NOT NULL,20823,0",
+    "BOOLEAN NOT NULL,1,0"
+  })
+  void erasesTheValueOfAnUnfinishedReplayInTheCursor(String type, long value, String expected) {
+    schema =
+        SchemaDefinition.capture(
+                """
+                CREATE TABLE t (id INTEGER PRIMARY KEY, v BIGINT NOT NULL, cents %s)
+                WITH (version_column = 'v');
+                CREATE MATERIALIZED VIEW c AS SELECT id, COUNT(*) AS n FROM t GROUP BY 1;
+                """
+                    .formatted(type))
+            .compile();
     gapOffsetCount = 1;
-    readChange("c", 1, 987_654_321, formatWal(1, 50, 100));
-    readChange("c", 2, 20, formatWal(2, 150, 200));
-    readChange("c", 1, 987_654_321, formatWal(1, 50, 100));
+    readChange("c", 1, value, formatWal(1, 50, 100));
+    readChange("c", 2, value, formatWal(2, 150, 200));
+    readChange("c", 3, value, formatWal(3, 250, 300));
+    readChange("c", 1, value, formatWal(1, 50, 100));
+    readChange("c", 2, value, formatWal(2, 150, 200));
+    Table table = schema.tables().getFirst();
+    Erasure erasure = new Erasure(table.id(), List.of(2), List.of(List.of("1")));
+    CursorEraser.listUpdates(erasure, table, _ -> cursorsByName)
+        .forEach(update -> cursorsByName.put(update.name(), update.position()));
+    assertThat(CursorEraser.listUpdates(erasure, table, _ -> cursorsByName)).isEmpty();
+    readChange("c", 3, value, formatWal(3, 250, 300));
     recordIdle();
-    assertThat(decodeCursor().encode()).doesNotContain("987654321");
-  }
-
-  /** With bigint.unsigned.handling.mode=long, the connector sends 2^64 - 1 like this. */
-  @Test
-  @ExpectedFailure("1=-1")
-  void storesNoWrappedUnsignedValue() {
-    readChange("c", 1, -1, formatPosition("gtid", 1));
-    assertRows("");
+    assertRows("1=%s 2=%d 3=%2$d".formatted(expected, value));
   }
 
   /** Under REPLICA IDENTITY USING INDEX, SET id = 2 is one update without an old row. */
@@ -151,6 +170,123 @@ final class DebeziumFaultTest extends DebeziumFixture {
     readChange("c", 1, 10, formatWal(1, 50, 100));
     readChange("u", 2, 10, formatWal(2, 150, 200));
     assertRows("2=10");
+  }
+
+  @Test
+  void dropsTheWaitingRowsOfATruncatedTable() {
+    gapOffsetCount = 1;
+    readChange("r", 1, 10, INCREMENTAL);
+    assertStopAndSkip("truncated", () -> readTruncate(1));
+    readChange("c", 2, 20, formatWal(2, 150, 200));
+    recordIdle();
+    assertRows("2=20");
+  }
+
+  /** A truncate has no key, so its repeat may be in another partition. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void passesTheRepeatOfASkippedTruncate(int repeatPartition) {
+    partitionCount = 2;
+    gapOffsetCount = 1;
+    readChange("c", 1, 10, formatPosition("sequence", 1));
+    assertStopAndSkip("truncated", () -> readTruncate(2));
+    deleteRow(1);
+    readChange("c", 2, 20, formatPosition("sequence", 3));
+    partition = repeatPartition;
+    if (repeatPartition == 0) {
+      readChange("c", 1, 10, formatPosition("sequence", 1));
+    }
+    readTruncate(2);
+    partition = 0;
+    readChange("c", 2, 20, formatPosition("sequence", 3));
+    recordIdle();
+    assertRows("2=20");
+    assertStop("truncated", () -> readTruncate(4));
+  }
+
+  /** Compaction has removed the newer run's update of key 1, because the stale record follows. */
+  @ParameterizedTest
+  @ValueSource(strings = {"r", "u", "tombstone"})
+  void stopsAtARecordOfAReplacedRunThatMayHaveSupersededAnUnreadOne(String operation) {
+    deleteRetention = Duration.ofDays(1);
+    selectRun(1);
+    readChange("c", 1, 10, formatPosition("sequence", 1));
+    recordPartitionEnd();
+    selectRun(2);
+    gapOffsetCount = 1;
+    readChange("c", 2, 20, formatPosition("sequence", 3));
+    selectRun(1);
+    String source = operation.equals("r") ? INCREMENTAL : formatPosition("sequence", 1);
+    String value = operation.equals("tombstone") ? null : formatChange(operation, 1, 10, source);
+    assertStopAndSkip("was replaced", () -> readRecord(1, value));
+    gapOffsetCount = 1;
+    readRecord(1, value);
+  }
+
+  /** Compaction has removed all that run 2 sent before the stale read, its update to 11 too. */
+  @Test
+  @ExpectedFailure("1=10 2=20")
+  void noticesAStaleReadThatPrecedesEveryRemainingRecordOfTheNewerRun() {
+    deleteRetention = Duration.ofDays(1);
+    selectRun(1);
+    gapOffsetCount = 1;
+    readChange("r", 1, 10, INCREMENTAL);
+    selectRun(2);
+    readChange("c", 2, 20, formatPosition("sequence", 3));
+    recordIdle();
+    assertRows("1=11 2=20");
+  }
+
+  /** PostgreSQL has no previous commit before the stream's first transaction has ended. */
+  @Test
+  void holdsBackTheChangesBeforeABlockingSnapshotThatTheFirstTransactionRequested() {
+    readChange("r", 1, 10, formatWal(1, 0, 100));
+    readChange("r", 1, 12, formatWal(4_000, 0, 140));
+    readChange("u", 1, 11, formatWal(3_000, 150, 200));
+    assertRows("1=12");
+    readChange("u", 1, 12, formatWal(3_500, 250, 300));
+    readChange("u", 1, 13, formatWal(6_000, 350, 400));
+    recordPartitionEnd();
+    assertRows("1=13");
+  }
+
+  /** Under READ COMMITTED, each table's rows have the time at which the snapshot began. */
+  @Test
+  void holdsBackTheChangesUpToTheFirstReadOfABlockingSnapshot() {
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    String read = formatChange("r", 1, 12, formatWal(1_000, 150, 150));
+    readRecord(1, read.replace("'op'", "'ts_ms':9000,'op'"));
+    readChange("u", 1, 11, formatWal(7_000, 150, 200));
+    assertRows("1=12");
+    readChange("u", 1, 12, formatWal(8_000, 250, 300));
+    readChange("u", 1, 13, formatWal(9_500, 350, 400));
+    recordPartitionEnd();
+    assertRows("1=13");
+  }
+
+  @Test
+  void keepsARowDeletedWhileAReplayStallsAtAnUpdateBeforeItsTombstone() {
+    selectRun(1);
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    gapOffsetCount = 3;
+    recordTimeMillis = 10;
+    readRecord(1, null);
+    recordIdle();
+    selectRun(2);
+    for (int i = 2; i <= 3; i++) {
+      String update = formatChange("u", 1, 10 + i, formatPosition("sequence", i));
+      readRecord(1, update.replace("'after'", "'before':{'id':1,'cents':10},'after'"));
+      recordIdle();
+      assertRows("");
+    }
+    readChange("d", 1, 13, formatPosition("sequence", 4));
+    readChange("c", 1, 15, formatPosition("sequence", 5));
+    recordIdle();
+    assertRows("1=15");
+  }
+
+  private void readTruncate(int transactionId) {
+    readRecord(0, "{'op':'t','source':{%s}}".formatted(formatPosition("sequence", transactionId)));
   }
 
   private void selectRun(int startMillis) {

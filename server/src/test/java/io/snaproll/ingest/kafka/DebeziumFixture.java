@@ -8,6 +8,7 @@ import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ abstract class DebeziumFixture {
   int partition;
   int gapOffsetCount;
   long recordTimeMillis;
+  @Nullable Duration deleteRetention;
 
   static String formatPosition(String shape, int transactionId) {
     long offset = 100L * transactionId;
@@ -140,7 +142,8 @@ abstract class DebeziumFixture {
         new DebeziumDecoder(
             partitionCount,
             1,
-            new CrossPartitionOrder("t", topicName, partition, _ -> cursorsByName)),
+            new CrossPartitionOrder("t", topicName, partition, _ -> cursorsByName),
+            () -> Optional.ofNullable(deleteRetention)),
         () -> schema,
         null,
         null,

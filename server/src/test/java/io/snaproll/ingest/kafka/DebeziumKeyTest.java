@@ -2,7 +2,10 @@ package io.snaproll.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.schema.SchemaDefinition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Keys that move between rows, partitions and topics. */
 final class DebeziumKeyTest extends DebeziumFixture {
@@ -137,6 +140,61 @@ final class DebeziumKeyTest extends DebeziumFixture {
     readChange("c", 1, 10, formatWal(1, 50, 100));
     assertStopAndSkip("REPLICA IDENTITY", () -> readChange("d", 0, 0, formatWal(2, 150, 200)));
     readChange("d", 0, 0, formatWal(3, 250, 300));
+  }
+
+  /** PostgreSQL refuses ALTER TABLE while two rows share a key. */
+  @Test
+  void appliesTheChangesOfArrivedRowsAfterAColumnWasAdded() {
+    moveRow(1, 2, 10, 300);
+    readWithSchema("c", 3, 30, formatWal(2, 250, 400));
+    schema =
+        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN fee BIGINT;")
+            .compileChange(schema);
+    String format =
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'cents'},"
+            + "{'field':'fee','optional':true}]}]},'payload':{'op':'%s','before':"
+            + "{'id':%d,'cents':%d,'fee':7},'after':%s,'source':{%s}}}";
+    readRecord(
+        3, format.formatted("u", 3, 30, "{'id':3,'cents':31,'fee':7}", formatWal(2, 250, 500)));
+    readRecord(2, format.formatted("d", 2, 10, "null", formatWal(2, 250, 600)));
+    assertRows("3=31");
+  }
+
+  @Test
+  void stopsAtADifferingOldRowOfAnInsertDespiteAnotherRowsMove() {
+    moveRow(1, 2, 10, 300);
+    readWithSchema("c", 3, 30, formatWal(2, 250, 400));
+    assertStop("DEFERRABLE", () -> readWithSchema("d", 3, 31, formatWal(2, 250, 500)));
+  }
+
+  @Test
+  void appliesManyMovesOfKeysThatAreSentAsTextToUnusedOnes() {
+    for (int id = 1; id <= 100; id++) {
+      String source = formatWal(2, 250, 1000 + id);
+      String format = "{'op':'%s','%s':{'id':'%d','cents':7},'source':{%s}}";
+      readRecord(id, format.formatted("d", "before", 50_000 + id, source));
+      readRecord(
+          id, format.formatted("c", "after", id % 2 == 0 ? 60_000 + id : 600_000 + id, source));
+    }
+    assertThat(rowsById.values()).filteredOn(row -> !row.deleted()).hasSize(100);
+  }
+
+  /** The replica also sends the old primary's last transactions from its own, lower positions. */
+  @ParameterizedTest
+  @CsvSource({"b:1,true", "a:3,true", "b:1,false"})
+  void stopsAtACreateOfAMovableRowInAQuietPartitionAfterAFailover(
+      String gtid, boolean deleteIsRead) {
+    keyFormat = "{'seller':%d}";
+    partitionCount = 2;
+    headers.put(RUN_ID_HEADER, "first");
+    readChange("c", 2, 20, formatBinlog("a:1", 1, 100, 1));
+    if (deleteIsRead) {
+      partition = 1;
+      readChange("d", 1, 10, formatBinlog("a:2", 2, 100, 2));
+      partition = 0;
+    }
+    headers.put(RUN_ID_HEADER, "second");
+    assertStop("failover", () -> readChange("c", 1, 11, formatBinlog(gtid, 1, 900, 3)));
   }
 
   private void moveRow(int oldId, int newId, int cents, long lsn) {

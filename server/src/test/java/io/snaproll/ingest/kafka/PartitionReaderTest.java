@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ final class PartitionReaderTest {
               "topic", 0, records.size(), encode(fields.get(0)), encode(fields.get(1))));
     }
     PartitionReader reader = createReader(true);
+    if (resource.contains("without")) {
+      assertThatThrownBy(() -> reader.readRecords(records, SCHEMA, this::addRows))
+          .hasMessageContaining("replace.null.with.default");
+      reader.getPosition().requestSkip();
+    }
 
     assertThatThrownBy(() -> reader.readRecords(records, SCHEMA, this::addRows))
         .hasMessageContaining("truncated");
@@ -123,7 +129,8 @@ final class PartitionReaderTest {
     return new PartitionReader(
         "cursor",
         source,
-        new DebeziumDecoder(1, 1, new CrossPartitionOrder("t", "topic", 0, _ -> Map.of())),
+        new DebeziumDecoder(
+            1, 1, new CrossPartitionOrder("t", "topic", 0, _ -> Map.of()), Optional::empty),
         () -> currentSchema,
         null,
         null,

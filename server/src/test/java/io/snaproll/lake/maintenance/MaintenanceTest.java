@@ -317,7 +317,9 @@ class MaintenanceTest {
           runCount.incrementAndGet();
           return store.list("checkpoints/");
         };
-    new Maintenance(cluster, INTERVAL_MILLIS, List.of(source), _ -> 0, () -> false).start();
+    new Maintenance(
+            cluster, INTERVAL_MILLIS, List.of(source), _ -> 0, () -> false, (_, _) -> List.of())
+        .start();
   }
 
   private void waitForRuns(long count) throws Exception {

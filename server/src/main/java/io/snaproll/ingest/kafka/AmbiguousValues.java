@@ -1,0 +1,77 @@
+package io.snaproll.ingest.kafka;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
+import io.snaproll.ingest.kafka.DebeziumRows.OldRow;
+import io.snaproll.schema.Column;
+import io.snaproll.schema.Table;
+import java.util.Set;
+import java.util.TreeSet;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Stops a partition at a record that has two meanings, depending on a setting of the connector or
+ * the source that the record does not show. The consumer's thread owns it. The field names are part
+ * of the lake format.
+ */
+@JsonAutoDetect(fieldVisibility = Visibility.ANY)
+final class AmbiguousValues {
+  private static final Set<String> BINLOG_CONNECTORS = Set.of("mysql", "mariadb");
+
+  /** The columns in which an operator has accepted negative integers, or the epoch. */
+  private Set<String> acceptedColumns = new TreeSet<>();
+
+  private boolean hasOldRows;
+  private boolean acceptsUpdatesWithoutOldRow;
+
+  /** The example connectors' header; they have always had bigint.unsigned.handling.mode=precise. */
+  transient boolean hasExampleHeader;
+
+  void checkValue(Column column, JsonNode value, Message message) {
+    String name = column.name();
+    if (value.isNull()
+        || !BINLOG_CONNECTORS.contains(
+            message.payload().path("source").path("connector").stringValue(""))
+        || acceptedColumns.contains(name)) {
+      return;
+    }
+    JsonNode field = message.getField(name);
+    String reason;
+    if (column.type().isNumeric()
+        && !hasExampleHeader
+        && DebeziumValues.mayBeWrapped(value, field)
+        && DebeziumValues.getSourceType(field).isEmpty()) {
+      reason =
+          "is negative, as a BIGINT UNSIGNED from 2^63 is without"
+              + " bigint.unsigned.handling.mode=precise; column.propagate.source.type=.* shows the"
+              + " type";
+    } else if (column.type().isTemporal()
+        && !DebeziumRows.isOptional(field)
+        && DebeziumRows.isZero(value)) {
+      reason = "is 1970-01-01, which the connector also sends for a zero date";
+    } else {
+      return;
+    }
+    throw new PartitionStoppedException(
+        "column %s %s. A skip stores such values of this column from now on"
+            .formatted(name, reason),
+        accepted -> accepted.ambiguousValues.acceptedColumns.add(name));
+  }
+
+  /** Under REPLICA IDENTITY USING INDEX, an update without an old row may have changed the key. */
+  void checkOldRow(Table table, String operation, Message message) {
+    if (!operation.equals("u") || !message.payload().path("source").has("lsn")) {
+      return;
+    }
+    if (message.payload().path("before").isObject()) {
+      hasOldRows |= DebeziumRows.classifyOldRow(table, message) != OldRow.KEY_ONLY;
+    } else if (hasOldRows && !acceptsUpdatesWithoutOldRow) {
+      throw new PartitionStoppedException(
+          "the update has no old row, unlike earlier ones, so the source table's REPLICA IDENTITY"
+              + " is no longer FULL, and a change of the primary key may leave the old row. A skip"
+              + " applies such updates from now on, which is right if the identity covers that key",
+          accepted -> accepted.ambiguousValues.acceptsUpdatesWithoutOldRow = true);
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.snaproll.ingest.kafka;
+
+import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Records in which a setting of the connector or the source may have replaced a value. */
+final class DebeziumSettingsTest extends DebeziumFixture {
+  private static final String INT64 = "'field':'cents','type':'int64'";
+
+  /** With bigint.unsigned.handling.mode=long, the connector sends 2^64 - 1 as -1. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", INT64})
+  void stopsAtANegativeMySqlIntegerOfAnUnknownType(String field) {
+    readMySqlRow(1, "'cents':5", field);
+    assertStopAndSkip("BIGINT UNSIGNED", () -> readMySqlRow(2, "'cents':-1", field));
+    readMySqlRow(3, "'cents':-2", field);
+    assertRows("1=5 2=-1 3=-2");
+  }
+
+  @Test
+  void refusesAWrappedValueAndAcceptsASignedOne() {
+    String field = INT64 + ",'parameters':{'__debezium.source.column.type':'%s'}";
+    readMySqlRow(1, "'cents':-1", field.formatted("BIGINT"));
+    readMySqlRow(2, "'cents':-2", "'field':'cents','type':'int32'");
+    headers.put("replace.null.with.default", "false");
+    readMySqlRow(3, "'cents':-3", INT64);
+    assertStopAndSkip(
+        "wrapped", () -> readMySqlRow(4, "'cents':-4", field.formatted("BIGINT UNSIGNED")));
+    assertRows("1=-1 2=-2 3=-3");
+  }
+
+  @Test
+  void stopsAtTheEpochInAMySqlColumnThatIsNotNull() {
+    schema =
+        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN due DATE;")
+            .compileChange(schema);
+    String field = "'field':'due','name':'io.debezium.time.Date','optional':%b";
+    readMySqlRow(1, "'cents':1,'due':0", field.formatted(true));
+    readMySqlRow(2, "'cents':2,'due':1", field.formatted(false));
+    assertStopAndSkip(
+        "zero date", () -> readMySqlRow(3, "'cents':3,'due':0", field.formatted(false)));
+    readMySqlRow(4, "'cents':4,'due':0", field.formatted(false));
+    assertRows("1=1 2=2 3=3 4=4");
+  }
+
+  @Test
+  void stopsAtANullableValueWithoutASchemaIfTheConverterReplacesNulls() {
+    String source = "'version':'3.7.1.Final','snapshot':%s,'lsn':%d";
+    readChange("c", 1, 250, source.formatted("null", 100));
+    assertStopAndSkip(
+        "replace.null.with.default",
+        () -> readChange("c", 2, 250, source.formatted("'false'", 200)));
+    readChange("c", 3, 250, source.formatted("'false'", 300));
+    assertRows("1=250 2=250 3=250");
+  }
+
+  @Test
+  void stopsAtAnUpdateWithoutAnOldRowAfterOneWithIt() {
+    readRecord(
+        1,
+        "{'op':'u','before':{'id':1,'cents':9},'after':{'id':1,'cents':10},'source':{'lsn':100}}");
+    assertStopAndSkip("REPLICA IDENTITY", () -> readChange("u", 2, 10, "'lsn':200"));
+    readChange("u", 2, 11, "'lsn':300");
+    assertRows("1=10 2=11");
+  }
+
+  /** With skipped.operations=t, nothing is sent for a TRUNCATE between the two inserts. */
+  @Test
+  @ExpectedFailure("1=10 2=20")
+  void removesTheRowsOfATruncateThatTheConnectorSkips() {
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    readChange("c", 2, 20, formatWal(3, 250, 300));
+    assertRows("2=20");
+  }
+
+  private void readMySqlRow(int id, String values, String field) {
+    String payload =
+        "{'op':'c','after':{'id':%d,%s},'source':{'connector':'mysql',%s}}"
+            .formatted(id, values, formatPosition("gtid", id));
+    readRecord(
+        id,
+        field.isEmpty()
+            ? payload
+            : "{'schema':{'fields':[{'field':'after','fields':[{%s}]}]},'payload':%s}"
+                .formatted(field, payload));
+  }
+}
