@@ -10,7 +10,7 @@ downtime; and the damaged lake.
 | Advance by the monotonic clock only | After downtime the log never catches up. |
 | Refuse to start after a large jump | Real downtime needs an operator, and the damaged lake stays damaged. |
 | The median of the members | A node is alone, starts first, or shares its machine's clock with all the others. |
-| The store's clock | A local directory has the node's own clock. On S3 it would be a useful third vote; not built. |
+| The store's clock | A local directory has the node's own clock. Elsewhere it is now [a lone node's second vote](lone-wrong-clock.md). |
 | Let times decrease, and search the newest run of times first | A clock that is behind hides true history for good. |
 
 A lone node that starts 2 days ahead sees exactly what it would see after 2 days of downtime. So prevention cannot be complete, and the design has

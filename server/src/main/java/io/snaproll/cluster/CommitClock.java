@@ -7,6 +7,7 @@ import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -18,9 +19,9 @@ import org.slf4j.LoggerFactory;
  * Chooses the times of new entries, so that no single wall clock decides them.
  *
  * <p>The time is the median of the members' clocks, each behind its {@link StepFilter}. Of two
- * middle clocks, the one nearer to the log counts. A node that is alone has to believe its clock,
- * since downtime looks the same as a clock that is ahead; so the log can get ahead, and is then
- * corrected ({@link CommitTimes}).
+ * middle clocks, the one nearer to the log counts. For a node that is alone, the {@link StoreClock}
+ * is the second. Without one it has to believe its own, since downtime looks the same as a clock
+ * that is ahead; so the log can get ahead, and is then corrected ({@link CommitTimes}).
  *
  * <p>A correction that only shortens gaps is made at once. One that contradicts the time that
  * monotonic clocks have measured suggests clocks that are behind, and would erase true commit
@@ -37,17 +38,20 @@ final class CommitClock {
   private final Supplier<LakeState> state;
   private final LongUnaryOperator logClock;
   private final LongFunction<List<Long>> peerClocks;
+  private final LongFunction<OptionalLong> storeClock;
   private final StepFilter filter;
   private @Nullable Long disagreementStartMillis;
   private long filteredTimeMillis;
   private volatile long offsetMillis;
 
-  /** {@code logClock} and {@code peerClocks} give their times at a monotonic time of this node. */
+  /** The three clocks give their times at a monotonic time of this node. */
   CommitClock(
       Environment environment,
       Supplier<LakeState> state,
       LongUnaryOperator logClock,
-      LongFunction<List<Long>> peerClocks) {
+      LongFunction<List<Long>> peerClocks,
+      LongFunction<OptionalLong> storeClock) {
+    this.storeClock = storeClock;
     this.environment = environment;
     this.state = state;
     this.logClock = logClock;
@@ -75,6 +79,12 @@ final class CommitClock {
     long measuredMillis = continuedMillis - state.get().getCommitTimes().sumGapMillis();
     filteredTimeMillis = filter.readTime(monotonicMillis, measuredMillis);
     List<Long> votes = peerClocks.apply(monotonicMillis);
+    if (votes.isEmpty()) {
+      // The store's time is coarse, so it votes only against a clock that is clearly different.
+      storeClock.apply(monotonicMillis).stream()
+          .filter(vote -> Math.abs(vote - filteredTimeMillis) > CommitTimes.MAX_SLIP_MILLIS)
+          .forEach(votes::add);
+    }
     votes.add(filteredTimeMillis);
     long medianMillis = selectMedian(votes, continuedMillis);
 
@@ -90,7 +100,8 @@ final class CommitClock {
       timeMillis = Math.max(medianMillis, latest.commitTimeMillis());
     }
     recordOffset(filter.getWallTime(monotonicMillis) - timeMillis);
-    return new LogEntry(latest.id() + 1, timeMillis, logTimeMillis, List.of());
+    return new LogEntry(
+        latest.id() + 1, timeMillis, logTimeMillis, List.of(), latest.commitTimeMillis());
   }
 
   private long selectMedian(List<Long> votes, long continuedMillis) {

@@ -57,7 +57,9 @@ final class Sequencer {
   private final Member self;
   private final LakeConfig config;
   private final PeerClocks peerClocks;
+  private final StoreClock storeClock;
   private final CommitClock clock;
+  private final OverwriteMonitor overwriteMonitor;
   private final DailyTags dailyTags;
   private final Executor logExecutor;
   private final Executor writeExecutor;
@@ -86,9 +88,15 @@ final class Sequencer {
     config = lake.config();
     this.logExecutor = logExecutor;
     peerClocks = new PeerClocks(environment, transport, self, peers::listNeighbors);
+    storeClock = new StoreClock(environment, lake.store(), follower.getState().getLatest());
     clock =
         new CommitClock(
-            environment, follower::getState, follower::toLogTimeMillis, peerClocks::listTimes);
+            environment,
+            follower::getState,
+            follower::toLogTimeMillis,
+            peerClocks::listTimes,
+            storeClock::findTime);
+    overwriteMonitor = new OverwriteMonitor(environment, commitLog);
     dailyTags = new DailyTags(lake);
     writeExecutor = environment.createExecutor("log-write", 1);
     transport.register(
@@ -102,6 +110,7 @@ final class Sequencer {
 
   void start() {
     follower.addListener(this::appendQueued);
+    storeClock.start();
     peerClocks.start(logExecutor, clock::readFilteredTime);
     environment.repeat(CLOCK_READ_INTERVAL_MILLIS, logExecutor, clock::readFilteredTime);
   }
@@ -227,6 +236,7 @@ final class Sequencer {
           .log("Corrected commit times that were ahead; check the tags named withdrawn-*");
     }
     follower.acceptOwn(entry, startMillis);
+    overwriteMonitor.recordAppend(entry);
     List<Member> members = peers.listCoreMembers();
     long delayMillis =
         startMillis + members.size() / MAX_PUSHES_PER_MILLISECOND - environment.monotonicMillis();

@@ -1,5 +1,7 @@
 package io.snaproll.lake;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.store.ObjectStore;
@@ -62,6 +64,27 @@ public final class CommitLog {
         : null;
   }
 
+  /**
+   * Returns false if an entry has expired, and true if it is stored with {@code commitTimeMillis}.
+   *
+   * @throws IllegalStateException if another program has replaced or deleted it
+   */
+  public boolean checkEntryUnchanged(long snapshotId, long commitTimeMillis) throws IOException {
+    String key = getEntryKey(snapshotId);
+    byte[] object = store.get(key);
+    if (object != null
+        && FeatureLevel.decode(ENTRY_FORMAT, key, object, LogEntry.class).commitTimeMillis()
+            == commitTimeMillis) {
+      return true;
+    }
+    checkState(
+        readBoundary() >= snapshotId,
+        "log entry %s, which this node wrote, was replaced or deleted; %s",
+        snapshotId,
+        LogEntry.OVERWRITE_REMEDY);
+    return false;
+  }
+
   /** Returns the state in the newest readable manifest, from which {@link #read} can continue. */
   public LakeState loadManifestState() throws IOException {
     long boundary = readBoundary();
@@ -101,7 +124,13 @@ public final class CommitLog {
         state = loadManifestState();
         continue;
       }
-      batch.entries().forEach(state::apply);
+      for (LogEntry entry : batch.entries()) {
+        String conflict = entry.findHistoryConflict(state.getLatest());
+        if (conflict != null) {
+          throw new CorruptDataException(conflict);
+        }
+        state.apply(entry);
+      }
       if (batch.reachedEnd()) {
         return state;
       }
@@ -160,6 +189,11 @@ public final class CommitLog {
   private long readBoundary() throws IOException {
     String markerKey = store.findLastMarker(BOUNDARY_PREFIX);
     return markerKey.isEmpty() ? 0 : SnapshotKeys.parse(markerKey);
+  }
+
+  /** Returns the key of the object whose write created a snapshot. */
+  public static String getDefiningKey(long snapshotId) {
+    return snapshotId == 0 ? Lake.CONFIG_KEY : getEntryKey(snapshotId);
   }
 
   private static String getEntryKey(long snapshotId) {

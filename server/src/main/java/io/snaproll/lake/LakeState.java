@@ -264,6 +264,8 @@ public final class LakeState {
         "entry %s does not follow snapshot %s",
         entry.snapshotId(),
         latest.id());
+    String historyConflict = entry.findHistoryConflict(latest);
+    checkState(historyConflict == null, "%s", historyConflict);
     expire(entry.logTimeMillis());
     Map<Long, Outcome> outcomes = new LinkedHashMap<>();
     List<CommittedFile> files = new ArrayList<>();

@@ -250,6 +250,12 @@ public final class BoundStore implements ObjectStore {
   }
 
   @Override
+  public @Nullable Times readTimes(String key) throws IOException {
+    checkBeforeRequest();
+    return store.readTimes(key);
+  }
+
+  @Override
   public String locate(String key) {
     return store.locate(key);
   }

@@ -193,6 +193,18 @@ public final class DirectoryStore implements ObjectStore {
     }
   }
 
+  /** An NFS server stamps a new file with its own clock. */
+  @Override
+  public Times readTimes(String key) throws IOException {
+    long modifiedMillis = Files.getLastModifiedTime(root.resolve(key)).toMillis();
+    Path probe = Files.createFile(createTemporaryPath());
+    try {
+      return new Times(modifiedMillis, Files.getLastModifiedTime(probe).toMillis());
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+
   @Override
   public String locate(String key) {
     return root.resolve(key).toString();
@@ -233,10 +245,13 @@ public final class DirectoryStore implements ObjectStore {
     }
   }
 
+  private Path createTemporaryPath() {
+    return temporaryDirectory.resolve(temporaryPrefix + temporaryFileCount.incrementAndGet());
+  }
+
   private boolean publish(String key, boolean replace, ContentWriter writer) throws IOException {
     Path target = root.resolve(key);
-    Path temporaryFile =
-        temporaryDirectory.resolve(temporaryPrefix + temporaryFileCount.incrementAndGet());
+    Path temporaryFile = createTemporaryPath();
     ensureDirectory(temporaryDirectory);
     try {
       writer.writeTo(temporaryFile);

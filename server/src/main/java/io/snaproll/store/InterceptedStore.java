@@ -110,6 +110,12 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
   }
 
   @Override
+  public @Nullable Times readTimes(String key) throws IOException {
+    interceptor.intercept("readTimes", key);
+    return delegate.readTimes(key);
+  }
+
+  @Override
   public String locate(String key) {
     return delegate.locate(key);
   }

@@ -31,6 +31,9 @@ public interface ObjectStore {
     byte @Nullable [] readNextPart() throws IOException;
   }
 
+  /** When an object was written, and the present, both by the store's own clock. */
+  record Times(long modifiedMillis, long currentMillis) {}
+
   /** Creates or replaces an object. */
   void put(String key, byte[] content) throws IOException;
 
@@ -149,6 +152,11 @@ public interface ObjectStore {
    */
   default String readFingerprint(String key) throws IOException {
     return "";
+  }
+
+  /** Returns the times of the existing object {@code key}, or null if the store has no clock. */
+  default @Nullable Times readTimes(String key) throws IOException {
+    return null;
   }
 
   /** Returns the absolute path or URI at which an external program reads {@code key}. */

@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -201,8 +203,24 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
+  public Times readTimes(String key) throws IOException {
+    SdkHttpResponse headers = objects.readHeaders(key);
+    try {
+      return new Times(parseTime(headers, "Last-Modified"), parseTime(headers, "Date"));
+    } catch (DateTimeParseException e) {
+      throw new IOException(locate(key) + " lacks a valid Last-Modified or Date header", e);
+    }
+  }
+
+  @Override
   public String locate(String key) {
     return bucket.location().toUri(key);
+  }
+
+  /** Returns the middle of the second that a header names. */
+  private static long parseTime(SdkHttpResponse headers, String name) {
+    String text = headers.firstMatchingHeader(name).orElse("");
+    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(text, Instant::from).toEpochMilli() + 500;
   }
 
   /** A large background write, such as a pack, is sent in parts that can be paced. */

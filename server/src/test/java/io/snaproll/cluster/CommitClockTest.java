@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,7 +209,10 @@ class CommitClockTest {
     assertThat(state.findTag("daily-1970-01-04")).isNotNull();
   }
 
-  /** Its inputs equal those of a node with the right clock after two days of downtime. */
+  /**
+   * Without a store's clock, its inputs equal those of a node with the right clock after two days
+   * of downtime.
+   */
   @Test
   @ExpectedFailure("the tags of days that have ended")
   void singleNodeThatStartsAheadTagsNoFutureDay() throws IOException {
@@ -236,7 +240,8 @@ class CommitClockTest {
             () -> state,
             millis -> millis + logOffsetMillis,
             millis ->
-                new ArrayList<>(peerErrorsMillis.stream().map(error -> millis + error).toList()));
+                new ArrayList<>(peerErrorsMillis.stream().map(error -> millis + error).toList()),
+            _ -> OptionalLong.empty());
   }
 
   private void commitEntries(int entryCount, long intervalMillis) throws IOException {

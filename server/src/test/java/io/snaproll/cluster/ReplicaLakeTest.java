@@ -1,21 +1,31 @@
 package io.snaproll.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfigs;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
+import io.snaproll.runtime.SystemEnvironment;
 import io.snaproll.store.DirectoryStore;
 import io.snaproll.store.ObjectStore;
 import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaLakeTest {
+  private static final String FIRST_ENTRY_KEY = CommitLog.getDefiningKey(1);
+
   /** Until the second replication, the replica equals a copy that a node must accept. */
   @Test
   @ExpectedFailure("the acknowledged tag")
@@ -34,6 +44,51 @@ class ReplicaLakeTest {
     assertThat(new CommitLog(Lake.open(replica)).loadLatestState().findTag("replica"))
         .as("the acknowledged tag")
         .isNotNull();
+  }
+
+  @Test
+  void logThatMixesTwoCopiesIsRefused(@TempDir Path directory) throws Exception {
+    ObjectStore original = DirectoryStore.create(directory.resolve("original"));
+    ObjectStore replica = DirectoryStore.create(directory.resolve("replica"));
+    Lake.create(original, LakeConfigs.create(1));
+    copyObjects(original, replica);
+    createTag(replica, "replica");
+    createTag(original, "original");
+
+    replica.put(FIRST_ENTRY_KEY, original.get(FIRST_ENTRY_KEY));
+
+    assertThatIOException()
+        .isThrownBy(() -> new CommitLog(Lake.open(replica)).loadLatestState())
+        .withMessageContaining("log entries 1 and 2 are of different copies");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeStopsWhenReplicationReplacesOrDeletesItsEntry(boolean deletes, @TempDir Path directory)
+      throws Exception {
+    ObjectStore original = DirectoryStore.create(directory.resolve("original"));
+    ObjectStore replica = DirectoryStore.create(directory.resolve("replica"));
+    Lake.create(original, LakeConfigs.create(1));
+    copyObjects(original, replica);
+    createTag(original, "original");
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
+    try (SystemEnvironment environment = new SystemEnvironment(failure::complete)) {
+      Cluster node =
+          new Cluster(
+              environment, new LocalTransport.Network().connect(self), Lake.open(replica), self);
+      node.start();
+      LocalCluster.waitUntil(node::isMember, LocalCluster.TIMEOUT);
+
+      if (deletes) {
+        replica.delete(FIRST_ENTRY_KEY);
+      } else {
+        replica.put(FIRST_ENTRY_KEY, original.get(FIRST_ENTRY_KEY));
+      }
+
+      assertThat(failure.get(30, TimeUnit.SECONDS))
+          .hasMessageContaining("log entry 1, which this node wrote, was replaced or deleted");
+    }
   }
 
   private static void createTag(ObjectStore store, String name) throws Exception {

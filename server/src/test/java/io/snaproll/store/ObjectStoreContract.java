@@ -51,6 +51,18 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void reportsTheTimeOfAWriteAndThePresent() throws IOException {
+    long startMillis = System.currentTimeMillis();
+    store.put("config", new byte[1]);
+
+    ObjectStore.Times times = store.readTimes("config");
+
+    assertThat(times.modifiedMillis()).isBetween(startMillis - 2_000, times.currentMillis());
+    assertThat(times.currentMillis()).isLessThan(System.currentTimeMillis() + 1_000);
+    assertThatIOException().isThrownBy(() -> store.readTimes("log/missing"));
+  }
+
+  @Test
   void putIfAbsentHasExactlyOneWinner() throws Exception {
     int threadCount = 4;
     CyclicBarrier barrier = new CyclicBarrier(threadCount);
