@@ -1,7 +1,7 @@
 # A file was sent again under another list of paths
 
 An independent model tester of `load` ran `load a`, `load b`, corrected a row of `b`, and ran `load a b`. The correction was reverted, with exit code 0.
-A glob that gained a first file or lost its oldest did the same.
+A glob that gained a first file or lost its oldest did the same, and so did adding the option that an error in a later file asked for.
 
 ## Cause
 
@@ -9,12 +9,13 @@ Only the command and its first rows were compared with earlier loads.
 
 ## Fix
 
-Each chunk's commit also sets a cursor of its file, named by the path, size, modification time and options. `LoadedFiles` skips such rows where they continue a rerun.
+Each chunk's commit also sets a cursor of its file, named by the path, size, modification time and `--set` values. `LoadedFiles` skips such rows where they continue a rerun.
 Elsewhere it refuses them, unless the earlier load is the table's only writer.
 
-Test: `LoadRerunTest.sendsNoFileAgainUnderAnotherListOfPaths` and `CursorsTest.letsNoFileDisplaceOrRefuseALoad`.
+Test: `LoadRerunTest.sendsNoFileAgainUnderAnotherListOfPaths`, `sendsNoFileAgainAfterAnOptionIsAdded` and `CursorsTest.letsNoFileDisplaceOrRefuseALoad`.
 
 ## Cost
 
 Two request headers, one status request for each file to send, and up to 10,000 more cursors in the log's state.
+Loading an unchanged file with other options needs `--reload` if the table has had other writes.
 A changed file in another list is a new load. So is a file that release 1 or 2 loaded in another list, since they recorded no files.

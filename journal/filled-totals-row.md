@@ -9,9 +9,10 @@ The check required an empty field.
 ## Fix
 
 `TotalsRows` refuses any row with such an unquoted label whose amounts are the sums of the rows above, in every dialect. That also finds subtotals. `load` checks a whole file before it sends a row.
-The first fix refused every last row with the label, and so also a brand named Total. Now only `Grand Total` is refused without the arithmetic.
+A last row with the label is refused without the arithmetic, unless an earlier row shows that Total is a name.
+Relying on the arithmetic alone failed: a second independent model tester loaded a total that was rounded, and one below `Colgate Total`.
 
-Test: `AmbiguousFileTest.refusesAFilledRowOfTotals`, `refusesASubtotal` and `loadsABrandThatIsNamedTotal`.
+Test: `AmbiguousFileTest.refusesAFilledRowOfTotals`, `refusesASubtotal`, `refusesALastRowOfTotalsWhateverPrecedesIt` and `loadsABrandThatIsNamedTotal`.
 
 ## Cost
 

@@ -148,6 +148,18 @@ class LoadRerunTest {
   }
 
   @Test
+  void sendsNoFileAgainAfterAnOptionIsAdded() throws IOException {
+    Files.writeString(writeOrder("a.csv", "a", 10), "\n\n", APPEND);
+    assertLoaded(directory);
+    correctOrder("a", 99);
+
+    writeOrder("b.csv", "b", 100);
+    assertRefused("pass --resume", "--time-zone=UTC", directory);
+    assertLoaded("--resume", "--time-zone=UTC", directory);
+    assertSellerTotal(2, 199);
+  }
+
+  @Test
   void continuesALoadOfRelease2() throws IOException {
     Path file =
         Files.writeString(

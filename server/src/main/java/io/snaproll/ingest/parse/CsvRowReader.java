@@ -64,9 +64,14 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private boolean rowBegun;
   private boolean hasTotalsLabel;
   private boolean hasGrandLabel;
+  private boolean hasEarlierRow;
+  private boolean hasEarlierTotalsLabel;
   private int valueCount;
 
-  /** Of the last row, if it has that label with "Grand" or with an empty field; otherwise 0. */
+  /**
+   * Of the last row if it has that label, unless all of its fields have values and it is the only
+   * row or an earlier one has the label too, as a brand named Total does; otherwise 0.
+   */
   private long totalsLineNumber;
 
   /**
@@ -297,8 +302,12 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   protected Boolean buildRecord() {
     boolean isRow = rowBegun;
     if (rowBegun) {
-      totalsLineNumber =
-          hasGrandLabel || (hasTotalsLabel && valueCount < getFieldCount()) ? getLineNumber() : 0;
+      boolean isData =
+          valueCount == getFieldCount()
+              && (!hasEarlierRow || (hasEarlierTotalsLabel && !hasGrandLabel));
+      totalsLineNumber = hasTotalsLabel && !isData ? getLineNumber() : 0;
+      hasEarlierRow = true;
+      hasEarlierTotalsLabel |= hasTotalsLabel;
       if (getFieldCount() != fieldIndexes.size()) {
         throw createFieldCountError(getFieldCount() < fieldIndexes.size() ? "fewer" : "more");
       }

@@ -8,8 +8,9 @@ import java.util.regex.Pattern;
 
 /**
  * Refuses a row that has an unquoted label such as {@code Subtotal} or {@code East Total}, and
- * whose amounts are the sums of the rows above it. One labelled row with other amounts shows that
- * such labels are data, like the name of a brand, and ends the check. The parsing thread owns it.
+ * whose amounts are the sums of all rows above it, or of those since the last label. One labelled
+ * row with other amounts shows that such labels are data, like the name of a brand, and ends the
+ * second comparison. The parsing thread owns it.
  */
 public final class TotalsRows {
   private static final Pattern LABEL =
@@ -29,6 +30,8 @@ public final class TotalsRows {
   private final double[][] amounts;
 
   private final double[][] sums;
+  private final double[][] grandSums;
+  private long rowCount;
   private long summedRowCount;
   private boolean hasLabel;
   private boolean labelsAreData;
@@ -36,13 +39,11 @@ public final class TotalsRows {
   public TotalsRows(List<CsvColumn> columns) {
     this.columns = columns;
     amounts = new double[DECIMAL_SEPARATORS.length][columns.size()];
+    grandSums = new double[DECIMAL_SEPARATORS.length][columns.size()];
     sums = new double[DECIMAL_SEPARATORS.length][columns.size()];
   }
 
   public void addField(int position, char[] text, int offset, int length, boolean quoted) {
-    if (labelsAreData) {
-      return;
-    }
     Content content = columns.get(position).content();
     if (content == Content.AMOUNT) {
       for (int i = 0; i < DECIMAL_SEPARATORS.length; i++) {
@@ -55,26 +56,26 @@ public final class TotalsRows {
 
   /** Throws {@link AmbiguousInputException} for a row of totals. */
   public void endRow() {
-    if (labelsAreData) {
-      return;
-    }
-    if (hasLabel && summedRowCount > 1) {
+    if (hasLabel) {
       for (int i = 0; i < DECIMAL_SEPARATORS.length; i++) {
-        if (equalsSums(amounts[i], sums[i])) {
+        if ((rowCount > 1 && equalsSums(amounts[i], grandSums[i]))
+            || (summedRowCount > 1 && !labelsAreData && equalsSums(amounts[i], sums[i]))) {
           throw new AmbiguousInputException(
               "the row may hold totals, since its amounts are the sums of the rows above; remove"
                   + " all such rows, or put their labels in quotes");
         }
       }
-      labelsAreData = true;
+      labelsAreData |= summedRowCount > 1;
     }
     for (int i = 0; i < DECIMAL_SEPARATORS.length; i++) {
       for (int position = 0; position < columns.size(); position++) {
+        grandSums[i][position] += amounts[i][position];
         sums[i][position] = hasLabel ? 0 : sums[i][position] + amounts[i][position];
       }
       Arrays.fill(amounts[i], 0);
     }
     summedRowCount = hasLabel ? 0 : summedRowCount + 1;
+    rowCount++;
     hasLabel = false;
   }
 

@@ -13,6 +13,11 @@ interface ChunkReader extends Closeable {
   /** Returns null after the last chunk. */
   @Nullable Chunk readChunk() throws IOException;
 
+  /** Returns true only if the chunk that was read last is known to end the file. */
+  default boolean isExhausted() {
+    return false;
+  }
+
   static ChunkReader open(SourceFile file, TableDescription table, LoadOptions options)
       throws IOException {
     ColumnMapping mapping = new ColumnMapping(table, options, file.directories());

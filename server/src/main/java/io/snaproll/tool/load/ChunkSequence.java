@@ -17,7 +17,7 @@ final class ChunkSequence implements Closeable {
     ChunkReader openReader(SourceFile file) throws IOException;
   }
 
-  private record PendingChunk(Chunk chunk, int fileIndex) {}
+  private record PendingChunk(Chunk chunk, int fileIndex, boolean endsFile) {}
 
   private final List<SourceFile> files;
   private final Opener opener;
@@ -28,6 +28,7 @@ final class ChunkSequence implements Closeable {
   private long finishedFileBytes;
   private LoadPosition position = LoadPosition.createStart();
   private LoadPosition filePosition = position;
+  private boolean fileComplete;
   private int positionFileIndex = -1;
   private @Nullable Chunk lastSkipped;
 
@@ -65,6 +66,7 @@ final class ChunkSequence implements Closeable {
         position = position.addFile(files.get(positionFileIndex));
         filePosition = LoadPosition.createStart();
       }
+      fileComplete = next.endsFile;
       filePosition = filePosition.addRows(next.chunk);
       position = position.addRows(next.chunk);
     }
@@ -89,12 +91,30 @@ final class ChunkSequence implements Closeable {
       int endIndex = next.chunk.countRows();
       int splitIndex = (int) Math.min(rowCount - position.rowCount(), endIndex);
       if (splitIndex < endIndex) {
-        pendingChunks.add(new PendingChunk(next.chunk.sliceRows(0, splitIndex), next.fileIndex));
-        next = new PendingChunk(next.chunk.sliceRows(splitIndex, endIndex), next.fileIndex);
+        pendingChunks.add(
+            new PendingChunk(next.chunk.sliceRows(0, splitIndex), next.fileIndex, false));
+        next =
+            new PendingChunk(
+                next.chunk.sliceRows(splitIndex, endIndex), next.fileIndex, next.endsFile);
       }
       pendingChunks.add(next);
       lastSkipped = readChunk();
     }
+  }
+
+  /** After {@link #peekRows} has returned rows, consumes them and the rest of their file. */
+  void skipFile() throws IOException {
+    int skippedIndex = pendingChunks.getLast().fileIndex;
+    for (Chunk next = peekRows();
+        next != null && pendingChunks.getLast().fileIndex == skippedIndex;
+        next = peekRows()) {
+      skipRows(position.rowCount() + next.countRows());
+    }
+  }
+
+  /** Returns true only if the last consumed row is known to end its file. */
+  boolean isFileComplete() {
+    return fileComplete;
   }
 
   @Nullable Chunk getLastSkipped() {
@@ -143,7 +163,9 @@ final class ChunkSequence implements Closeable {
             file + ": " + Remedies.appendRemedy(String.valueOf(describeError(e))), e);
       }
       if (chunk != null) {
-        pendingChunks.add(new PendingChunk(chunk.shiftFileOffset(finishedFileBytes), fileIndex));
+        pendingChunks.add(
+            new PendingChunk(
+                chunk.shiftFileOffset(finishedFileBytes), fileIndex, reader.isExhausted()));
         return true;
       }
       close();

@@ -89,7 +89,8 @@ public final class FileLoader {
           chunk,
           chunks.getPosition().withRunId(runId).formatPosition(),
           request.computeFileId(chunks.getFile()),
-          new FilePosition(inFile.rowCount(), inFile.rowsHash(), commandId, runId));
+          new FilePosition(
+              inFile.rowCount(), inFile.rowsHash(), commandId, runId, chunks.isFileComplete()));
     }
     sender.awaitAll();
   }

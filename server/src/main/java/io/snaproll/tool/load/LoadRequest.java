@@ -7,6 +7,7 @@ import io.snaproll.schema.TableDescription;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * One {@code load} command. The ids that it computes name cursors, so they are a stored format.
@@ -46,7 +47,9 @@ public record LoadRequest(
     hash.putString(file.formatAbsoluteName())
         .putLong(file.sizeBytes())
         .putLong(file.modifiedMillis());
-    options.listSettings().forEach(hash::putString);
+    // Another constant makes other rows, whereas other options may only be needed for later files.
+    new TreeMap<>(options.columns().constants())
+        .forEach((name, text) -> hash.putString(name).putString(text));
     return CursorUpdate.FILE_ID_PREFIX + HexFormat.of().formatHex(hash.get().toByteArray());
   }
 

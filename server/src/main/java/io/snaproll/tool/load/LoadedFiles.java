@@ -11,8 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a plan from sending the rows of an unchanged file that another list of paths has loaded.
- * One thread uses it.
+ * Keeps a plan from sending the rows of an unchanged file that another command has loaded. One
+ * thread uses it.
  */
 final class LoadedFiles {
   private final LoadRequest request;
@@ -49,16 +49,20 @@ final class LoadedFiles {
     while (chunks.peekRows() != null) {
       SourceFile file = chunks.listPendingFiles().getFirst();
       FilePosition loaded = fetchPosition(file);
+      if (loaded != null && loaded.complete() && request.mode() == Mode.RESUME) {
+        // Other options may give other values, and another number of rows.
+        chunks.skipFile();
+        continue;
+      }
       if (loaded == null || loaded.rowCount() <= chunks.countConsumedFileRows()) {
         return;
       }
       chunks.skipRows(
           chunks.getPosition().rowCount() + loaded.rowCount() - chunks.countConsumedFileRows());
       LoadPosition skipped = chunks.getFilePosition();
-      if (skipped.rowCount() != loaded.rowCount()
-          || (skipped.rowsHash() != loaded.rowsHash() && request.mode() != Mode.RESUME)) {
+      if (skipped.rowCount() != loaded.rowCount() || skipped.rowsHash() != loaded.rowsHash()) {
         throw new IllegalArgumentException(
-            "an earlier load committed other values from %s with the same size and modification time; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
+            "an earlier load committed rows of %s, which is unchanged, with other options or columns; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
                 .formatted(file));
       }
     }

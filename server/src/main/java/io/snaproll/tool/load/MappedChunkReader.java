@@ -28,6 +28,8 @@ final class MappedChunkReader implements ChunkReader {
   /** The sum of the hashes of the row's fields that are not NULL. */
   private long rowHash;
 
+  private boolean exhausted;
+
   MappedChunkReader(SourceFile file, SourceRows rows, ColumnMapping mapping) {
     this.file = file;
     this.rows = rows;
@@ -65,6 +67,7 @@ final class MappedChunkReader implements ChunkReader {
         lineNumber += Chunk.countLines(row.array(), row.size());
       }
     }
+    exhausted = lineNumbers.size() < Chunk.MAX_ROW_COUNT && body.size() < Chunk.MAX_BYTES;
     if (lineNumbers.isEmpty()) {
       return null;
     }
@@ -81,6 +84,11 @@ final class MappedChunkReader implements ChunkReader {
                 : prefix + locations.getLong(findRowIndex(starts, (int) line)),
         starts[starts.length - 1],
         rows.getFileOffset());
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return exhausted;
   }
 
   /** Returns false for a row that the options skip. */

@@ -24,6 +24,7 @@ final class TextChunkReader implements ChunkReader {
   private final Hasher64 rowHasher;
   private final byte[] buffer = new byte[Chunk.MAX_BYTES];
   private boolean started;
+  private boolean reachedEnd;
   private int size;
   private long lineNumber;
 
@@ -41,6 +42,7 @@ final class TextChunkReader implements ChunkReader {
   @Override
   public @Nullable Chunk readChunk() throws IOException {
     size += text.readNBytes(buffer, size, buffer.length - size);
+    reachedEnd = size < buffer.length;
     // A header without rows is sent too, in case it is a row without a header.
     if (size == 0 && started) {
       return null;
@@ -80,6 +82,11 @@ final class TextChunkReader implements ChunkReader {
         line -> formatLine(line == 1 ? headerLineNumber : firstLineNumber + line - 2),
         lineCount + 1,
         fileOffset);
+  }
+
+  @Override
+  public boolean isExhausted() {
+    return reachedEnd && size == 0;
   }
 
   /** Ignores the line break, which the last row of a file gets only when another follows. */

@@ -260,9 +260,21 @@ final class AmbiguousFileTest {
     assertRefused(groups, "may hold totals");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Soap,1,1\nTea,1,2\nColgate Total,1,4\nMug,1,1\ntotal,1,8\n",
+        "Total,1,4\nMug,1,1\nTotal,1,5\n",
+        "Soap,1,4\nTotal,1,4\n",
+        "Soap,1,1.33\nTea,1,1.33\nTotal,1,2.67\n"
+      })
+  void refusesALastRowOfTotalsWhateverPrecedesIt(String rows) {
+    assertRefusedOnEveryPath("id,v,price\n" + rows, "may hold totals");
+  }
+
   @Test
   void loadsABrandThatIsNamedTotal() throws IOException {
-    assertThat(readText("id,v,price\nShell,1,2\nBP,1,3\nTotal,1,4\nEsso,1,1\nTotal,1,10\n"))
+    assertThat(readText("id,v,price\nShell,1,2\nBP,1,3\nTotal,1,4\nEsso,1,1\nTotal,1,9\n"))
         .hasSize(5);
   }
 
