@@ -18,6 +18,7 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
+import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -177,6 +178,55 @@ class EraseTest {
   }
 
   @Test
+  void tagsStayReadableWhenTheirCheckpointHasALaterViewOfTheColumn() {
+    changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
+    commitOrders(client, formatBuyer("old", 1, EMAIL));
+    // The tags and the view then share the next checkpoint of at least one shard.
+    Path checkpoints = cluster.getLakeDirectory().resolve("checkpoints");
+    commitUntil(() -> Files.exists(checkpoints));
+    List<Path> earlierCheckpoints = Directories.listFiles(checkpoints);
+    commitUntil(() -> !earlierCheckpoints.containsAll(Directories.listFiles(checkpoints)));
+    int tagCount = 6;
+    for (int index = 0; index < tagCount; index++) {
+      commitOrders(client, formatOrder("tagged-" + index, 1, 1, 1));
+      client.sendWithRetries("PUT", "/v1/tags/t" + index, "{}").requireStatus(201);
+    }
+    changeSchema(
+        client,
+        "CREATE MATERIALIZED VIEW buyers AS SELECT email, COUNT(*) AS n FROM orders GROUP BY 1");
+    Path segments = cluster.getLakeDirectory().resolve("rollups");
+    commitUntil(() -> listFilesWithEmail().stream().anyMatch(file -> file.startsWith(segments)));
+    changeSchema(client, "DROP MATERIALIZED VIEW buyers");
+    long dropSnapshotId = commitOrders(client, formatOrder("last", 1, 2, 1));
+    commitUntil(() -> querySellerTotal(client, 1, "snapshot=" + dropSnapshotId).status() == 410);
+    cluster.killAllNodes();
+    cluster.startAllNodes();
+    Response firstTag = querySellerTotal(client, 1, "tag=t0");
+    assertTotal(firstTag, 2, 101);
+    long firstTagId = firstTag.getField("snapshot_id").asLong();
+    long[] checkpointIds =
+        IntStream.range(0, 4).mapToLong(shardId -> findCheckpointId(shardId, firstTagId)).toArray();
+
+    String erasure = "{\"table\":\"orders\",\"columns\":[\"email\"],\"keys\":[[\"old\"]]}";
+    client.sendWithRetries("POST", "/v1/erasure", erasure).requireStatus(200);
+    Waiting.waitUntil(
+        "the erasure is complete",
+        () -> {
+          for (int shardId = 0; shardId < 4; shardId++) {
+            assertThat(findCheckpointId(shardId, firstTagId))
+                .as("the first tag's checkpoint of shard %d", shardId)
+                .isLessThanOrEqualTo(checkpointIds[shardId]);
+          }
+          return fetchPhase().equals("complete");
+        });
+
+    for (int index = 0; index < tagCount; index++) {
+      assertTotal(querySellerTotal(client, 1, "tag=t" + index), index + 2, 101 + index);
+    }
+    Waiting.waitUntil("the local segments are deleted", () -> listFilesWithEmail().isEmpty());
+  }
+
+  @Test
   void commandSplitsKeysThatExceedOneRequest() {
     changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
     commitOrders(
@@ -188,6 +238,15 @@ class EraseTest {
     assertThat(Launcher.runCommand(listArguments("email").toArray()).standardOutput())
         .isEqualTo("Erased [email] of 10,000 rows of orders\n");
     assertThat(listFilesWithEmail()).isEmpty();
+  }
+
+  private long findCheckpointId(int shardId, long minSnapshotId) {
+    return Directories.listFiles(cluster.getLakeDirectory().resolve("checkpoints/" + shardId))
+        .stream()
+        .mapToLong(file -> Long.parseLong(file.getFileName().toString()))
+        .filter(id -> id >= minSnapshotId)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private void restartFirstNode() {

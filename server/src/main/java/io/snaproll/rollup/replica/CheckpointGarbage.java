@@ -126,14 +126,14 @@ final class CheckpointGarbage {
   }
 
   private void addExpiredCheckpoints(
-      int shardId, long spareId, long[] heldIds, ErasedRollups erasedRollups, List<String> keys) {
+      int shardId, long spareId, long[] heldIds, ErasedRollups erasedRollups, List<String> keys)
+      throws IOException {
     NavigableSet<Long> ids = checkpoints.getIds(shardId);
     Set<Long> expiredIds = new LinkedHashSet<>(ids.subSet(0L, false, spareId, false));
     for (long heldId : heldIds) {
       Long id = ids.ceiling(heldId);
-      Checkpoint checkpoint = id == null ? null : checkpoints.findKnown(shardId, id);
-      // It can have a view that was created after the held snapshot, which is then rebuilt.
-      if (checkpoint == null || !erasedRollups.existIn(checkpoint.segments())) {
+      // A later one with an erased view stays until CheckpointWriter.separateHolds has replaced it.
+      if (id == null || id != heldId || !erasedRollups.existIn(checkpoints, shardId, id)) {
         expiredIds.remove(id);
       }
     }

@@ -228,9 +228,11 @@ final class CheckpointWriter {
 
   /**
    * Gives held snapshots checkpoints of their own where a history is kept for a few of them alone,
-   * which frees it and spares their readers the subtraction.
+   * which frees it and spares their readers the subtraction. A checkpoint that an erasure must
+   * delete is separated at any cost.
    */
   void separateHolds(int shardId, Retention retention) throws IOException {
+    ErasedRollups erasedRollups = new ErasedRollups(lake);
     long[] heldIds = retention.listHeldSnapshotIds();
     for (int from = 0, to = 0; from < heldIds.length; from = to) {
       Long sharedId = checkpoints.getIds(shardId).ceiling(heldIds[from]);
@@ -240,12 +242,14 @@ final class CheckpointWriter {
       while (to < heldIds.length && heldIds[to] <= sharedId) {
         to++;
       }
-      boolean separates = to - from <= MAX_SEPARATED_HOLD_COUNT && heldIds[to - 1] < sharedId;
+      boolean isErased = erasedRollups.existIn(checkpoints, shardId, sharedId);
+      boolean separates =
+          isErased || (to - from <= MAX_SEPARATED_HOLD_COUNT && heldIds[to - 1] < sharedId);
       ShardCheckpoints.Stored shared = separates ? readStored(shardId, sharedId) : null;
       // In ascending order, because each hides the shared one from all earlier snapshots.
-      for (int i = from; shared != null && i < to; i++) {
+      for (int i = from; shared != null && i < to && heldIds[i] < sharedId; i++) {
         if (heldIds[i] >= shared.checkpoint().firstSnapshotId()
-            && isWorthSeparating(shared.checkpoint(), heldIds[i])) {
+            && (isErased || isWorthSeparating(shared.checkpoint(), heldIds[i]))) {
           boolean keepsViews = checkpoints.keepsViewsOf(shared.checkpoint(), heldIds[i]);
           new CheckpointWriter(this, keepsViews ? heldIds[i] : ChangeFeed.END_OF_LOG)
               .writeEarlier(shared.checkpoint(), heldIds[i]);

@@ -34,7 +34,13 @@ public final class ErasedRollups {
             .toList();
   }
 
-  boolean existIn(List<SegmentReference> segments) {
+  boolean existIn(ShardCheckpoints checkpoints, int shardId, long checkpointId) throws IOException {
+    Checkpoint checkpoint =
+        viewIds.isEmpty() ? null : checkpoints.findOrRead(shardId, checkpointId);
+    return checkpoint != null && existIn(checkpoint.segments());
+  }
+
+  private boolean existIn(List<SegmentReference> segments) {
     return segments.stream()
         .anyMatch(segment -> viewIds.stream().anyMatch(id -> ShardEncoder.hasView(segment, id)));
   }

@@ -101,6 +101,10 @@ public final class SegmentPrefetcher {
     served.listShards().stream()
         .filter(this::mayHaveErasedValues)
         .forEach(shard -> replicator.requestRepair(shard.shardId()));
+    // The files of a deleted checkpoint may have erased values.
+    archivedShards
+        .listShards()
+        .removeIf(shard -> !checkpoints.getIds(shard.shardId()).contains(shard.snapshotId()));
     fetchedChains.keySet().removeIf(shardId -> !served.shardIds().get(shardId));
     fetchedChains.values().forEach(chain -> chain.forEach(segments::recordUse));
     Stream.concat(served.listShards().stream(), archivedShards.listShards().stream())
