@@ -101,6 +101,7 @@ paths:
           explode: true
           schema: { type: object, additionalProperties: { type: string } }
           example: { order_id: o-1 }
+        - { name: max_staleness_ms, in: query, description: A staler answer is refused with 503., schema: { $ref: "#/components/schemas/Count" } }
         - { name: min_snapshot, in: query, schema: { type: integer, format: int64 } }
       responses:
         "200":

@@ -120,8 +120,8 @@ public final class SqlService {
 
   /**
    * Prepares {@code text} for the views that the caller now sees at the request's snapshot. A view
-   * is unknown only once this node has applied every earlier commit. Completing the result stops
-   * the work.
+   * or a column is unknown only once this node has applied every earlier commit. Completing the
+   * result stops the work.
    */
   public CompletableFuture<List<Prepared>> prepare(
       SqlRequest request, String text, List<ParameterType> declaredTypes) {
@@ -155,7 +155,7 @@ public final class SqlService {
                 .exceptionallyCompose(
                     failure -> {
                       SqlException error = SqlException.from(failure);
-                      return error.state() == SqlState.UNDEFINED_TABLE
+                      return error.mayDependOnSchema()
                           ? schemaRetry.retryAfterSync(request.executor(), attempt)
                           : CompletableFuture.failedFuture(error);
                     }));

@@ -6,6 +6,8 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.merge.RowLookups.FoundRow;
 import io.snaproll.node.Node;
+import io.snaproll.query.coordinate.SnapshotSelector;
+import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
@@ -16,6 +18,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.util.RawValue;
@@ -23,6 +27,7 @@ import tools.jackson.databind.util.RawValue;
 /** {@code GET /v1/tables/TABLE/rows}, on any node. Stateless. */
 final class RowEndpoint {
   private static final String MIN_SNAPSHOT = "min_snapshot";
+  private static final String MAX_STALENESS = "max_staleness_ms";
 
   record RowBody(
       long snapshotId, long stalenessMs, List<String> columns, List<List<@Nullable Object>> rows) {}
@@ -32,7 +37,7 @@ final class RowEndpoint {
   static CompletableFuture<ApiResponse> getRow(Node node, ApiRequest request, String tableName) {
     Table table = TableEndpoint.getTable(node.getCluster().lake().schema(), tableName);
     RowBatch key;
-    long minSnapshotId;
+    ReadOptions options;
     try {
       Map<String, List<String>> parameters =
           new HashMap<>(
@@ -44,11 +49,16 @@ final class RowEndpoint {
       for (String name : RowText.listKeyNames(table)) {
         keyTexts.add(takeValue(parameters, name, table));
       }
-      parameters.putIfAbsent(MIN_SNAPSHOT, List.of("0"));
-      minSnapshotId =
-          RowText.parseNumber(
-              new Column(MIN_SNAPSHOT, ColumnType.BIGINT, false),
-              takeValue(parameters, MIN_SNAPSHOT, table));
+      options =
+          new ReadOptions(
+              takeNumber(parameters, MIN_SNAPSHOT, table).orElse(0),
+              OptionalLong.empty(),
+              Optional.empty(),
+              takeNumber(parameters, MAX_STALENESS, table),
+              false);
+      if (options.maxStalenessMillis().orElse(0) < 0) {
+        throw RequestException.invalid(MAX_STALENESS + " must not be negative");
+      }
       if (!parameters.isEmpty()) {
         throw createUsageError(table);
       }
@@ -57,8 +67,35 @@ final class RowEndpoint {
       throw RequestException.invalid(String.valueOf(e.getMessage()));
     }
     return node.getRowLookups()
-        .lookUpRow(key, minSnapshotId)
-        .thenApply(row -> createResponse(node.getCluster(), table.id(), row));
+        .lookUpRow(key, options.minSnapshot())
+        .thenCompose(row -> respondOrRefresh(node, key, options, row));
+  }
+
+  /** The replica may lag, or this node may not know that its snapshot is still the newest. */
+  private static CompletableFuture<ApiResponse> respondOrRefresh(
+      Node node, RowBatch key, ReadOptions options, FoundRow row) {
+    Cluster cluster = node.getCluster();
+    try {
+      return CompletableFuture.completedFuture(
+          createResponse(cluster, key.table().id(), options, row));
+    } catch (RequestException _) {
+      return cluster
+          .confirmState()
+          .thenCompose(
+              _ ->
+                  node.getRowLookups()
+                      .lookUpRow(key, Math.max(row.snapshotId(), cluster.state().getLatest().id())))
+          .thenApply(newer -> createResponse(cluster, key.table().id(), options, newer));
+    }
+  }
+
+  private static OptionalLong takeNumber(
+      Map<String, List<String>> parameters, String name, Table table) {
+    return parameters.containsKey(name)
+        ? OptionalLong.of(
+            RowText.parseNumber(
+                new Column(name, ColumnType.BIGINT, false), takeValue(parameters, name, table)))
+        : OptionalLong.empty();
   }
 
   private static String takeValue(Map<String, List<String>> parameters, String name, Table table) {
@@ -71,13 +108,14 @@ final class RowEndpoint {
 
   private static RequestException createUsageError(Table table) {
     return RequestException.invalid(
-        "expected one value for each of the key columns %s, and no other parameter but %s"
-            .formatted(RowText.listKeyNames(table), MIN_SNAPSHOT));
+        "expected one value for each of the key columns %s, and no other parameter but %s and %s"
+            .formatted(RowText.listKeyNames(table), MIN_SNAPSHOT, MAX_STALENESS));
   }
 
-  private static ApiResponse createResponse(Cluster cluster, int tableId, FoundRow row) {
+  private static ApiResponse createResponse(
+      Cluster cluster, int tableId, ReadOptions options, FoundRow row) {
     Schema schema = cluster.lake().catalog().getVersions().findSchema(row.snapshotId());
-    long stalenessMillis = cluster.log().getStalenessMillis(row.snapshotId());
+    long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, row.snapshotId());
     List<Column> columns = schema.tables().get(tableId).columns();
     if (row.values().size() > columns.size()) {
       throw RequestException.unavailable(

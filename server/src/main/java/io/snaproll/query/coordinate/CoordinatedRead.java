@@ -258,7 +258,7 @@ final class CoordinatedRead {
               ? SnapshotSelector.select(
                   cluster, options, router.chooseReadSnapshotId(QueryPart.collectShardIds(sources)))
               : attempts.getFirst().selection();
-      SnapshotSelector.checkStaleness(cluster, options, selection);
+      SnapshotSelector.checkStaleness(cluster, options, selection.snapshotId());
     } catch (RequestException e) {
       onSelectionRefused(e);
       return;
@@ -398,7 +398,7 @@ final class CoordinatedRead {
     long stalenessMillis =
         options.csv() && options.maxStalenessMillis().isEmpty()
             ? cluster.log().getStalenessMillis(selection.snapshotId())
-            : SnapshotSelector.checkStaleness(cluster, options, selection);
+            : SnapshotSelector.checkStaleness(cluster, options, selection.snapshotId());
     return new Answer(
         selection.snapshotId(), selection.commitTimeMillis(), stalenessMillis, results);
   }

@@ -45,7 +45,8 @@ final class InlineReader {
               ? SnapshotSelector.select(cluster, options, served.snapshotId())
               : SnapshotSelector.selectServed(cluster, options, served);
       long snapshotId = selection.snapshotId();
-      long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, selection);
+      long stalenessMillis =
+          SnapshotSelector.checkStaleness(cluster, options, selection.snapshotId());
       List<QueryResult> results =
           served.isRecent(snapshotId)
                   && ShardRouter.prefersLocal(cluster, snapshotId, stalenessMillis)

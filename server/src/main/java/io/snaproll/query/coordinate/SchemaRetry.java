@@ -59,8 +59,8 @@ public final class SchemaRetry {
         succeeded -> {
           if (!succeeded) {
             throw RequestException.unavailable(
-                "this node does not know the view, and cannot read the current schema because the"
-                    + " lake is unreachable; retry");
+                "this node does not know the view or column, and cannot read the current schema"
+                    + " because the lake is unreachable; retry");
           }
           return request.get();
         },

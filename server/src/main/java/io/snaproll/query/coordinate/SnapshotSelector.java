@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * carries that snapshot to its next node, so it gets one of the {@link StableSnapshots}, unless its
  * min_snapshot is later. A read without min_snapshot, or with max_staleness_ms, gets the newest.
  */
-final class SnapshotSelector {
+public final class SnapshotSelector {
   private static final long VISIBILITY_LIMIT_MILLIS = 10_000;
 
   record Selection(long snapshotId, long commitTimeMillis) {}
@@ -94,25 +94,22 @@ final class SnapshotSelector {
         : null;
   }
 
-  /** Returns the staleness of {@code selection}, or throws if it exceeds max_staleness_ms. */
-  static long checkStaleness(Cluster cluster, ReadOptions options, Selection selection) {
-    long stalenessMillis = cluster.log().getStalenessMillis(selection.snapshotId());
+  /** Returns the staleness of {@code snapshotId}, or throws if it exceeds max_staleness_ms. */
+  public static long checkStaleness(Cluster cluster, ReadOptions options, long snapshotId) {
+    long stalenessMillis = cluster.log().getStalenessMillis(snapshotId);
     if (stalenessMillis == LogFollower.UNBOUNDED_STALENESS_MILLIS && !options.fixesSnapshot()) {
       throw RequestException.unavailable(
-          "snapshot " + selection.snapshotId() + " was superseded before this node started");
+          "snapshot " + snapshotId + " was superseded before this node started");
     }
     if (stalenessMillis > options.maxStalenessMillis().orElse(Long.MAX_VALUE)) {
       throw RequestException.unavailable(
           "snapshot %d is %d ms stale, above max_staleness_ms=%d"
-              .formatted(
-                  selection.snapshotId(),
-                  stalenessMillis,
-                  options.maxStalenessMillis().getAsLong()));
+              .formatted(snapshotId, stalenessMillis, options.maxStalenessMillis().getAsLong()));
     }
     if (stalenessMillis > VISIBILITY_LIMIT_MILLIS && hasDefaultLimit(cluster, options)) {
       throw RequestException.unavailable(
           "snapshot %d is %d ms stale; retry, or allow that with max_staleness_ms"
-              .formatted(selection.snapshotId(), stalenessMillis));
+              .formatted(snapshotId, stalenessMillis));
     }
     return stalenessMillis;
   }

@@ -43,6 +43,11 @@ public final class SqlException extends RuntimeException {
     return code.startsWith("22");
   }
 
+  /** Returns whether a statement that got this error when it was parsed may suit other views. */
+  public boolean mayDependOnSchema() {
+    return (code.startsWith("42") && state != SqlState.SYNTAX_ERROR) || isDataException();
+  }
+
   public int position() {
     return position;
   }

@@ -143,6 +143,39 @@ class LaggingNodeTest {
   }
 
   @Test
+  void sqlDeniesNoColumnOfAnUnseenView() throws Exception {
+    assertThat(send("POST /v1/sql", "{\"query\":\"SELECT version()\"}").readResponse().status())
+        .isEqualTo(200);
+    StoreGate gate =
+        appendUnseen(
+            createSchemaChange(
+                """
+                DROP MATERIALIZED VIEW totals;
+                CREATE MATERIALIZED VIEW totals AS SELECT id, COUNT(*) AS added FROM sales GROUP BY 1;
+                """));
+    RawHttpClient query = send("POST /v1/sql", "{\"query\":\"SELECT added FROM totals\"}");
+    Thread.sleep(2 * LAG_MILLIS);
+    gate.open();
+
+    Response response = query.readResponse();
+    assertThat(response.status()).as(response.body()).isIn(200, 503);
+  }
+
+  @Test
+  void refusesARowThatIsStalerThanItsLimit() throws Exception {
+    long snapshotId = node.commitLines(ROW);
+    node.waitUntilVisible(snapshotId);
+    String lookup = "GET /v1/tables/sales/rows?id=1&max_staleness_ms=";
+    StoreGate gate = appendUnseen();
+    waitUntil(() -> cluster.log().getStalenessMillis(snapshotId) > LAG_MILLIS, TIMEOUT);
+
+    Response response = send(lookup + LAG_MILLIS, "").readResponse();
+    assertThat(response.status()).as(response.body()).isEqualTo(503);
+    gate.open();
+    assertThat(readSnapshotId(send(lookup + 600_000, ""))).isGreaterThanOrEqualTo(snapshotId);
+  }
+
+  @Test
   void reportsNoOutdatedPositionOfALoad() throws Exception {
     assertThat(sendChunk("Load-Position: 1").readResponse().status()).isEqualTo(200);
     String cursorName = cluster.state().toManifest().cursors().keySet().iterator().next();
