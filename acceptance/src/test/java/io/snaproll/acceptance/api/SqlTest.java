@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.acceptance.Fixtures;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Waiting;
+import io.snaproll.testing.ExpectedFailure;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -69,6 +71,50 @@ class SqlTest {
       node.destroyForcibly();
       assertThat(backend.onExit()).succeedsWithin(Duration.ofMinutes(1));
     }
+  }
+
+  /** On a loaded machine, an attempt's transaction may get its pin before the pause. */
+  @Test
+  @ExpectedFailure("(?s).*SQLSTATE 72000.*")
+  void aTransactionKeepsItsSnapshotWhileItsNodeIsPaused() throws SQLException {
+    try (Cluster cluster =
+        Cluster.builder("paused-transaction")
+            .setRetention(Duration.ofSeconds(8))
+            .addNodes(1)
+            .addNode("serve")
+            .startCluster()) {
+      for (int attempt = 0; attempt < 5; attempt++) {
+        try (Connection transaction = connect(cluster.getClient(1));
+            Connection observer = connect(cluster.getClient(1))) {
+          queryTotal(transaction, 0);
+          transaction.setAutoCommit(false);
+          List<Long> held = query(transaction);
+          cluster.getNode(1).pauseProcess();
+          long snapshotId = waitForExpiry(cluster.getClient(0), held.getFirst());
+          cluster.getNode(1).resumeProcess();
+          queryTotal(observer, snapshotId);
+          try {
+            assertThat(query(transaction)).isEqualTo(held);
+          } catch (SQLException e) {
+            throw new AssertionError("the transaction got SQLSTATE " + e.getSQLState(), e);
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Commits until {@code snapshotId} has expired, or for 30 s, and returns the last commit's id.
+   */
+  private static long waitForExpiry(ApiClient client, long snapshotId) {
+    long deadlineMillis = Waiting.getMonotonicMillis() + 30_000;
+    long lastId;
+    do {
+      Waiting.sleepMillis(500);
+      lastId = Fixtures.commitOrders(client, Fixtures.formatOrder("o", 1, 1, 100));
+    } while (Fixtures.querySellerTotal(client, 1, "snapshot=" + snapshotId).status() != 410
+        && Waiting.getMonotonicMillis() < deadlineMillis);
+    return lastId;
   }
 
   private static Connection connect(ApiClient client) throws SQLException {
