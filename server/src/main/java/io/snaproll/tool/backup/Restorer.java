@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Creates a lake from a {@link Backup}. Its {@code config} is written last, so an interrupted
@@ -119,9 +120,14 @@ public final class Restorer {
             unpacked.get(count).files().stream().mapToLong(f -> f.file().sizeBytes()).sum();
       }
       List<Snapshot> snapshots = PackWriter.limitSnapshots(unpacked.subList(0, count));
+      // If a concurrent restore wins, this base makes the files orphans of its lake.
       packs.add(
           PackWriter.write(
-              lake, snapshots, file -> SmallFiles.fetch(backupFiles, file), firstId, packs.size()));
+              lake,
+              snapshots,
+              file -> SmallFiles.fetch(backupFiles, file),
+              manifest.snapshotId(),
+              ThreadLocalRandom.current().nextLong()));
       unpacked = unpacked.subList(snapshots.size(), unpacked.size());
     }
     packs.add(

@@ -1,5 +1,6 @@
 package io.snaproll.tool.cli;
 
+import com.google.common.base.Stopwatch;
 import io.snaproll.common.Json;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Lake;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Option;
 final class EraseCommand extends BaseCommand {
   private static final String PATH = "/v1/erasure";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** How long the node may be unreachable while only this command knows of further keys. */
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
   /** Leaves room for the names in a request, whose limit is 1 MiB. */
   private static final int MAX_KEYS_BYTES = 900 << 10;
@@ -71,9 +75,22 @@ final class EraseCommand extends BaseCommand {
       keys.forEach(key -> getOut().println(Json.MAPPER.writeValueAsString(key)));
       return 0;
     }
+    int unsentKeyCount = keys.size();
     for (List<List<String>> part : partitionKeys(keys)) {
       var fields = Map.of("table", table.name(), "columns", columnNames, "keys", part);
-      awaitCompletion(client, client.callJson("POST", PATH, fields, Progress.class));
+      try {
+        Progress started = client.callJson("POST", PATH, fields, Progress.class);
+        unsentKeyCount -= part.size();
+        awaitCompletion(client, started, unsentKeyCount);
+      } catch (IOException e) {
+        if (unsentKeyCount == 0 || unsentKeyCount == keys.size()) {
+          throw e;
+        }
+        throw new IOException(
+            "%s; %,d keys are not erased, so run the command again"
+                .formatted(e.getMessage(), unsentKeyCount),
+            e);
+      }
     }
     getOut().printf("Erased %s of %,d rows of %s%n", columnNames, keys.size(), table);
     return 0;
@@ -96,12 +113,16 @@ final class EraseCommand extends BaseCommand {
     return parts;
   }
 
-  private void awaitCompletion(NodeClient client, Progress started)
+  private void awaitCompletion(NodeClient client, Progress started, int unsentKeyCount)
       throws IOException, InterruptedException {
     getErr()
         .printf(
-            "erasure %d has started; the cluster finishes it even if this command ends%n",
-            started.erasureCount);
+            "erasure %d has started; %s%n",
+            started.erasureCount,
+            unsentKeyCount == 0
+                ? "the cluster finishes it even if this command ends"
+                : "%,d more keys follow it, so run this command again if it is interrupted"
+                    .formatted(unsentKeyCount));
     Progress printed = null;
     for (Progress progress = started; !progress.phase.equals("complete"); ) {
       if (!progress.equals(printed)) {
@@ -117,9 +138,24 @@ final class EraseCommand extends BaseCommand {
         printed = progress;
       }
       Thread.sleep(POLL_INTERVAL);
-      Progress polled = client.callJson("GET", PATH, Map.of(), Progress.class);
+      Progress polled = fetchProgress(client, unsentKeyCount > 0 ? OUTAGE_TIMEOUT : Duration.ZERO);
       // Behind a load balancer, a lagging node may report the previous erasure as complete.
       progress = polled.erasureCount < started.erasureCount ? progress : polled;
+    }
+  }
+
+  private static Progress fetchProgress(NodeClient client, Duration retryTimeout)
+      throws IOException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      try {
+        return client.callJson("GET", PATH, Map.of(), Progress.class);
+      } catch (IOException e) {
+        if (stopwatch.elapsed().compareTo(retryTimeout) >= 0) {
+          throw e;
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
     }
   }
 }

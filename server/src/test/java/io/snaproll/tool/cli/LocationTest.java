@@ -175,6 +175,32 @@ class LocationTest {
   }
 
   @Test
+  void eventFilesOfAnOvertakenRestoreAreBelowTheOrphanBoundary() throws IOException {
+    Path backup = createBackup();
+    Path target = directory.resolve("target");
+    AtomicBoolean hasOverlapped = new AtomicBoolean();
+    ObjectStore store =
+        new InterceptedStore(
+            DirectoryStore.create(target),
+            (operation, key) -> {
+              if (key.startsWith("data/_index/")
+                  && operation.equals("put")
+                  && !hasOverlapped.getAndSet(true)) {
+                // The second restore has a later first id, and publishes nothing.
+                assertThatThrownBy(
+                        () -> createRestorer(backup, failAt(target, "restoration")).restoreLake())
+                    .hasMessage("interrupted");
+              }
+            });
+    createRestorer(backup, store).restoreLake();
+
+    long firstId = assertConsistent(target);
+    assertThat(SnapshotKeys.list(store, "data/orders/"))
+        .hasSizeGreaterThan(1)
+        .allSatisfy(key -> assertThat(SnapshotKeys.parse(key)).isLessThan(firstId));
+  }
+
+  @Test
   void restoreRefusesALocationToWhichAnotherBackupIsRestored() throws IOException {
     Path earlierBackup = createBackup();
     Path lake = directory.resolve("lake");
