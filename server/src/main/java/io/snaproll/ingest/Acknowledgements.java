@@ -16,6 +16,9 @@ final class Acknowledgements {
   /** The views may be unavailable for long, and the writer must still learn of its commit. */
   static final long MAX_DELAY_MILLIS = 5_000;
 
+  /** The further delay from an expensive snapshot on, which is known to take long. */
+  private static final long MAX_EXPENSIVE_DELAY_MILLIS = 20_000;
+
   private static final long POLL_INTERVAL_MILLIS = 10;
 
   private record Pending(
@@ -24,10 +27,16 @@ final class Acknowledgements {
   private final Environment environment;
   private final Executor executor;
   private final LongSupplier maxAcknowledgeableId;
+  private final LongSupplier firstExpensiveId;
   private List<Pending> pending = new ArrayList<>();
   private boolean pollScheduled;
 
-  Acknowledgements(Environment environment, Executor executor, LongSupplier maxAcknowledgeableId) {
+  Acknowledgements(
+      Environment environment,
+      Executor executor,
+      LongSupplier maxAcknowledgeableId,
+      LongSupplier firstExpensiveId) {
+    this.firstExpensiveId = firstExpensiveId;
     this.environment = environment;
     this.executor = executor;
     this.maxAcknowledgeableId = maxAcknowledgeableId;
@@ -44,11 +53,15 @@ final class Acknowledgements {
   void completeDue() {
     long nowMillis = environment.monotonicMillis();
     long maxSnapshotId = maxAcknowledgeableId.getAsLong();
+    long expensiveId = firstExpensiveId.getAsLong();
     List<Pending> candidates = pending;
     pending = new ArrayList<>();
     for (Pending candidate : candidates) {
       long dueMillis =
           candidate.snapshotId <= maxSnapshotId ? candidate.earliestMillis : candidate.latestMillis;
+      if (candidate.snapshotId >= expensiveId) {
+        dueMillis = candidate.latestMillis + MAX_EXPENSIVE_DELAY_MILLIS;
+      }
       if (nowMillis >= dueMillis) {
         candidate.result.complete(candidate.snapshotId);
       } else {

@@ -94,7 +94,9 @@ public final class IngestService {
     writer = new GroupWriter(cluster);
     lag = new VisibilityLag(cluster);
     executor = environment.createExecutor("ingest", 1);
-    acknowledgements = new Acknowledgements(environment, executor, lag::findMaxAcknowledgeableId);
+    acknowledgements =
+        new Acknowledgements(
+            environment, executor, lag::findMaxAcknowledgeableId, lag::findFirstExpensiveId);
     startTrigger = new Trigger(executor, this::startGroups);
   }
 

@@ -9,6 +9,8 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.schema.Schema;
+import io.snaproll.schema.Table;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -21,6 +23,9 @@ import java.util.function.Predicate;
 final class VisibilityLag {
   /** A replica that is further behind the most advanced one is recovering, and sets no pace. */
   private static final long MAX_REPLICA_DELAY_MILLIS = 2_000;
+
+  /** Rows times views: about a second of processor time, if the rows fall into few groups. */
+  private static final long MIN_EXPENSIVE_EVALUATION_COUNT = 3_000_000;
 
   private final Cluster cluster;
   private final AdmissionWindow window;
@@ -55,6 +60,29 @@ final class VisibilityLag {
     return cluster.log().wasNewestWithin(completeId, AdmissionWindow.MAX_AGE_MILLIS)
         ? Long.MAX_VALUE
         : completeId;
+  }
+
+  /**
+   * Returns the first invisible snapshot whose merge may take seconds, or {@code Long.MAX_VALUE}.
+   * The age of the views cannot show that before the merge has begun.
+   */
+  long findFirstExpensiveId() {
+    LakeState state = cluster.state();
+    long completeId =
+        findCompleteSnapshotId(listProgress(state, _ -> true), state.getLatest().id());
+    Snapshot snapshot;
+    for (long id = completeId + 1; (snapshot = state.findSnapshot(id)) != null; id++) {
+      Schema schema = cluster.lake().schema();
+      long evaluationCount = 0;
+      for (Snapshot.CommittedFile committed : snapshot.files()) {
+        Table table = schema.tables().get(committed.file().tableId());
+        evaluationCount += committed.file().rowCount() * schema.viewsOf(table).size();
+      }
+      if (evaluationCount >= MIN_EXPENSIVE_EVALUATION_COUNT) {
+        return id;
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private Lag measureLag(LakeState state, Snapshot latest) {

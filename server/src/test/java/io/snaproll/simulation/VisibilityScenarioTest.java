@@ -14,10 +14,12 @@ import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.simulation.ScriptedCluster.Reply;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** What writers and readers see when the views are slow, though no node has failed. */
 class VisibilityScenarioTest {
@@ -107,6 +109,23 @@ class VisibilityScenarioTest {
       node.cutStore(cluster.scheduler.getNowMicros() + 20 * SECOND);
       cluster.scheduler.runFor(6 * SECOND);
       assertThat(cluster.readAnswer(node, request).stalenessMillis()).isGreaterThan(16_000);
+    }
+  }
+
+  /** An acknowledgement cannot wait without a bound, so a starved node breaks the 10 s. */
+  @Test
+  @ExpectedFailure("the served snapshot 10 s after the acknowledgement")
+  void commitIsVisibleInTimeOnAStarvedNode() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 60_000)) {
+      Machine node = cluster.getNode(0);
+      node.slowDownExecutor("apply", 20 * SECOND);
+
+      long snapshotId = cluster.commitRequest(node);
+      cluster.scheduler.runFor(10 * SECOND);
+
+      assertThat(node.getServedSnapshotId())
+          .as("the served snapshot 10 s after the acknowledgement")
+          .isGreaterThanOrEqualTo(snapshotId);
     }
   }
 }

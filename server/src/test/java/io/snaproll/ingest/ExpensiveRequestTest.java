@@ -1,0 +1,61 @@
+package io.snaproll.ingest;
+
+import static io.snaproll.cluster.LocalCluster.TIMEOUT;
+import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
+import io.snaproll.node.TestNode;
+import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.schema.SchemaDefinition;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Large requests to a table of 200 views. */
+class ExpensiveRequestTest {
+  private TestNode node;
+
+  @BeforeEach
+  void startNode(@TempDir Path directory) throws Exception {
+    StringBuilder ddl =
+        new StringBuilder(
+            """
+            CREATE TABLE sales (
+              id BIGINT NOT NULL PRIMARY KEY, version BIGINT NOT NULL, label VARCHAR NOT NULL
+            ) WITH (version_column = 'version');
+            """);
+    for (int i = 0; i < 200; i++) {
+      ddl.append(
+          "CREATE MATERIALIZED VIEW v%d AS SELECT label, COUNT(*) AS n FROM sales GROUP BY 1;"
+              .formatted(i));
+    }
+    node = new TestNode(directory, SchemaDefinition.capture(ddl.toString()), 60_000, (_, _) -> {});
+    waitUntil(node.getNode()::isReady, TIMEOUT);
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.close();
+  }
+
+  @Test
+  void isAcknowledgedOnlyOnceItIsVisible() throws Exception {
+    long snapshotId = node.commitRows(16_000, 1);
+
+    assertThat(ServeService.getVisibleSnapshotId(node.getNode().getCluster()))
+        .isGreaterThanOrEqualTo(snapshotId);
+  }
+
+  @Test
+  void isRefusedIfItsMergeWouldOutlastTheStalenessLimit() {
+    assertThatThrownBy(() -> node.commitRows(200_001, 1))
+        .isInstanceOfSatisfying(
+            RequestException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE))
+        .hasMessageContaining("views");
+  }
+}
