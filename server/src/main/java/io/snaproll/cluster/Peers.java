@@ -122,6 +122,8 @@ public final class Peers {
   private @Nullable Long announcedFailedLeader;
   private volatile ServeProgress serveProgress = ServeProgress.NONE;
   private volatile MergeProgress mergeProgress = MergeProgress.NONE;
+  private volatile long packMergeBaseId = Long.MAX_VALUE;
+  private volatile boolean loadingShards;
   private volatile boolean stopping;
 
   Peers(
@@ -155,6 +157,36 @@ public final class Peers {
 
   public void setMergeProgress(MergeProgress progress) {
     mergeProgress = progress;
+  }
+
+  /** Reports the base snapshot of this node's pack merge, or {@code Long.MAX_VALUE} for none. */
+  public void setPackMergeBaseId(long snapshotId) {
+    packMergeBaseId = snapshotId;
+  }
+
+  /**
+   * Returns what {@code member} reports, or {@code Long.MAX_VALUE} if it is a peer that cannot
+   * lead.
+   */
+  public long getPackMergeBaseId(Member member) {
+    if (isSelf(member)) {
+      return packMergeBaseId;
+    }
+    Report report = reports.findReport(member.incarnation());
+    return report != null && canLead(member) ? report.packMergeBaseId() : Long.MAX_VALUE;
+  }
+
+  public void setLoadingShards(boolean isLoading) {
+    loadingShards = isLoading;
+  }
+
+  /** Returns whether {@code member} is live, and downloads checkpoints for a restore. */
+  public boolean isLoadingShards(Member member) {
+    if (isSelf(member)) {
+      return loadingShards;
+    }
+    Report report = reports.findReport(member.incarnation());
+    return report != null && report.isLoadingShards() && isLive(member);
   }
 
   /** Sends this node's progress now, ahead of the next heartbeat. */
@@ -434,6 +466,8 @@ public final class Peers {
             ++reportCount,
             canLead(self),
             follower.getState().getLatest().id(),
+            packMergeBaseId,
+            loadingShards,
             stopping ? ServeProgress.NONE : serveProgress,
             stopping ? MergeProgress.NONE : mergeProgress);
     long sendMillis = environment.monotonicMillis();

@@ -26,6 +26,8 @@ final class ProgressReports {
       long sequenceNumber,
       boolean canLead,
       long lastSnapshotId,
+      long packMergeBaseId,
+      boolean isLoadingShards,
       ServeProgress serve,
       MergeProgress merge) {}
 

@@ -18,6 +18,7 @@ import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.rollup.replica.CheckpointExpiry;
 import io.snaproll.rollup.replica.DiskReserve;
 import io.snaproll.rollup.replica.ErasedRollups;
+import io.snaproll.rollup.replica.RestoreGrace;
 import io.snaproll.rollup.replica.RollupStorage;
 import java.util.List;
 import java.util.Locale;
@@ -80,7 +81,9 @@ public final class Node {
             cluster,
             schedule.maintenanceIntervalMillis(),
             List.of(
-                new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer()),
+                new RestoreGrace(
+                    cluster,
+                    new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer())),
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())),
             number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number),
             () -> new ErasedRollups(cluster.lake()).existInLake(),

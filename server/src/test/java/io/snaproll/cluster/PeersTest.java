@@ -58,6 +58,8 @@ class PeersTest {
                     0,
                     true,
                     0,
+                    0,
+                    false,
                     Peers.ServeProgress.NONE,
                     Peers.MergeProgress.NONE),
                 0,

@@ -16,6 +16,7 @@ import io.snaproll.simulation.EventModel.ViewModel;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** The limits and the recovery of the rollups' storage. */
 class StorageScenarioTest {
@@ -87,6 +88,36 @@ class StorageScenarioTest {
   }
 
   /** The reader learns that its changes have expired before it learns the end of the log. */
+  @Test
+  void restoreThatOutlastsTheRetentionEndsAndCleanupResumes() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      Storage storage = cluster.simulation.storage;
+      commitFor(cluster, 40);
+      cluster.simulation.addMachine(List.of(Role.SERVE));
+      Machine reader = cluster.getNode(1);
+      reader.slowDownExecutor("checkpoint-read", 130 * SECOND);
+      commitFor(cluster, 4);
+      List<String> keys = storage.list("checkpoints/");
+
+      commitFor(cluster, 120);
+
+      assertThat(reader.isReady()).isFalse();
+      assertThat(storage.list("checkpoints/")).isNotEmpty().containsAll(keys);
+      reader.slowDownExecutor("checkpoint-read", 0);
+      commitFor(cluster, 160);
+      assertThat(node.isReady() && reader.isReady()).isTrue();
+      assertThat(storage.list("checkpoints/")).doesNotContainAnyElementsOf(keys);
+    }
+  }
+
+  private static void commitFor(ScriptedCluster cluster, int secondCount) {
+    for (int i = 0; i < secondCount; i += 2) {
+      cluster.commitRequest(cluster.getNode(0));
+      cluster.scheduler.runFor(2 * SECOND);
+    }
+  }
+
   @ScriptedTest
   void readerThatResumesAfterItsChangesExpiredRewindsNoBucket(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {

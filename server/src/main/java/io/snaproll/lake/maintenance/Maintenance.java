@@ -82,7 +82,7 @@ public final class Maintenance {
             intervalMillis * MAX_UNPACKED_INTERVAL_COUNT);
     long packCheckMillis = Math.ceilDiv(intervalMillis, PACK_CHECKS_PER_INTERVAL);
     repeat("pack", packExecutor, packCheckMillis, restrictToMaintainer(packer));
-    PackMerger merger = new PackMerger(cluster, scale, this::isMaintainer);
+    PackMerger merger = new PackMerger(cluster, scale);
     repeat("pack-merge", packCheckMillis, merger);
 
     Eraser eraser = new Eraser(cluster, bucketCounter, rollupSearch, cursorSearch, deletePool);

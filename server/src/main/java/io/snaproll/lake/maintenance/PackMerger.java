@@ -2,17 +2,23 @@ package io.snaproll.lake.maintenance;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.datafile.MergedPackWriter;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Merges the oldest packs of a level into one of the next level as soon as there are enough, like
  * the carry of a counter. A state therefore has a number of packs that is logarithmic in its
  * history, and an event is copied {@link Pack#MAX_FILE_LEVEL} times. One merge runs at a time.
+ *
+ * <p>A merge can slow the store until the maintainer changes. So it outlasts that role, and the
+ * next maintainer, which sees it in the heartbeats, starts no other. Of two merges the later one
+ * stops.
  */
 final class PackMerger implements Job {
   /** Two levels turn packs of 10 to 30 MB into files of 1.4 to 4.3 GB. */
@@ -22,23 +28,27 @@ final class PackMerger implements Job {
   private static final int RETRY_DELAY_FACTOR = 30;
 
   private final Cluster cluster;
-  private final BooleanSupplier isMaintainer;
   private final int sourceCount;
   private long nextAttemptMillis = Long.MIN_VALUE;
-  private volatile long activeBaseSnapshotId = Long.MAX_VALUE;
 
-  /**
-   * A merge can slow the store until the maintainer changes, so a former maintainer stops its own.
-   */
-  PackMerger(Cluster cluster, double scale, BooleanSupplier isMaintainer) {
-    this.isMaintainer = isMaintainer;
+  PackMerger(Cluster cluster, double scale) {
     this.cluster = cluster;
     sourceCount = Math.max(2, (int) Math.ceil(SOURCE_COUNT * scale));
   }
 
-  /** Returns the base snapshot of the pack that is being written, or {@code Long.MAX_VALUE}. */
+  /** Returns the base snapshot of the oldest merge on any node, or {@code Long.MAX_VALUE}. */
   long getActiveBaseSnapshotId() {
-    return activeBaseSnapshotId;
+    return cluster.peers().getPackMergeBaseId(findOldestMerger());
+  }
+
+  /** Returns any process if none merges. */
+  private Member findOldestMerger() {
+    return Stream.concat(
+            Stream.of(cluster.self()), cluster.state().getMembership().members().stream())
+        .min(
+            Comparator.comparingLong(cluster.peers()::getPackMergeBaseId)
+                .thenComparingLong(Member::incarnation))
+        .orElseThrow();
   }
 
   @Override
@@ -47,10 +57,12 @@ final class PackMerger implements Job {
     // rewritten.
     long baseSnapshotId = cluster.state().getLatest().id();
     List<Pack> sources = selectSources(cluster.state().listPacks());
-    return sources.isEmpty() || cluster.environment().monotonicMillis() < nextAttemptMillis
+    return sources.isEmpty()
+            || getActiveBaseSnapshotId() < Long.MAX_VALUE
+            || cluster.environment().monotonicMillis() < nextAttemptMillis
         ? Job.done()
         : mergePacks(sources, baseSnapshotId)
-            .whenComplete((_, _) -> activeBaseSnapshotId = Long.MAX_VALUE);
+            .whenComplete((_, _) -> cluster.peers().setPackMergeBaseId(Long.MAX_VALUE));
   }
 
   /** Levels never rise along the list, so the first match starts at the oldest of its level. */
@@ -64,7 +76,7 @@ final class PackMerger implements Job {
   }
 
   private CompletableFuture<?> mergePacks(List<Pack> sources, long baseSnapshotId) {
-    activeBaseSnapshotId = baseSnapshotId;
+    cluster.peers().setPackMergeBaseId(baseSnapshotId);
     long startMillis = cluster.environment().monotonicMillis();
     try {
       Pack merged =
@@ -73,7 +85,7 @@ final class PackMerger implements Job {
               sources,
               baseSnapshotId,
               cluster.environment().nextRandomLong(),
-              () -> !isMaintainer.getAsBoolean());
+              () -> !findOldestMerger().equals(cluster.self()));
       return Job.propose(cluster, baseSnapshotId, new Command.MergePacks(merged));
     } catch (IOException e) {
       long nowMillis = cluster.environment().monotonicMillis();

@@ -64,6 +64,7 @@ final class ShardRestorer {
                 .computeShardShareBytes(mode == Mode.FINISH_COPY ? 0 : shardIds.cardinality()),
             context.memory().computeFreeBytes() / shardIds.cardinality());
     CheckpointCatalog catalog = context.catalog();
+    cluster.peers().setLoadingShards(true);
     catalog.executeIo(
         () -> {
           try {
@@ -73,8 +74,12 @@ final class ShardRestorer {
                 context.targetId(),
                 mode == Mode.FINISH_COPY ? executor : catalog::executeIo,
                 (checkpoint, segments) -> loadShard(checkpoint, segments, mode, shareBytes),
-                shards -> executor.execute(() -> replay(shards, mode, callback)));
+                shards -> {
+                  cluster.peers().setLoadingShards(false);
+                  executor.execute(() -> replay(shards, mode, callback));
+                });
           } catch (IOException e) {
+            cluster.peers().setLoadingShards(false);
             LOG.atWarn().addKeyValue("error", e).log("Cannot list the shard checkpoints");
             callback.accept(List.of());
           }

@@ -252,6 +252,34 @@ class MaintenanceTest {
   }
 
   @Test
+  void packMergeSurvivesAChangeOfTheMaintainerAndIsNotRepeated() throws Exception {
+    StoreGate gate = new StoreGate("putParts", "/packed/");
+    interceptor = gate;
+    startMaintenance(node);
+    commitUntil(gate::isReached);
+    AtomicInteger followerPackCount = new AtomicInteger();
+    ObjectStore followerStore =
+        new InterceptedStore(
+            store,
+            (operation, key) -> {
+              if (operation.equals("put") && key.startsWith("data/_index/0/")) {
+                followerPackCount.incrementAndGet();
+              }
+            });
+    Cluster follower = nodes.startNode(new Lake(followerStore, lake.config(), lake.schema()));
+    waitUntil(() -> follower.peers().canLead(node.self()), TIMEOUT);
+    startMaintenance(follower);
+    commitUntil(() -> followerPackCount.get() >= 2);
+    waitForRuns(6 * GRACE_MILLIS / INTERVAL_MILLIS);
+    assertThat(hasPackOfLevel(1)).as("the new maintainer repeated the merge").isFalse();
+
+    gate.open();
+
+    waitUntil(() -> hasPackOfLevel(1), TIMEOUT);
+    assertEventsAreIntact(node.state());
+  }
+
+  @Test
   void burstPostponesPackingUntilItEndsOrItsEventsAreOld() throws Exception {
     Packer packer = new Packer(node, Runnable::run, 1, 3_600_000);
     Packer packerWithoutDelay = new Packer(node, Runnable::run, 1, 0);

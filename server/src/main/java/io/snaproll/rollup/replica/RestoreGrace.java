@@ -1,0 +1,50 @@
+package io.snaproll.rollup.replica;
+
+import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Member;
+import io.snaproll.lake.maintenance.GarbageSource;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Postpones the expiry of checkpoints, segments and change logs while a node downloads its shards,
+ * and for as long again, in which it replays the changes since. A download that outlasts the
+ * retention would otherwise lose its files, and begin again each time. A slower replay is better
+ * replaced by a newer checkpoint. Calls do not overlap.
+ */
+public final class RestoreGrace implements GarbageSource {
+  /** Bounds the garbage while a restore never ends: 30 minutes at the default interval. */
+  private static final int MAX_POSTPONED_COUNT = 180;
+
+  private final Cluster cluster;
+  private final GarbageSource source;
+  private int postponedCount;
+  private int replayAllowanceCount;
+
+  public RestoreGrace(Cluster cluster, GarbageSource source) {
+    this.cluster = cluster;
+    this.source = source;
+  }
+
+  @Override
+  public List<String> listGarbage() throws IOException {
+    boolean isLoading =
+        cluster.state().getMembership().listMembers(Member.Role.SERVE).stream()
+            .anyMatch(cluster.peers()::isLoadingShards);
+    boolean isNeeded = isLoading || replayAllowanceCount > 0;
+    postponedCount = isNeeded ? postponedCount + 1 : 0;
+    boolean postpones =
+        isNeeded
+            && postponedCount <= MAX_POSTPONED_COUNT
+            && cluster.state().getErasures().phase() == Erasures.Phase.COMPLETE;
+    replayAllowanceCount = postpones ? replayAllowanceCount + (isLoading ? 1 : -1) : 0;
+    return postpones ? List.of() : source.listGarbage();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> confirmGarbage(List<String> keys) {
+    return source.confirmGarbage(keys);
+  }
+}
