@@ -5,6 +5,7 @@ import io.snaproll.rollup.segment.SegmentTable;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
   @FunctionalInterface
   interface TableFactory {
-    @Nullable Table createTable(TableLayout layout);
+    @Nullable TableSlot createTable(TableLayout layout);
   }
 
   /**
@@ -55,9 +56,10 @@ public final class Shard {
    * For each view id, its groups and then its totals; null if it is dropped. A reader takes them
    * after the state.
    */
-  private volatile @Nullable Table[] tables;
+  private volatile @Nullable TableSlot[] tables;
 
   private boolean applying;
+  private long createdTableCount;
 
   /** Creates an empty shard at snapshot 0. */
   public Shard(Schema schema, int shardId) {
@@ -76,8 +78,8 @@ public final class Shard {
     state = new State(snapshotId, oldestSnapshotId, new long[0]);
   }
 
-  private static @Nullable Table[] loadTables(Schema schema, TableFactory tableFactory) {
-    @Nullable Table[] loaded = new Table[TableLayout.TABLES_PER_VIEW * schema.nextViewId()];
+  private static @Nullable TableSlot[] loadTables(Schema schema, TableFactory tableFactory) {
+    @Nullable TableSlot[] loaded = new TableSlot[TableLayout.TABLES_PER_VIEW * schema.nextViewId()];
     for (View view : schema.views()) {
       loaded[TableLayout.computeTableId(view, false)] =
           tableFactory.createTable(TableLayout.of(view, false));
@@ -147,14 +149,14 @@ public final class Shard {
               latest,
               layout ->
                   layout.view().id() < firstNewViewId
-                      ? findTable(layout.view(), layout.totals())
+                      ? findSlot(layout.view(), layout.totals())
                       : layout.emptyTable().get());
     }
   }
 
   /** Returns false for a dropped view, and for one that combined totals omit. */
   public boolean hasView(View view) {
-    return findTable(view, true) != null;
+    return findSlot(view, true) != null;
   }
 
   /** Returns the snapshot from which on all are readable. */
@@ -211,13 +213,11 @@ public final class Shard {
             current.snapshotId,
             oldestId,
             Arrays.stream(heldIds).filter(current::canRead).toArray());
-    @Nullable Table[] released = tables.clone();
+    @Nullable TableSlot[] released = tables.clone();
     for (int i = 0; i < released.length; i++) {
-      Table table = released[i];
-      released[i] =
-          table == null || table.isShared()
-              ? table
-              : table.release(oldestId, heldIds, maxCopiedBytes);
+      if (released[i] instanceof Table table && !table.isShared()) {
+        released[i] = table.release(oldestId, heldIds, maxCopiedBytes);
+      }
     }
     tables = released;
   }
@@ -240,18 +240,26 @@ public final class Shard {
    * table with a base it is an upper bound, because a group counts once in each layer.
    */
   public long countGroups(View view) {
-    Table table = findTable(view, false);
-    return table == null
-        ? 0
-        : table.cells().pages().listPages().stream().mapToLong(Page::cellCount).sum()
-            + table.listLayers().stream().mapToLong(SegmentTable::cellCount).sum();
+    TableSlot slot = findSlot(view, false);
+    if (slot == null) {
+      return 0;
+    }
+    List<Page> pages = slot instanceof Table table ? table.cells().pages().listPages() : List.of();
+    return pages.stream().mapToLong(Page::cellCount).sum()
+        + slot.listLayers(TableLayout.computeTableId(view, false)).stream()
+            .mapToLong(SegmentTable::cellCount)
+            .sum();
   }
 
-  /** Returns the segments that the bases of the tables map. */
+  /** Returns the segments that the tables map. */
   public List<Segment> listSegments() {
-    return listTables().stream()
-        .flatMap(table -> table.listLayers().stream())
-        .map(SegmentTable::segment)
+    return listSlots().stream()
+        .flatMap(
+            slot ->
+                switch (slot) {
+                  case Table table -> table.listLayers().stream().map(SegmentTable::segment);
+                  case MappedTables mapped -> mapped.segments().stream();
+                })
         .distinct()
         .toList();
   }
@@ -272,7 +280,15 @@ public final class Shard {
 
   /** Estimates the heap that all readable snapshots occupy. */
   public long estimateSizeBytes() {
-    return listTables().stream().mapToLong(Table::estimateSizeBytes).sum();
+    return listSlots().stream().mapToLong(TableSlot::estimateRetainedBytes).sum();
+  }
+
+  /**
+   * Returns the heap that the first changes of tables have taken so far, which is far more than
+   * other changes of their size take. Writer only.
+   */
+  public long sumCreatedTableBytes() {
+    return createdTableCount * Table.OBJECT_BYTES;
   }
 
   Table getTable(View view, boolean totals) {
@@ -283,13 +299,17 @@ public final class Shard {
     return table;
   }
 
-  /** Like {@link #getTable}, but first replaces a shared table by one of its own. Writer only. */
+  /**
+   * Like {@link #getTable}, but first replaces a shared or mapped table by one of its own. Writer
+   * only.
+   */
   Table getWritableTable(View view, boolean totals) {
     Table table = getTable(view, totals);
-    if (table.isShared()) {
+    if (table.isShared() || findSlot(view, totals) instanceof MappedTables) {
       State current = getState();
+      createdTableCount++;
       table =
-          Table.createEmpty(table.layout(), 0)
+          (table.isShared() ? Table.createEmpty(table.layout(), 0) : table)
               .release(current.oldestSnapshotId, current.heldSnapshotIds);
       replaceTable(table.layout(), table);
     }
@@ -316,36 +336,80 @@ public final class Shard {
     state = new State(current.snapshotId + 1, current.oldestSnapshotId, current.heldSnapshotIds);
   }
 
-  /** Omits the tables that have never changed. */
+  /** Returns the distinct slots, without those of the tables that have never changed. */
+  List<TableSlot> listSlots() {
+    List<TableSlot> slots = new ArrayList<>();
+    List<MappedTables> mappedSlots = new ArrayList<>();
+    for (TableSlot slot : tables) {
+      if (slot instanceof Table table && !table.isShared()) {
+        slots.add(table);
+      } else if (slot instanceof MappedTables mapped && !mappedSlots.contains(mapped)) {
+        mappedSlots.add(mapped);
+      }
+    }
+    slots.addAll(mappedSlots);
+    return slots;
+  }
+
+  /** Omits the tables that have never changed, and the {@link MappedTables}. */
   List<Table> listTables() {
-    return Arrays.stream(tables)
+    return listSlots().stream().filter(Table.class::isInstance).map(Table.class::cast).toList();
+  }
+
+  /**
+   * Returns the tables that may have changes after {@code afterId}, up to {@code lastId}.
+   *
+   * @throws SnapshotUnavailableException if the shard lacks some of those changes
+   */
+  List<Table> listChangedTables(long afterId, long lastId) {
+    var _ = getReadableState(lastId);
+    List<Table> changed = new ArrayList<>();
+    for (TableSlot slot : listSlots()) {
+      if (slot instanceof Table table) {
+        changed.add(table);
+      } else if (!slot.canUndoTo(afterId)) {
+        throw new SnapshotUnavailableException(shardId, afterId, snapshotId());
+      }
+    }
+    return changed;
+  }
+
+  /** Returns the tables that may have cells; throws unless {@code snapshotId} is readable. */
+  List<Table> openTables(long snapshotId) {
+    var _ = getReadableState(snapshotId);
+    return TableLayout.listLayouts(schema).stream()
+        .map(layout -> findTable(layout.view(), layout.totals()))
         .filter(Objects::nonNull)
         .filter(table -> !table.isShared())
         .toList();
-  }
-
-  /** Like {@link #listTables()}, but throws unless {@code snapshotId} is readable. */
-  List<Table> listTables(long snapshotId) {
-    var _ = getReadableState(snapshotId);
-    return listTables();
   }
 
   /**
    * Replaces a table, and gives up the held snapshots that {@code replacement} cannot read. Open
    * readers keep the old table, which no longer changes.
    */
-  void replaceTable(TableLayout layout, @Nullable Table replacement) {
+  void replaceTable(TableLayout layout, @Nullable TableSlot replacement) {
     if (replacement != null) {
-      State current = getState();
-      long[] heldIds =
-          Arrays.stream(current.heldSnapshotIds)
-              .filter(replacement.cells().undoLog()::canUndoTo)
-              .toArray();
-      state = new State(current.snapshotId, current.oldestSnapshotId, heldIds);
+      retainHeldSnapshots(replacement);
     }
-    @Nullable Table[] replaced = tables.clone();
+    @Nullable TableSlot[] replaced = tables.clone();
     replaced[layout.tableId()] = replacement;
     tables = replaced;
+  }
+
+  /** Like {@link #replaceTable}, for all tables of {@code previous}. */
+  void replaceMappedTables(MappedTables previous, MappedTables replacement) {
+    retainHeldSnapshots(replacement);
+    tables =
+        Arrays.stream(tables)
+            .map(slot -> previous.equals(slot) ? replacement : slot)
+            .toArray(TableSlot[]::new);
+  }
+
+  private void retainHeldSnapshots(TableSlot slot) {
+    State current = getState();
+    long[] heldIds = Arrays.stream(current.heldSnapshotIds).filter(slot::canUndoTo).toArray();
+    state = new State(current.snapshotId, current.oldestSnapshotId, heldIds);
   }
 
   HeapReader openHeapReader(Table table, TimeRanges timeRanges, long snapshotId) {
@@ -354,7 +418,14 @@ public final class Shard {
   }
 
   @Nullable Table findTable(View view, boolean totals) {
-    @Nullable Table[] current = tables;
+    TableSlot slot = findSlot(view, totals);
+    return slot instanceof MappedTables mapped
+        ? mapped.openTable(TableLayout.of(view, totals))
+        : (Table) slot;
+  }
+
+  private @Nullable TableSlot findSlot(View view, boolean totals) {
+    @Nullable TableSlot[] current = tables;
     int index = TableLayout.computeTableId(view, totals);
     return index < current.length ? current[index] : null;
   }

@@ -1,5 +1,7 @@
 package io.snaproll.rollup;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.snaproll.rollup.segment.MergedSource;
 import io.snaproll.rollup.segment.Scratch;
 import io.snaproll.rollup.segment.Segment;
@@ -40,7 +42,7 @@ public final class ShardEncoder {
   public static void writeChanges(
       Shard shard, long afterId, long firstReadableId, SegmentWriter writer) throws IOException {
     long lastId = writer.lastSnapshotId();
-    for (Table table : shard.listTables(lastId)) {
+    for (Table table : shard.listChangedTables(afterId, lastId)) {
       HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, lastId);
       writeTable(
           table.layout(),
@@ -58,7 +60,7 @@ public final class ShardEncoder {
   /** Writes the cells that {@code shard} has at {@code snapshotId}, whatever the writer's. */
   public static void writeCells(Shard shard, long snapshotId, SegmentWriter writer)
       throws IOException {
-    for (Table table : shard.listTables(snapshotId)) {
+    for (Table table : shard.openTables(snapshotId)) {
       HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, snapshotId);
       writeTable(table.layout(), scratch -> mergeLayersAndHeap(reader, scratch), false, writer);
     }
@@ -95,7 +97,7 @@ public final class ShardEncoder {
   public static boolean hasDroppedView(Schema schema, SegmentReference segment) {
     return !TableLayout.listLayouts(schema).stream()
         .map(TableLayout::tableId)
-        .toList()
+        .collect(toSet())
         .containsAll(segment.tableIds());
   }
 

@@ -14,7 +14,7 @@ import java.util.function.IntUnaryOperator;
 
 /** Frees the heap that a shard spends on what a chain of segments holds too. Writer only. */
 public final class ShardEviction {
-  private record SizedTable(Table table, long sizeBytes) {}
+  private record SizedTable(TableSlot slot, long sizeBytes) {}
 
   private record Change(int seriesIndex, long time, long[] addends, boolean excess) {}
 
@@ -44,10 +44,11 @@ public final class ShardEviction {
     shard.updateSchema(schema);
     shard.release(snapshotId, heldSnapshotIds, maxCopiedBytes);
     List<SizedTable> tables =
-        shard.listTables().stream()
-            .map(table -> new SizedTable(table, table.estimateSizeBytes()))
+        shard.listSlots().stream()
+            .map(slot -> new SizedTable(slot, slot.estimateRetainedBytes()))
             .sorted(Comparator.comparingLong(SizedTable::sizeBytes))
             .toList();
+    MappedTables mapped = new MappedTables(segments, snapshotId);
     long sizeBytes = tables.stream().mapToLong(SizedTable::sizeBytes).sum();
     for (SizedTable largest : tables.reversed()) {
       if (sizeBytes <= maxHeapBytes) {
@@ -55,33 +56,36 @@ public final class ShardEviction {
       }
       // The later changes are not counted: they are no reason to evict a smaller table.
       sizeBytes -= largest.sizeBytes;
-      if (largest.table.countUndoBytes(snapshotId) <= maxCopiedBytes) {
-        shard.replaceTable(
-            largest.table.layout(), rebaseTable(shard, largest.table, snapshotId, segments));
+      if (largest.slot instanceof MappedTables previous) {
+        shard.replaceMappedTables(previous, mapped);
+      } else if (largest.slot instanceof Table table
+          && table.countUndoBytes(snapshotId) <= maxCopiedBytes) {
+        shard.replaceTable(table.layout(), rebaseTable(shard, table, mapped));
       }
     }
   }
 
-  private static Table rebaseTable(Shard shard, Table table, long baseId, List<Segment> segments) {
+  private static TableSlot rebaseTable(Shard shard, Table table, MappedTables mapped) {
     TableLayout layout = table.layout();
+    SortedMap<Long, List<Change>> laterChanges =
+        listChanges(
+            shard.openHeapReader(table, TimeRanges.NONE, shard.snapshotId()),
+            mapped.baseSnapshotId());
+    if (laterChanges.isEmpty()) {
+      return mapped.createSlot(layout);
+    }
     SeriesCatalog catalog = table.dictionary().catalog();
-    Table rebased =
-        Table.createOverlay(layout, baseId, Segment.findTables(segments, layout.tableId()));
+    Table rebased = mapped.openTable(layout);
     TableWriter writer = new TableWriter(rebased);
-    listChanges(shard.openHeapReader(table, TimeRanges.NONE, shard.snapshotId()), baseId)
-        .forEach(
-            (snapshotId, changes) -> {
-              for (Change change : changes) {
-                byte[] key = catalog.encodeKey(change.seriesIndex, layout.seriesDimensions());
-                writer.addTerm(
-                    rebased.dictionary().intern(key),
-                    change.time,
-                    change.addends,
-                    0,
-                    change.excess);
-              }
-              writer.applyChanges(snapshotId);
-            });
+    laterChanges.forEach(
+        (snapshotId, changes) -> {
+          for (Change change : changes) {
+            byte[] key = catalog.encodeKey(change.seriesIndex, layout.seriesDimensions());
+            writer.addTerm(
+                rebased.dictionary().intern(key), change.time, change.addends, 0, change.excess);
+          }
+          writer.applyChanges(snapshotId);
+        });
     return rebased;
   }
 

@@ -11,7 +11,6 @@ import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,13 +67,9 @@ public final class ShardLoader {
    */
   public static Shard mapShard(
       Schema schema, int shardId, long firstSnapshotId, long snapshotId, List<Segment> segments) {
+    MappedTables mapped = new MappedTables(segments, firstSnapshotId);
     return new Shard(
-        schema,
-        shardId,
-        firstSnapshotId,
-        snapshotId,
-        layout ->
-            mapTable(layout, firstSnapshotId, Segment.findTables(segments, layout.tableId())));
+        schema, shardId, firstSnapshotId, snapshotId, layout -> mapTable(layout, mapped));
   }
 
   /**
@@ -86,7 +81,8 @@ public final class ShardLoader {
       throws IOException {
     BitSet copiedTableIds = selectCopiedTables(schema, segments, maxHeapBytes);
     fetchTables(segments, copiedTableIds);
-    Map<Integer, Table> tablesById = new HashMap<>();
+    MappedTables mapped = new MappedTables(segments, snapshotId);
+    Map<Integer, TableSlot> tablesById = new HashMap<>();
     long remainingBytes = maxHeapBytes;
     for (TableLayout layout : sortBySize(schema, segments)) {
       List<SegmentTable> layers = Segment.findTables(segments, layout.tableId());
@@ -94,8 +90,8 @@ public final class ShardLoader {
           layers.isEmpty() || !copiedTableIds.get(layout.tableId())
               ? null
               : tryCopyTable(layout, snapshotId, layers, remainingBytes);
-      remainingBytes -= copy == null ? 0 : copy.estimateSizeBytes();
-      tablesById.put(layout.tableId(), copy == null ? mapTable(layout, snapshotId, layers) : copy);
+      remainingBytes -= copy == null ? 0 : copy.estimateRetainedBytes();
+      tablesById.put(layout.tableId(), copy == null ? mapTable(layout, mapped) : copy);
     }
     return new Shard(
         schema, shardId, snapshotId, snapshotId, layout -> tablesById.get(layout.tableId()));
@@ -142,19 +138,22 @@ public final class ShardLoader {
     return largestBytes + (totalBytes - largestBytes) / 4;
   }
 
-  private static Table mapTable(TableLayout layout, long snapshotId, List<SegmentTable> layers) {
-    return layers.isEmpty()
+  private static TableSlot mapTable(TableLayout layout, MappedTables mapped) {
+    return mapped.listLayers(layout.tableId()).isEmpty()
         ? layout.emptyTable().get()
-        : Table.createOverlay(layout, snapshotId, layers);
+        : mapped.createSlot(layout);
   }
 
   private static long estimateTableBytes(TableLayout layout, List<Segment> segments) {
-    return estimateHeapBytes(layout, Segment.findTables(segments, layout.tableId()));
+    List<SegmentTable> layers = Segment.findTables(segments, layout.tableId());
+    return layers.isEmpty() ? 0 : Table.OBJECT_BYTES + estimateHeapBytes(layout, layers);
   }
 
   private static List<TableLayout> sortBySize(Schema schema, List<Segment> segments) {
     return TableLayout.listLayouts(schema).stream()
-        .sorted(Comparator.comparingLong(layout -> estimateTableBytes(layout, segments)))
+        .map(layout -> Map.entry(layout, estimateTableBytes(layout, segments)))
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
         .toList();
   }
 

@@ -25,6 +25,9 @@ public final class StagedChanges {
   private static final int SERIES_BYTES_PER_DIMENSION = 250;
   private static final int KEY_COPY_COUNT = 8;
 
+  /** A writer, and the groups and totals that a first change creates. */
+  private static final int TABLE_BYTES = 3 * Table.OBJECT_BYTES;
+
   private record StagedTable(TableWriter writer, LongSet pageStartTimes) {}
 
   private final Long2ObjectMap<StagedTable> tables = new Long2ObjectOpenHashMap<>(0);
@@ -69,6 +72,7 @@ public final class StagedChanges {
     SeriesDictionary dictionary = table.writer().table().dictionary();
     Deltas deltas = table.writer().deltas();
     int firstNumber = deltas.size();
+    appliedBytes += firstNumber == 0 ? TABLE_BYTES : 0;
     appliedBytes -= estimateSeriesBytes(layout, dictionary);
     changes.passChanges(shardId, layout.view().id(), table.writer());
     appliedBytes += estimateSeriesBytes(layout, dictionary);

@@ -22,7 +22,12 @@ record Table(
     Cells excess,
     CoarseColumnSet columnSet,
     SeriesMapping totalsMapping,
-    long retainedGarbageCount) {
+    long retainedGarbageCount)
+    implements TableSlot {
+  /** The objects of a table and of its parts, without their arrays. */
+  static final int OBJECT_BYTES = 1_500;
+
+  private static final int LAYER_BYTES = 300;
   private static final int MIN_COMPACTED_GARBAGE_COUNT = 64;
 
   static Table createEmpty(TableLayout layout, long snapshotId) {
@@ -127,7 +132,22 @@ record Table(
     return base == null ? List.of() : base.layers();
   }
 
-  /** Estimates the heap that the table occupies. */
+  @Override
+  public List<SegmentTable> listLayers(int tableId) {
+    return listLayers();
+  }
+
+  @Override
+  public boolean canUndoTo(long snapshotId) {
+    return cells.undoLog().canUndoTo(snapshotId);
+  }
+
+  @Override
+  public long estimateRetainedBytes() {
+    return OBJECT_BYTES + (long) listLayers().size() * LAYER_BYTES + estimateSizeBytes();
+  }
+
+  /** Estimates the heap that the content of the table occupies. */
   long estimateSizeBytes() {
     return (base == null ? 0 : base.estimateSizeBytes())
         + dictionary.estimateSizeBytes()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkApplier {
   /** The most that {@link StagedChanges#estimateAppliedBytes} counts for a byte of changes. */
-  private static final long MAX_EXPANSION = 500;
+  private static final long MAX_EXPANSION = 1_000;
 
   private final @Nullable Shard[] shardsById;
   private final long maxAppliedBytes;

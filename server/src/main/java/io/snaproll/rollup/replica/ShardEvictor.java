@@ -57,6 +57,7 @@ final class ShardEvictor {
   private final BitSet preparing = new BitSet();
 
   private long unmeasuredBytes;
+  private long measuredTableBytes;
   private long nextMeasurementMillis = Long.MIN_VALUE;
   private long nextReleaseTurn = Long.MIN_VALUE;
   private boolean full;
@@ -104,10 +105,16 @@ final class ShardEvictor {
       changed = true;
     }
     long nowMillis = environment.monotonicMillis();
+    long createdTableBytes = 0;
+    for (Shard shard : shards) {
+      createdTableBytes += shard.sumCreatedTableBytes();
+    }
     if (changed
+        || createdTableBytes - measuredTableBytes > memory.getCopiedBytes()
         || unmeasuredBytes > memory.getMeasurementIntervalBytes()
         || nowMillis >= nextMeasurementMillis) {
       unmeasuredBytes = 0;
+      measuredTableBytes = createdTableBytes;
       nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
       measureShards(combinedTotals);
       startEvictions();

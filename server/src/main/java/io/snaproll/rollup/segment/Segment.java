@@ -8,9 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +20,12 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
   private final SegmentReference reference;
   private final SegmentFile file;
-  private final Map<Integer, SegmentTable> tablesById = new HashMap<>();
+  private final TableDirectory tables;
 
   private Segment(SegmentReference reference, SegmentFile file, SegmentFooter footer) {
     this.reference = reference;
     this.file = file;
-    for (SegmentFooter.TableEntry entry : footer.tables()) {
-      tablesById.put(entry.tableId(), new SegmentTable(this, file, entry));
-    }
+    tables = new TableDirectory(footer.tables());
   }
 
   /**
@@ -84,9 +80,19 @@ public final class Segment {
   /** Returns the parts of one table in {@code segments}, in their order. */
   public static List<SegmentTable> findTables(List<Segment> segments, int tableId) {
     return segments.stream()
-        .map(segment -> segment.tablesById.get(tableId))
+        .map(segment -> segment.findTable(tableId))
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  private @Nullable SegmentTable findTable(int tableId) {
+    SegmentFooter.TableEntry entry = tables.findEntry(tableId);
+    return entry == null ? null : new SegmentTable(this, file, entry);
+  }
+
+  /** Estimates the heap that the descriptions of its tables occupy. */
+  public long estimateSizeBytes() {
+    return tables.estimateSizeBytes();
   }
 
   public SegmentReference reference() {

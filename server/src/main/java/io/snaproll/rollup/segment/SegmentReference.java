@@ -1,5 +1,7 @@
 package io.snaproll.rollup.segment;
 
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.util.List;
 
 /**
@@ -19,6 +21,12 @@ public record SegmentReference(
     long historyBytes,
     List<Integer> tableIds,
     List<Long> tableDigests) {
+  /** A node may know millions of these numbers, so it keeps them unboxed. */
+  public SegmentReference {
+    tableIds = Ints.asList(Ints.toArray(tableIds));
+    tableDigests = Longs.asList(Longs.toArray(tableDigests));
+  }
+
   /** Returns the digest of a table in the sum of {@code segments}; 0 if they lack it. */
   public static long sumDigests(List<SegmentReference> segments, int tableId) {
     long digest = 0;

@@ -171,6 +171,18 @@ public final class SegmentTable {
     return new Source(snapshotId);
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof SegmentTable table
+        && segment.equals(table.segment)
+        && entry.tableId() == table.entry.tableId();
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * segment.hashCode() + entry.tableId();
+  }
+
   private long getBucketOffset(byte[] prefix) {
     return bucketsOffset + (long) computeBucket(prefix, bucketCount) * Integer.BYTES;
   }

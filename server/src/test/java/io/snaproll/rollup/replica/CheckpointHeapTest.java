@@ -11,7 +11,6 @@ import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.TimeRanges;
 import io.snaproll.runtime.SmallHeapJvm;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -54,7 +53,6 @@ class CheckpointHeapTest {
 
   /** Only a lake of an earlier release can have so many views for its shards. */
   @Test
-  @ExpectedFailure("OutOfMemoryError")
   void mappedViewsNeedNoHeapInEachShard(@TempDir Path directory) throws Exception {
     runWithSmallHeap(ManyViews.class, directory, 0, 0);
   }
