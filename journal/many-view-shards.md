@@ -9,6 +9,8 @@
 **Fix.** All shards share one immutable empty table for each view until its first change. With a row in every shard, the same views still ended the node, because even an evicted
 table keeps its objects. So `init` and schema changes now refuse more than 65,536 shards of views: 1,024 views by default, and 64 with 1,024 shards. A node of 512 MiB served the latter with four rows for each shard.
 
-**Open.** A lake of an earlier release that is above the limit, and has rows in most shards, still needs a larger heap (`CheckpointHeapTest.mappedViewsNeedNoHeapInEachShard`, expected to fail).
+**Older lakes** may be above the limit. The account now counts a table's objects, and an eviction or a restore keeps none for a table of under 1,024 cells that has not changed since its segments: each read opens it.
+A segment keeps its footer packed, in about 25 bytes a table. A lake that release 2 created with 400 views on 1,024 shards then took 9,700 rows, of as many owners, with 512 MiB, and restarted.
+That took 15 minutes on an overloaded machine, because nearly every request evicts shards.
 
-**Test.** `ShardTest.tablesWithoutRowsTakeNoHeap` and `LargeDdlTest.refusesMoreViewsThanTheShardCountAllows`. A shard without tables of its own must still refuse a snapshot that it lacks: `ShardCheckpointsTest.emptyShardWritesNoCheckpointOfASnapshotBeforeItsRestore`.
+**Test.** `CheckpointHeapTest.mappedViewsNeedNoHeapInEachShard`, `ShardTest.tablesWithoutRowsTakeNoHeap` and `LargeDdlTest.refusesMoreViewsThanTheShardCountAllows`. A shard without tables of its own must still refuse a snapshot that it lacks: `ShardCheckpointsTest.emptyShardWritesNoCheckpointOfASnapshotBeforeItsRestore`.

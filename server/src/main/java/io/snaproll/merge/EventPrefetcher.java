@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class EventPrefetcher {
   private static final int MAX_RUNNING_READ_COUNT = 32;
   private static final int MAX_INLINE_DECODE_FILE_COUNT = 2;
+
+  /** The decoder leaves 4 bytes for each row of a page with every thread that has used it. */
+  private static final int MAX_INLINE_DECODE_ROW_COUNT = 16_384;
+
   private static final int BATCHES_PER_BUFFER = 3;
   private static final long ESTIMATED_KEY_BYTES = 64;
 
@@ -266,7 +270,8 @@ final class EventPrefetcher {
       try {
         SmallFiles.FetchedFile file =
             SmallFiles.fetch(cluster.lake(), snapshot.files().get(fileIndex));
-        if (parts.length <= MAX_INLINE_DECODE_FILE_COUNT) {
+        if (parts.length <= MAX_INLINE_DECODE_FILE_COUNT
+            && countRows(snapshot) <= MAX_INLINE_DECODE_ROW_COUNT) {
           decodeFile(fileIndex, file);
         } else {
           decodeExecutor.execute(() -> decodeFile(fileIndex, file));

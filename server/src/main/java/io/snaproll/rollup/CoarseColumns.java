@@ -3,6 +3,7 @@ package io.snaproll.rollup;
 import static io.snaproll.rollup.Blocks.SLOT_COUNT;
 
 import io.snaproll.rollup.segment.CellVisitor;
+import io.snaproll.runtime.ArrayFootprint;
 import java.util.BitSet;
 import java.util.function.Consumer;
 
@@ -81,7 +82,7 @@ final class CoarseColumns {
   }
 
   long estimateSizeBytes() {
-    return (long) words.length * Long.BYTES;
+    return ArrayFootprint.estimateBytes(words.length, Long.BYTES);
   }
 
   /** Returns the mask of the columns that add up to some slots. */

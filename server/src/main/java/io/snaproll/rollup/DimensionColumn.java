@@ -1,6 +1,7 @@
 package io.snaproll.rollup;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.runtime.ArrayFootprint;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -128,8 +129,9 @@ final class DimensionColumn {
   }
 
   long estimateSizeBytes() {
-    return ((long) values.length + buckets.length) * Long.BYTES
-        + (long) lists.length * Integer.BYTES
+    return ArrayFootprint.estimateBytes(values.length, Long.BYTES)
+        + ArrayFootprint.estimateBytes(buckets.length, Long.BYTES)
+        + ArrayFootprint.estimateBytes(lists.length, Integer.BYTES)
         + (long) listCount * VALUE_SIZE_BYTES
         + textBytes;
   }

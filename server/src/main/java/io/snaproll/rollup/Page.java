@@ -6,6 +6,7 @@ import static io.snaproll.rollup.Blocks.countRowsBefore;
 import static io.snaproll.rollup.Blocks.getOffset;
 import static io.snaproll.rollup.Blocks.getSlotMask;
 
+import io.snaproll.runtime.ArrayFootprint;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -264,8 +265,8 @@ final class Page {
 
   long estimateSizeBytes() {
     return OBJECT_BYTES
-        + (long) directory.length * Long.BYTES
-        + (long) slab.length * Integer.BYTES
+        + ArrayFootprint.estimateBytes(directory.length, Long.BYTES)
+        + ArrayFootprint.estimateBytes(slab.length, Integer.BYTES)
         + bounds.estimateSizeBytes()
         + Arrays.stream(columns).mapToLong(CoarseColumns::estimateSizeBytes).sum();
   }

@@ -5,6 +5,7 @@ import static io.snaproll.rollup.segment.RoundedBounds.getLeaderBound;
 import static io.snaproll.rollup.segment.RoundedBounds.getLeaderIndex;
 
 import io.snaproll.rollup.segment.RoundedBounds;
+import io.snaproll.runtime.ArrayFootprint;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -120,7 +121,8 @@ final class SeriesBounds {
 
   long estimateSizeBytes() {
     return Arrays.stream(partitions)
-        .mapToLong(array -> ARRAY_OVERHEAD_BYTES + (long) array.length * Long.BYTES)
+        .mapToLong(
+            array -> ARRAY_OVERHEAD_BYTES + ArrayFootprint.estimateBytes(array.length, Long.BYTES))
         .sum();
   }
 

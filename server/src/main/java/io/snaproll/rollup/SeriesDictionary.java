@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteReader;
+import io.snaproll.runtime.ArrayFootprint;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -82,9 +83,9 @@ final class SeriesDictionary {
   }
 
   long estimateSizeBytes() {
-    return (long) buckets.length * Long.BYTES
-        + entries.length
-        + partitions.length
+    return ArrayFootprint.estimateBytes(buckets.length, Long.BYTES)
+        + ArrayFootprint.estimateBytes(entries.length, 1)
+        + ArrayFootprint.estimateBytes(partitions.length, 1)
         + catalog.estimateSizeBytes();
   }
 

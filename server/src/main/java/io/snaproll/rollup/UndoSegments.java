@@ -1,6 +1,7 @@
 package io.snaproll.rollup;
 
 import io.snaproll.rollup.UndoRuns.RecordConsumer;
+import io.snaproll.runtime.ArrayFootprint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -112,7 +113,9 @@ record UndoSegments(List<Segment> segments, long[] heldSnapshotIds, long lastSna
   }
 
   long estimateSizeBytes() {
-    return segments.stream().mapToLong(segment -> (long) segment.run.length * Long.BYTES).sum();
+    return segments.stream()
+        .mapToLong(segment -> ArrayFootprint.estimateBytes(segment.run.length, Long.BYTES))
+        .sum();
   }
 
   private static void pushSegment(List<Segment> interval, Segment segment, int stride) {

@@ -16,7 +16,10 @@ public final class RowBatch {
   /** A value or a reference, and the NULL flag. */
   public static final int CELL_BYTES = Long.BYTES + 1;
 
-  private static final int DEFAULT_CAPACITY = 16;
+  /** Keeps a column with its header at a power of two, which wastes none of a collector's page. */
+  private static final int HEADER_WORD_COUNT = 2;
+
+  private static final int DEFAULT_CAPACITY = 16 - HEADER_WORD_COUNT;
   private static final int ARRAY_OVERHEAD_BYTES = 16;
   private static final byte[] EMPTY = new byte[0];
 
@@ -92,7 +95,7 @@ public final class RowBatch {
     int firstIndex = rowCount;
     int newRowCount = Math.addExact(firstIndex, count);
     if (newRowCount > deleted.length) {
-      resize(Math.max(newRowCount, deleted.length * 2));
+      resize(Math.max(newRowCount, deleted.length * 2 + HEADER_WORD_COUNT));
     }
     rowCount = newRowCount;
     return firstIndex;

@@ -14,6 +14,7 @@ import dev.hardwood.schema.FileSchema;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
+import io.snaproll.runtime.ArrayFootprint;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,7 +37,10 @@ final class EventFileWriter {
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
   private static final String CREATED_BY = "snaproll";
   private static final int PARQUET_VERSION = 2;
-  private static final int MAX_ROW_GROUP_ROW_COUNT = 64 << 10;
+
+  /** A decoded column with its header fits 512 KiB; see {@link ArrayFootprint}. */
+  private static final int MAX_ROW_GROUP_ROW_COUNT = (64 << 10) - 2;
+
   private static final long MAX_ROW_GROUP_BYTES = 16 << 20;
   private static final int TYPICAL_FOOTER_BYTES = 2 << 10;
   private static final int TYPICAL_ROW_BYTES = 40;

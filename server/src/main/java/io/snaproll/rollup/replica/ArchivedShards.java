@@ -39,8 +39,9 @@ public final class ArchivedShards {
   /** By then the read has timed out, and its fetches would only delay those of later reads. */
   private static final long MAX_QUEUE_MILLIS = 10_000;
 
-  // A shard weighs what its empty overlays take on the heap; the limits bound the mappings too.
+  // A shard weighs at least what it takes on the heap; the weights bound the mappings too.
   private static final int VIEW_WEIGHT_BYTES = 4 * 1024;
+  private static final int SEGMENT_WEIGHT_BYTES = 2 * 1024;
   private static final int MIN_WEIGHED_VIEW_COUNT = 2;
   private static final long MAX_WEIGHT_BYTES = 32L << 20;
 
@@ -70,9 +71,11 @@ public final class ArchivedShards {
             .expireAfterAccess(IDLE_LIFETIME)
             .maximumWeight(MAX_WEIGHT_BYTES)
             .weigher(
-                (Key _, Shard _) ->
-                    Math.max(MIN_WEIGHED_VIEW_COUNT, lake.schema().views().size())
-                        * VIEW_WEIGHT_BYTES)
+                (Key _, Shard shard) ->
+                    Math.max(
+                        Math.max(MIN_WEIGHED_VIEW_COUNT, lake.schema().views().size())
+                            * VIEW_WEIGHT_BYTES,
+                        shard.listSegments().size() * SEGMENT_WEIGHT_BYTES))
             .build();
   }
 

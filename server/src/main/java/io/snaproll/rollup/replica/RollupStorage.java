@@ -19,12 +19,19 @@ import java.util.function.LongSupplier;
  */
 public record RollupStorage(Path directory, long maxHeapBytes, LongSupplier freeDiskBytes) {
   private static final int HEAP_SHARE_DIVISOR = 3;
+
+  /** Below this size, what any node takes leaves the rollups less than their usual share. */
+  private static final long FULL_SHARE_HEAP_BYTES = 512L << 20;
+
   private static final String PROBE_FILE_NAME = "write-probe";
 
   public static RollupStorage create(Path dataDirectory, long heapBytes) {
     Path directory = dataDirectory.resolve("rollups");
+    long shortfallBytes = Math.max(0, FULL_SHARE_HEAP_BYTES - heapBytes);
     return new RollupStorage(
-        directory, heapBytes / HEAP_SHARE_DIVISOR, () -> measureFreeBytes(directory));
+        directory,
+        (heapBytes - shortfallBytes / 4) / HEAP_SHARE_DIVISOR,
+        () -> measureFreeBytes(directory));
   }
 
   /** A disk that is read-only, failing, or out of inodes or quota has no usable space either. */

@@ -12,6 +12,8 @@ import io.snaproll.store.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,6 +47,16 @@ final class SegmentCache {
   static final Pattern FILE_NAME =
       Pattern.compile(SCRATCH_PREFIX + "\\p{XDigit}+|\\d+(-\\p{XDigit}{16})+");
 
+  // The JVM aborts once the process has vm.max_map_count mappings, by default 65,530.
+  private static final long SOFT_MAX_MAPPING_COUNT = 40_000;
+  private static final long MAX_MAPPING_COUNT = 50_000;
+  private static final long MIN_COLLECTION_INTERVAL_MILLIS = 1_000;
+  private static final BufferPoolMXBean MAPPINGS =
+      ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+          .filter(pool -> pool.getName().equals("mapped"))
+          .findFirst()
+          .orElseThrow();
+
   private final Path directory;
   private final ObjectStore store;
   private final ShardCheckpoints checkpoints;
@@ -53,6 +65,7 @@ final class SegmentCache {
   private final Map<Path, Long> lastUseMillis = new ConcurrentHashMap<>();
   private final Set<Path> unfinishedFiles = ConcurrentHashMap.newKeySet();
   private final Multiset<Long> retentionStartMillis = ConcurrentHashMultiset.create();
+  private volatile long nextCollectionMillis = Long.MIN_VALUE;
 
   SegmentCache(
       Path directory, ObjectStore store, ShardCheckpoints checkpoints, LongSupplier clockMillis) {
@@ -104,12 +117,26 @@ final class SegmentCache {
       recordUse(reference);
       Segment segment = sharedSegments.get(getPath(reference.key()));
       if (segment == null) {
+        limitMappings();
         segment = openSegment(checkpoint.shardId(), reference, Arena.ofAuto());
         sharedSegments.put(getPath(reference.key()), segment);
       }
       segments.add(segment);
     }
     return segments;
+  }
+
+  /** Segments take little heap, so nothing else makes the collector unmap the unused ones. */
+  private void limitMappings() throws IOException {
+    if (MAPPINGS.getCount() >= SOFT_MAX_MAPPING_COUNT
+        && clockMillis.getAsLong() >= nextCollectionMillis) {
+      nextCollectionMillis = clockMillis.getAsLong() + MIN_COLLECTION_INTERVAL_MILLIS;
+      sharedSegments.clear();
+      System.gc();
+    }
+    if (MAPPINGS.getCount() >= MAX_MAPPING_COUNT) {
+      throw new IOException("the process has its limit of " + MAX_MAPPING_COUNT + " mapped files");
+    }
   }
 
   Segment openSegment(int shardId, SegmentReference reference, Arena arena) throws IOException {

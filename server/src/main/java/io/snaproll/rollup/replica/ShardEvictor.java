@@ -56,6 +56,7 @@ final class ShardEvictor {
   private final long[] evictedIds;
   private final BitSet preparing = new BitSet();
 
+  private long combinedBytes;
   private long unmeasuredBytes;
   private long measuredTableBytes;
   private long nextMeasurementMillis = Long.MIN_VALUE;
@@ -96,7 +97,9 @@ final class ShardEvictor {
 
   /** Called between snapshots. */
   void freeMemory(@Nullable Shard combinedTotals) {
-    releaseDueShards(combinedTotals);
+    if (!full || preparedQueue.isEmpty()) {
+      releaseDueShards(combinedTotals);
+    }
     boolean changed = false;
     for (Prepared prepared = preparedQueue.poll();
         prepared != null;
@@ -109,14 +112,18 @@ final class ShardEvictor {
     for (Shard shard : shards) {
       createdTableBytes += shard.sumCreatedTableBytes();
     }
-    if (changed
-        || createdTableBytes - measuredTableBytes > memory.getCopiedBytes()
-        || unmeasuredBytes > memory.getMeasurementIntervalBytes()
-        || nowMillis >= nextMeasurementMillis) {
+    boolean isMeasurementDue =
+        createdTableBytes - measuredTableBytes > memory.getCopiedBytes()
+            || unmeasuredBytes > memory.getMeasurementIntervalBytes()
+            || nowMillis >= nextMeasurementMillis;
+    if (isMeasurementDue) {
       unmeasuredBytes = 0;
       measuredTableBytes = createdTableBytes;
       nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
       measureShards(combinedTotals);
+    }
+    if (changed || isMeasurementDue) {
+      reservation.setSizeBytes(combinedBytes + getHeapBytes());
       startEvictions();
       boolean wasFull = full;
       full = !preparing.isEmpty() && memory.isFull();
@@ -173,7 +180,7 @@ final class ShardEvictor {
   }
 
   private void measureShards(@Nullable Shard combinedTotals) {
-    long combinedBytes = 0;
+    combinedBytes = 0;
     if (combinedTotals != null) {
       CombinedTotals.limitSize(combinedTotals, memory.getCombinedTotalsBytes());
       combinedBytes = combinedTotals.estimateSizeBytes();
@@ -221,6 +228,7 @@ final class ShardEvictor {
           memory.computeShardShareBytes(0),
           memory.getCopiedBytes());
     }
+    sizesBytes[prepared.shardIndex] = shard.estimateSizeBytes();
   }
 
   /** Runs on the eviction executor. */

@@ -10,9 +10,11 @@ import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.rollup.TimeRanges;
+import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.runtime.SmallHeapJvm;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,11 @@ class CheckpointHeapTest {
     runWithSmallHeap(ManyViews.class, directory, 0, 0);
   }
 
+  @Test
+  void unusedSegmentsAreUnmappedBeforeTheKernelsLimit(@TempDir Path directory) throws Exception {
+    SmallHeapJvm.assertSucceeds(1_024, ManySegments.class, directory);
+  }
+
   private static void runWithSmallHeap(
       Class<?> mainClass, Path directory, int rowCount, int dayCount) throws Exception {
     SmallHeapJvm.assertSucceeds(56, mainClass, directory, rowCount, dayCount);
@@ -82,6 +89,25 @@ class CheckpointHeapTest {
         shards[i] = fixture.openArchived(id).shards[0];
       }
       assertThat(shards).allMatch(shard -> shard.canRead(id));
+    }
+  }
+
+  /** Opens more segments than the default vm.max_map_count, as reads of many tags do. */
+  static final class ManySegments {
+    private static final int SEGMENT_COUNT = 66_000;
+
+    private ManySegments() {}
+
+    public static void main(String[] arguments) throws IOException {
+      RollupFixture rollups = new RollupFixture(RollupFixture.SALES_DDL, 1);
+      CheckpointFixture fixture = new CheckpointFixture(rollups, Path.of(arguments[0]));
+      rollups.addRow(1, 0, "USD", 1);
+      long id = rollups.commitSnapshot();
+      for (int i = 0; i < SEGMENT_COUNT; i++) {
+        List<SegmentReference> chain = fixture.writer.writeLocalSegment(rollups.shards[0], id);
+        var _ = fixture.segments.openShared(new Checkpoint("lake", 0, id, id, 0, chain));
+        fixture.segments.deleteSegment(chain.getFirst());
+      }
     }
   }
 
