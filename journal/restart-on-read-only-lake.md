@@ -6,9 +6,9 @@
 
 **Fix.** It always does. The node would answer nothing otherwise, and it drops the extra buckets once it has joined.
 
-**Still open.** A node without the `merge` role has no such source if the lake's change log lacks the last commits. Admitting it on a one-way proof was rejected: on a copy of the lake it would
-answer with the original's changes.
+A node without the `merge` role had no such source if the lake's change log lacked the last commits. It now fetches them from the merge nodes without being admitted. Changes depend on the log alone, so a merge node
+sends those up to the node's last snapshot if its own log has that snapshot with the same commit time. Admission on a one-way proof was rejected: on a copy of the lake, the node would get the original's later changes.
 
-**Tests.** `UnwritableLakeScenarioTest.oneOfSixMergeNodesAnswersAfterARestartOnAReadOnlyLake`; `readerAnswersAfterARestartOnAReadOnlyLake` is expected to fail.
+**Tests.** `UnwritableLakeScenarioTest.oneOfSixMergeNodesAnswersAfterARestartOnAReadOnlyLake` and `readerAnswersAfterARestartOnAReadOnlyLake`; `MergeGuardTest.unadmittedProcessGetsOnlyTheChangesOfItsOwnLog`.
 
 **Cost.** The disk space of the whole key index, for the duration of the fault.

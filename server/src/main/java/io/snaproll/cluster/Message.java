@@ -6,4 +6,9 @@ public interface Message {
   default boolean usesBulkConnection() {
     return false;
   }
+
+  /** Returns false only if the handler is safe for a sender that runs on a copy of the lake. */
+  default boolean requiresSameStore() {
+    return true;
+  }
 }

@@ -112,7 +112,7 @@ final class SameStoreTransport implements Transport {
         Runnable::run,
         (sender, message) -> {
           Runnable delivery = () -> handlerExecutor.execute(() -> handler.accept(sender, message));
-          if (sender.incarnation() == self.incarnation()) {
+          if (sender.incarnation() == self.incarnation() || !message.requiresSameStore()) {
             delivery.run();
           } else if (getPeer(sender).isAdmitted()) {
             lastReceiveMillis = environment.monotonicMillis();

@@ -4,6 +4,7 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.RelayLinks;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
+import io.snaproll.merge.ChangeMessages.CommonChunksFetched;
 import io.snaproll.runtime.FailureLog;
 import java.util.BitSet;
 import java.util.List;
@@ -77,6 +78,12 @@ public final class ChangeFeed {
     this.cluster = cluster;
     readExecutor = cluster.environment().createExecutor("change-read", READ_THREAD_COUNT);
     cluster.transport().register(ChunksFetched.class, Runnable::run, this::route);
+    cluster
+        .transport()
+        .register(
+            CommonChunksFetched.class,
+            Runnable::run,
+            (sender, common) -> route(sender, common.reply()));
     if (cluster.self().isReader()) {
       new ChangeRelay(cluster, this).start();
     }

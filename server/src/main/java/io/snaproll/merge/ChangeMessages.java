@@ -48,6 +48,31 @@ final class ChangeMessages {
     }
   }
 
+  /**
+   * A fetch by a process that cannot write to the lake, and so cannot prove that it shares the
+   * recipient's store. Changes depend on the log alone, so it gets those up to its last snapshot,
+   * in one reply, if the recipient's log has that snapshot too.
+   */
+  record FetchCommonChunks(FetchChunks request, long lastSnapshotId, long commitTimeMillis)
+      implements Message {
+    @Override
+    public boolean requiresSameStore() {
+      return false;
+    }
+  }
+
+  record CommonChunksFetched(ChunksFetched reply) implements Message {
+    @Override
+    public boolean usesBulkConnection() {
+      return true;
+    }
+
+    @Override
+    public boolean requiresSameStore() {
+      return false;
+    }
+  }
+
   record RegenerateChunks(int bucketId, ChangePosition position, long lastSnapshotId)
       implements Message {}
 }

@@ -70,6 +70,17 @@ record ChangeRange(
         : chunks.stream().anyMatch(chunk -> chunk.position().equals(position));
   }
 
+  /** Returns the part before {@code limit}, which is after {@code start}. */
+  ChangeRange truncateAt(ChangePosition limit) {
+    return limit.isBefore(end)
+        ? new ChangeRange(
+            bucketId,
+            start,
+            limit,
+            chunks.stream().filter(chunk -> chunk.position().isBefore(limit)).toList())
+        : this;
+  }
+
   ChangeRange retainShards(BitSet shardIds, int shardCount) {
     if (shardIds.nextClearBit(0) >= shardCount) {
       return this;

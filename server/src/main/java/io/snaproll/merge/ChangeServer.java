@@ -2,9 +2,12 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeMessages.BucketRequest;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
+import io.snaproll.merge.ChangeMessages.CommonChunksFetched;
 import io.snaproll.merge.ChangeMessages.FetchChunks;
+import io.snaproll.merge.ChangeMessages.FetchCommonChunks;
 import io.snaproll.merge.ChangeMessages.RenewFetch;
 import io.snaproll.merge.ChangeMessages.TrimmedTail;
 import java.util.ArrayList;
@@ -66,10 +69,42 @@ final class ChangeServer {
   void start(Executor executor) {
     cluster.transport().register(FetchChunks.class, executor, this::receive);
     cluster.transport().register(RenewFetch.class, executor, (_, renewal) -> renewFetch(renewal));
+    cluster.transport().register(FetchCommonChunks.class, executor, this::sendCommonChunks);
   }
 
   long getIdleMillis() {
     return cluster.environment().monotonicMillis() - lastRequestMillis;
+  }
+
+  private void sendCommonChunks(Member sender, FetchCommonChunks fetch) {
+    Snapshot last = cluster.state().findSnapshot(fetch.lastSnapshotId());
+    if (last == null || last.commitTimeMillis() != fetch.commitTimeMillis()) {
+      return;
+    }
+    FetchChunks request = fetch.request();
+    ChangePosition limit = ChangePosition.startOf(last.id() + 1);
+    List<ChangeRange> ranges = new ArrayList<>();
+    for (BucketRequest bucket : request.buckets()) {
+      ChangeTail tail = tails.apply(bucket.bucketId());
+      ChangeRange range =
+          tail != null && bucket.position().isBefore(limit)
+              ? tail.read(bucket.position(), TARGET_REPLY_BYTES / request.buckets().size())
+              : null;
+      if (range != null) {
+        ranges.add(range.truncateAt(limit));
+      }
+    }
+    if (!ranges.isEmpty()) {
+      sendExecutor.execute(
+          () -> {
+            BitSet shardIds = BitSet.valueOf(request.shardIds());
+            ranges.replaceAll(range -> range.retainShards(shardIds, shardCount));
+            ChunksFetched reply =
+                new ChunksFetched(
+                    request.subscriptionId(), request.requestId(), ranges, List.of(), true);
+            cluster.transport().send(sender, new CommonChunksFetched(reply));
+          });
+    }
   }
 
   private void renewFetch(RenewFetch renewal) {

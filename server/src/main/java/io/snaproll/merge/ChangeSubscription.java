@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeMessages.BucketRequest;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
 import io.snaproll.merge.ChangeMessages.FetchChunks;
+import io.snaproll.merge.ChangeMessages.FetchCommonChunks;
 import io.snaproll.merge.ChangeMessages.RegenerateChunks;
 import io.snaproll.merge.ChangeMessages.RenewFetch;
 import io.snaproll.merge.ChangeMessages.TrimmedTail;
@@ -310,9 +312,21 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
           PendingFetch pending = pendingFetches.get(source);
           if (pending == null || !pending.bucketIds().equals(bucketIds)) {
             pendingFetches.put(source, new PendingFetch(++lastRequestId, nowMillis, bucketIds));
-            cluster.transport().send(source, createFetch(source, bucketIds));
+            sendFetch(source, createFetch(source, bucketIds));
           }
         });
+  }
+
+  /** A process that started on a read-only lake is admitted by no peer. */
+  private void sendFetch(Member source, FetchChunks request) {
+    if (!cluster.isMember() && cluster.isActingMember() && !cluster.peers().hasContact(source)) {
+      Snapshot latest = cluster.state().getLatest();
+      cluster
+          .transport()
+          .send(source, new FetchCommonChunks(request, latest.id(), latest.commitTimeMillis()));
+    } else {
+      cluster.transport().send(source, request);
+    }
   }
 
   private long[] listRequestedSnapshotIds() {

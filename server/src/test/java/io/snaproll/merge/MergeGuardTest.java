@@ -8,6 +8,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeFixture.Subscriber;
 import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,41 @@ final class MergeGuardTest {
           .isThrownBy(() -> deliverRanges(fixture, ranges.getFirst(), ranges.getLast()))
           .withMessageContaining("different changes for bucket_id=0 at snapshot=1");
     }
+  }
+
+  @Test
+  void unadmittedProcessGetsOnlyTheChangesOfItsOwnLog() throws IOException {
+    MergeFixture fixture = new MergeFixture(1, "a");
+    long commonId = fixture.commitRandomRows(10);
+    fixture.commitRandomRows(10);
+    fixture.cluster.runFor(1_000);
+    long timeMillis = fixture.client.cluster.state().findSnapshot(commonId).commitTimeMillis();
+
+    assertThat(fetchCommonChunks(fixture, commonId, timeMillis))
+        .extracting(ChangeRange::end)
+        .containsExactly(ChangePosition.startOf(commonId + 1));
+    assertThat(fetchCommonChunks(fixture, commonId, timeMillis + 1)).isEmpty();
+  }
+
+  private static List<ChangeRange> fetchCommonChunks(
+      MergeFixture fixture, long snapshotId, long commitTimeMillis) {
+    List<ChangeRange> ranges = new ArrayList<>();
+    fixture.cluster.messageListener =
+        message -> {
+          if (message instanceof ChangeMessages.CommonChunksFetched common) {
+            ranges.addAll(common.reply().ranges());
+          }
+        };
+    ChangeMessages.BucketRequest bucket =
+        new ChangeMessages.BucketRequest(0, ChangePosition.startOf(snapshotId), false);
+    fixture.client.send(
+        fixture.cluster.nodes.get("a").cluster.self(),
+        new ChangeMessages.FetchCommonChunks(
+            new ChangeMessages.FetchChunks(1, 1, ALL_SHARD_IDS.toLongArray(), List.of(bucket)),
+            snapshotId,
+            commitTimeMillis));
+    fixture.cluster.runFor(100);
+    return ranges;
   }
 
   /** Each range comes from another merge node. */

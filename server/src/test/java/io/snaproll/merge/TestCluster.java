@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Real cluster and merge code on one thread, with a virtual clock and a seeded task order. */
@@ -41,6 +42,7 @@ final class TestCluster {
   final Map<String, Long> heapBytesByNodeId = new HashMap<>();
   InterceptedStore.Interceptor mergeStoreInterceptor = (_, _) -> {};
 
+  Consumer<Message> messageListener = _ -> {};
   private final Lake lake;
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(
@@ -180,6 +182,7 @@ final class TestCluster {
 
     @Override
     public void send(Member recipient, Message message) {
+      messageListener.accept(message);
       Node target = nodes.get(recipient.nodeId());
       if (target != null && random.nextDouble() >= messageLossProbability) {
         ByteArrayOutputStream wire = new ByteArrayOutputStream();

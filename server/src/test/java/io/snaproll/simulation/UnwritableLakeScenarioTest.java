@@ -6,7 +6,6 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Member.Role;
-import io.snaproll.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,7 +89,6 @@ class UnwritableLakeScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("the restarted node serves the last commit")
   void readerAnswersAfterARestartOnAReadOnlyLake() {
     try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 60_000)) {
       assertAnswerAfterReadOnlyRestart(cluster, cluster.addNode(Role.SERVE));
