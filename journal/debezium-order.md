@@ -96,3 +96,7 @@ The new model always sends a run id, and had replaced a random test that sends n
 seed 463: a replay from a replica with higher positions passed for a transaction out of order, and after another restart its remainder was dropped as known.
 Without a run id, such a transaction now lowers the origin's highest number, and 6,000 seeds end with the source's rows. In 18 of them, none among the default
 600, a repeat after a gap shows a state older than the source's; in the two that were read, the lake was still catching up in order.
+
+The cursor now keeps the last 64 GTIDs of changes without a run id, so their replay is a repeat on any server. A first version kept them after a lower number had passed for new,
+and lost the rest of that replay. The test had become weaker than its original. It now requires the source's rows after every record; only once a row has waited
+behind a gap with GTIDs may a key catch up, in order. 20,000 seeds of each source pass.

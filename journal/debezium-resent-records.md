@@ -51,6 +51,16 @@ The example connectors now also enable idempotence. The rule does not rely on it
 | A resent MySQL row counted as a second change of a compressed transaction | An equal position and image is the latest change. |
 | A replaced run's blocking snapshot did not hold back the changes before it | Its time is recorded too. |
 
+With 4,000 seeds instead of 150 it found more, and the test now has those seeds:
+
+| finding | fix |
+| --- | --- |
+| Lost rows: compaction left a resent batch's second copy of the key that a replay was waiting for, at an earlier position | Any later record of that key ends the wait. |
+| A repeat of a waiting change was never written in a quiet table | It leaves the row as it is. |
+| A resent read left an older waiting row of its key, which was written later | After a gap, it replaces that row. |
+| A change with an out-of-date previous commit passed a blocking snapshot | Its time alone decides. |
+| A change of the key's type released the rows of an unfinished replay, and a read with a GTID had too low a version | They are discarded; it gets its transaction's version. |
+
 `DebeziumFaultTest` has the single cases.
 
 ## Cost

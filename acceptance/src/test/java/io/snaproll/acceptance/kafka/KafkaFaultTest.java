@@ -176,7 +176,7 @@ class KafkaFaultTest {
   private static void produceChange(KafkaProducer<String, String> producer, int id, String note) {
     String change =
         formatJson(
-            "{'op':'c','after':{'id':%d,'kind':1,'note':'%s'},'source':{'lsn':%d}}",
+            "{'op':'c','after':{'id':%d,'kind':1,'note':'%s'},'source':{'lsn':%d,'txId':%1$d,'sequence':'[null]'}}",
             id, note, 100 * id);
     KafkaBroker.await(producer.send(new ProducerRecord<>("changes", formatKey(id), change)));
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ChangeOrder {
   private static final int MAX_GTID_ORIGIN_COUNT = 8;
   private static final int MAX_FINGERPRINT_COUNT = 32;
+  private static final int MAX_RECENT_GTID_COUNT = 64;
 
   /**
    * @param fingerprint a hash of the key and the row images, which is equal on every server
@@ -47,6 +48,9 @@ final class ChangeOrder {
 
   /** The highest GTID number of each origin, from the least to the most recent origin. */
   private Map<String, Long> gtidNumbers = new LinkedHashMap<>();
+
+  /** The last GTIDs of changes without a run id, which nothing else tells from reordered ones. */
+  private List<String> recentGtids = new ArrayList<>();
 
   /** Of the last changes of the latest MySQL transaction. */
   private List<Long> fingerprints = new ArrayList<>();
@@ -156,6 +160,9 @@ final class ChangeOrder {
     if (!position.hasGtid()) {
       return !position.isBefore(latest.position);
     }
+    if (recentGtids.contains(position.transaction())) {
+      return false;
+    }
     return position.parseTransactionNumber()
             > gtidNumbers.getOrDefault(position.parseGtidOrigin(), -1L)
         || (continuesRun(change, latest)
@@ -246,6 +253,9 @@ final class ChangeOrder {
       gapInTransaction = false;
       transactionStartOffset = position.offset();
       if (position.hasGtid()) {
+        if (change.runId.isEmpty()) {
+          recordRecentGtid(position);
+        }
         Long highest = gtidNumbers.remove(position.parseGtidOrigin());
         // Without a run id, a lower number may begin a replay, all of which must then be applied.
         long minNumber = highest == null || change.runId.isEmpty() ? 0 : highest;
@@ -260,5 +270,17 @@ final class ChangeOrder {
     }
     fingerprints.add(change.fingerprint);
     gapInTransaction |= gapAfterLatest;
+  }
+
+  /** A lower number may begin a replay, whose later transactions must then be applied again. */
+  private void recordRecentGtid(SourcePosition position) {
+    if (position.parseTransactionNumber()
+        < gtidNumbers.getOrDefault(position.parseGtidOrigin(), 0L)) {
+      recentGtids.clear();
+    }
+    recentGtids.add(position.transaction());
+    if (recentGtids.size() > MAX_RECENT_GTID_COUNT) {
+      recentGtids.removeFirst();
+    }
   }
 }

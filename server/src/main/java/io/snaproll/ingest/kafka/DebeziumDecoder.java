@@ -383,11 +383,7 @@ final class DebeziumDecoder {
       sequencer.addRowWithoutPosition(
           row, hashKey(record.key()), readTimeBound(record), mayBeResent, output);
     } else if (sequencer.order.classifySnapshot(read.position()) == Relation.EARLIER) {
-      output.accept(
-          row,
-          sequencer.precedesSnapshotTime(read.position())
-              ? 0
-              : sequencer.versions.findVersionBefore(read.position()));
+      sequencer.addRepeatedRead(row, read, output);
     } else if (mayChangePartition(keyEncoding)) {
       // Another partition may have a later change from before the snapshot's position.
       sequencer.addMovableSnapshotRow(row, read, output);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -184,9 +185,18 @@ final class DeferredRows {
 
   /** Records a record of the key that is not before the latest change. */
   void recordKey(long keyHash) {
+    endWait(keyHash, _ -> true);
+  }
+
+  /** Records an earlier record of the key, which still follows the replays that have ended. */
+  void recordRepeatedKey(long keyHash) {
+    endWait(keyHash, entry -> entry.version != null);
+  }
+
+  private void endWait(long keyHash, Predicate<Entry> selected) {
     entries.replaceAll(
         (_, entry) ->
-            Objects.equals(entry.awaitedKeyHash, keyHash)
+            Objects.equals(entry.awaitedKeyHash, keyHash) && selected.test(entry)
                 ? new Entry(entry.row, entry.kind, entry.bounds, null, entry.version)
                 : entry);
   }
@@ -234,9 +244,9 @@ final class DeferredRows {
   }
 
   /** Keeps only the keys of the selected rows, so that a replay of them is still deferred. */
-  void discardUpserts(Predicate<Kind> kinds) {
+  void discardRows(BiPredicate<Kind, SourceRow> selected) {
     for (Entry entry : List.copyOf(entries.values())) {
-      if (kinds.test(entry.kind) && !entry.row.deleted()) {
+      if (selected.test(entry.kind, entry.row)) {
         markWritten(entry);
       }
     }

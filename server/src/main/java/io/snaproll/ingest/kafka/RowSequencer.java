@@ -71,6 +71,9 @@ final class RowSequencer {
   /** The connector's time of that snapshot's first read, if its query began later than that. */
   private long firstReadTimeMicros;
 
+  /** That snapshot has the paused stream's position, so its version does not pass the changes. */
+  private boolean snapshotHasStreamPosition;
+
   /** Depends on the node's options, so it is not stored. */
   transient Limits limits = Limits.computeShare(1);
 
@@ -93,8 +96,10 @@ final class RowSequencer {
 
   /** Records a truncate. Only the repeats among the rows are known to precede a repeated one. */
   void discardDeferredRows(boolean isNewTruncate) {
-    deferred.discardUpserts(
-        kind -> isNewTruncate || kind == Kind.REPEATED || kind == Kind.PROBABLY_APPLIED);
+    deferred.discardRows(
+        (kind, row) ->
+            !row.deleted()
+                && (isNewTruncate || kind == Kind.REPEATED || kind == Kind.PROBABLY_APPLIED));
   }
 
   void recordRun(String runId) {
@@ -133,6 +138,11 @@ final class RowSequencer {
 
   /** The deferred rows must lose to the changes that their keys get in another partition. */
   void recordLayoutChange() {
+    // The rest of the replay will have the earlier layout, and be dropped.
+    if (order.isReplaying()) {
+      deferred.discardRows(
+          (kind, _) -> kind == Kind.PROBABLY_APPLIED || (kind == Kind.REPEATED && isGapless()));
+    }
     deferred.reserveVersion(
         () -> Math.max(versions.assignHighestVersion(false), versions.assignHighestVersion(true)));
   }
@@ -167,7 +177,7 @@ final class RowSequencer {
     boolean mayPrecedeRows = timeBound != null && timeBound.mayFollow(change);
     boolean precedesPosition = snapshot != null && precedesSnapshot(position, snapshot);
     boolean precedesTime =
-        !precedesPosition
+        (!precedesPosition || snapshotHasStreamPosition)
             && position.timeMicros() > 0
             && snapshotTimeMicros > 0
             && position.timeMicros() <= Math.max(snapshotTimeMicros, firstReadTimeMicros);
@@ -246,6 +256,8 @@ final class RowSequencer {
     order.recordChange(change, relation);
     if (relation == Relation.LATEST || relation == Relation.UNKNOWN) {
       deferred.recordKey(change.keyHash());
+    } else {
+      deferred.recordRepeatedKey(change.keyHash());
     }
     if (relation == Relation.UNKNOWN || relation == Relation.PROBABLY_EARLIER) {
       extendTimeBound(new TimeBound(change.runId(), position.timeMicros()));
@@ -274,7 +286,9 @@ final class RowSequencer {
     long versionAfter =
         mayBeStale || relation != Relation.EARLIER ? 0 : versions.findVersionAfter(position);
     for (SourceRow row : rows.get()) {
-      if (kind == null && isGapless() && deferred.hasNewChange(row)) {
+      if (kind == null
+          && (isGapless() || relation == Relation.LATEST)
+          && deferred.hasNewChange(row)) {
         continue;
       }
       long lateVersion = versions.findLateVersion(position, row.deleted());
@@ -329,6 +343,19 @@ final class RowSequencer {
         order.isReplaying() ? limits.maxSizeChars() : limits.maxReadSizeChars(), 0, true, output);
   }
 
+  /** Adds a read from before the latest change. Compaction may have removed its first copy. */
+  void addRepeatedRead(SourceRow row, Change read, ObjLongConsumer<SourceRow> output) {
+    long version =
+        precedesSnapshotTime(read.position()) ? 0 : versions.findVersionBefore(read.position());
+    output.accept(row, version);
+    deferred.recordRepeatedKey(read.keyHash());
+    if (!isGapless() && deferred.removeKey(row)) {
+      long awaitedKeyHash = requireNonNull(order.findLatest()).keyHash();
+      deferred.addRow(row, Kind.REPEATED, new Bounds(version, 0), awaitedKeyHash);
+      limitDeferredRows(0, output);
+    }
+  }
+
   /** Returns whether a snapshot from a later time than {@code read} was applied. */
   boolean precedesSnapshotTime(SourcePosition read) {
     return read.timeMicros() > 0
@@ -357,6 +384,7 @@ final class RowSequencer {
             && previous.timeMicros() < read.timeMicros();
     boolean mayBeBlocking = continuesStream || followsSnapshot || order.findLatest() != null;
     if (mayBeBlocking && read.timeMicros() > 0) {
+      snapshotHasStreamPosition = continuesStream;
       long timeMicros = computeMaxTimeMicros(read) + SNAPSHOT_START_MICROS;
       if (timeMicros > snapshotTimeMicros) {
         snapshotTimeMicros = timeMicros;
@@ -426,6 +454,7 @@ final class RowSequencer {
     boolean caughtUp =
         !order.isReplaying()
             && (snapshot == null
+                || (snapshotHasStreamPosition && snapshotTimeMicros > 0)
                 || (latest != null && !precedesSnapshot(latest.position(), snapshot)));
     deferred.writeProvisionally(
         kind ->

@@ -172,7 +172,10 @@ final class VersionSequence {
             : Math.max(
                 position.computeVersion() - latest.computeVersion(),
                 gtids == null ? 0 : MIN_GTID_SNAPSHOT_DISTANCE);
-    long version = Math.max(position.computeVersion(), Math.addExact(nextVersion, distance));
+    long version =
+        Math.max(
+            position.hasGtid() ? computeSharedVersion(position) : position.computeVersion(),
+            Math.addExact(nextVersion, distance));
     snapshot =
         new Snapshot(position, snapshot == null ? version : Math.max(version, snapshot.version));
     if (latest == null && inheritedVersion == 0) {

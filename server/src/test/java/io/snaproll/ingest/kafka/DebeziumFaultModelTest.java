@@ -3,6 +3,7 @@ package io.snaproll.ingest.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.ingest.kafka.DebeziumModelTest.Source;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,7 +15,9 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -78,10 +81,45 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
     runSeeds(nextSource);
   }
 
+  /** Each of these seeds lost or reverted a row. */
+  @ParameterizedTest
+  @CsvSource({
+    "POSTGRESQL,false,1,256",
+    "POSTGRESQL,true,1,1331",
+    "POSTGRESQL,true,1,3075",
+    "MYSQL,true,1,879",
+    "MYSQL,true,1,2755",
+    "MYSQL,true,1,2865",
+    "MYSQL,true,1,2951",
+    "MYSQL_WITH_GTIDS,false,2,344",
+    "MYSQL_WITH_GTIDS,false,2,723",
+    "MYSQL_WITH_GTIDS,false,2,953"
+  })
+  void noKeyReturnsToAnEarlierStateInARareHistory(
+      Source nextSource, boolean nextCompacts, int nextPartitionCount, int seed) {
+    compacts = nextCompacts;
+    resumesReplacedRuns = !compacts;
+    partitionCount = nextPartitionCount;
+    runSeeds(nextSource, seed, seed + 1);
+  }
+
+  /** A read has the versions of its new partition, and the key's earlier one is still behind. */
+  @Test
+  @ExpectedFailure("to be less than or equal to")
+  void noReadLosesToALaggingPartitionAfterAChangeOfTheKeyType() {
+    resumesReplacedRuns = true;
+    partitionCount = 2;
+    runSeeds(Source.MYSQL, 3219, 3220);
+  }
+
   private void runSeeds(Source nextSource) {
+    runSeeds(nextSource, 0, Integer.getInteger("debezium.seeds", 150));
+  }
+
+  private void runSeeds(Source nextSource, int firstSeed, int endSeed) {
     source = nextSource;
     failsOver = source == Source.MYSQL_WITH_GTIDS && partitionCount == 1;
-    for (int seed = 0; seed < Integer.getInteger("debezium.seeds", 150); seed++) {
+    for (int seed = firstSeed; seed < endSeed; seed++) {
       random = new SplittableRandom(seed);
       List.of(changes, partitions, trace, quietOffsets).forEach(collection -> collection.clear());
       rowsById.clear();

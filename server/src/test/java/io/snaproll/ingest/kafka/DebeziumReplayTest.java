@@ -1,19 +1,19 @@
 package io.snaproll.ingest.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
-import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +32,6 @@ final class DebeziumReplayTest extends DebeziumFixture {
   }
 
   @Test
-  @ExpectedFailure("to be subset of")
   void noRepeatRevertsARowAfterAFailoverWithoutRunIds() {
     runSeeds("mysql with GTIDs", 600, 6_000);
   }
@@ -70,13 +69,9 @@ final class DebeziumReplayTest extends DebeziumFixture {
         }
       }
       if (seed % 2 == 0) {
-        // With GTIDs, positions do not prove every repeat, even without a gap.
-        assertThat(findRepeatsThatRevertRows(topic.values(), 1))
-            .as("seed=%d", seed)
-            .isSubsetOf(
-                source.endsWith("GTIDs")
-                    ? findRepeatsThatRevertRows(topic.values(), 0)
-                    : List.of());
+        checkRepeats(topic.values(), 0, false, seed);
+        // After a gap, the changes of a transaction that spans a failover may wait for their order.
+        checkRepeats(topic.values(), 1, source.endsWith("GTIDs"), seed);
       }
       rowsById.clear();
       cursorsByName.clear();
@@ -108,36 +103,39 @@ final class DebeziumReplayTest extends DebeziumFixture {
     }
   }
 
-  /** Reads {@code entries} without lag, with {@code gapLength} offsets before each change. */
-  private List<Entry> findRepeatsThatRevertRows(Iterable<Entry> entries, int gapLength) {
-    List<Entry> repeats = new ArrayList<>();
+  /**
+   * Reads {@code entries} without lag, with {@code gapLength} offsets before each change. The lake
+   * must equal the source after each, or with {@code mayWait} and a waiting row, catch up in order.
+   */
+  private void checkRepeats(Iterable<Entry> entries, int gapLength, boolean mayWait, int seed) {
     rowsById.clear();
     cursorsByName.clear();
-    int maxChangeIndex = -1;
-    Map<Integer, Integer> sourceRows = new TreeMap<>();
+    List<Map<Long, String>> history = new ArrayList<>(List.of(Map.of()));
+    int[] visibleChangeCounts = new int[5];
+    boolean hasWaited = false;
     for (Entry entry : entries) {
-      String previousRows = formatRows();
+      if (entry.changeIndex == history.size() - 1) {
+        boolean deleted = String.valueOf(entry.value).contains("'op':'d'");
+        history.add(new TreeMap<>(history.getLast()));
+        history
+            .getLast()
+            .compute((long) entry.id, (_, _) -> deleted ? null : "" + entry.changeIndex);
+      }
       gapOffsetCount = entry.value == null ? 0 : gapLength;
       readRecord(entry.id, entry.value);
       recordPartitionEnd();
-      if (entry.changeIndex > maxChangeIndex) {
-        boolean deleted = String.valueOf(entry.value).contains("'op':'d'");
-        sourceRows.compute(entry.id, (_, _) -> deleted ? null : entry.changeIndex);
-      } else if (IntStream.range(1, 5)
-          .anyMatch(
-              id ->
-                  isCurrent(previousRows, id, sourceRows)
-                      && !isCurrent(formatRows(), id, sourceRows))) {
-        repeats.add(entry);
+      hasWaited |= mayWait && requireNonNull(decodeCursor().debezium).sequencer.hasDeferredRows();
+      for (int id = 1; id < visibleChangeCounts.length; id++) {
+        Row row = rowsById.get((long) id);
+        String cents = row == null || row.deleted() ? null : row.cents();
+        int count = hasWaited ? visibleChangeCounts[id] : history.size() - 1;
+        while (!Objects.equals(history.get(count).get((long) id), cents)) {
+          assertThat(++count)
+              .as("seed=%d id=%d after %s", seed, id, entry)
+              .isLessThan(history.size());
+        }
+        visibleChangeCounts[id] = count;
       }
-      maxChangeIndex = Math.max(maxChangeIndex, entry.changeIndex);
     }
-    return repeats;
-  }
-
-  private static boolean isCurrent(String rows, int id, Map<Integer, Integer> sourceRows) {
-    return sourceRows.containsKey(id)
-        ? (rows + " ").contains(id + "=" + sourceRows.get(id) + " ")
-        : !rows.contains(id + "=");
   }
 }
