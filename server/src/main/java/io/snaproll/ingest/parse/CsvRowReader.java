@@ -61,6 +61,10 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
 
   private final IntArrayList blankLengths = new IntArrayList();
   private boolean headerRead;
+
+  /** Whether a space follows every delimiter of the header. */
+  private boolean headerPadded = true;
+
   private boolean rowBegun;
   private boolean hasTotalsLabel;
   private boolean hasGrandLabel;
@@ -145,6 +149,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
       columns.add(
           name.isEmpty() ? CsvColumn.SKIPPED : sink.describeColumn(fieldIndexes.getInt(position)));
       usesQuoting |= quoted;
+      headerPadded &= position == 0 || length == 0 || (!quoted && text[offset] == ' ');
       return;
     }
     if (header.delimiter() != ',') {
@@ -172,6 +177,15 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     valueCount++;
     setField(position, text, offset, length);
     totals.addField(position, text, offset, length, quoted);
+    if (headerPadded
+        && position > 0
+        && !quoted
+        && text[offset] == ' '
+        && columns.get(position).content() == CsvColumn.Content.TEXT) {
+      throw new IllegalArgumentException(
+          "field %d starts with a space, as the header's names do, which may be padding or text; remove it from all lines, or only from the header if it is text"
+              .formatted(position + 1));
+    }
     if (!quoted
         && hasExponent(text, offset, offset + length)
         && ROUNDED_ID.matcher(CharBuffer.wrap(text, offset, length)).matches()

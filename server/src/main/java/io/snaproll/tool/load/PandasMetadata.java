@@ -52,6 +52,14 @@ final class PandasMetadata {
     return indexes;
   }
 
+  /** Returns whether the column has timestamps with a zone, which are stored in UTC. */
+  boolean isZoned(String name) {
+    return root.path("columns")
+        .valueStream()
+        .filter(column -> column.path("field_name").asString("").equals(name))
+        .anyMatch(column -> column.path("pandas_type").asString("").equals("datetimetz"));
+  }
+
   /** Throws IllegalArgumentException if the column holds the ordinals of periods. */
   void checkNotPeriod(String name) {
     for (JsonNode column : root.path("columns")) {

@@ -78,7 +78,10 @@ final class ParquetRows implements SourceRows {
         target.checkUnclaimed(columns[target.getIndex()] != null);
         columns[target.getIndex()] =
             new ParquetColumn(
-                batches.getColumnReader(name), target.describeSource(), timeZone, int96Zone);
+                batches.getColumnReader(name),
+                target.describeSource(),
+                timeZone,
+                pandas.isZoned(name) ? ZoneOffset.UTC : int96Zone);
       }
     }
     rangeIndexes = new PandasMetadata.RangeIndex[columns.length];

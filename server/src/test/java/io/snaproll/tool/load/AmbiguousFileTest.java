@@ -243,6 +243,13 @@ final class AmbiguousFileTest {
   }
 
   @Test
+  void refusesTextBehindASpaceThatTheHeaderHasToo() throws IOException {
+    assertRefusedOnEveryPath("v, id, price\n1, a, 2\n", "line 2: field 2 starts with a space");
+    assertThat(readText("id, v, price\na, 1, 2\n")).containsExactly("a 1 200");
+    assertThat(readText("v,id,price\n1, a,2\n")).containsExactly(" a 1 200");
+  }
+
+  @Test
   void loadsAnAddressOfSeveralLines() throws IOException {
     assertThat(readText("v,price,id\n1,2,\"12 Main St\nSpringfield, IL, 62701\"\n")).hasSize(1);
   }

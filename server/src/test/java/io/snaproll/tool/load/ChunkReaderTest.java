@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import io.snaproll.ingest.parse.ValueFormat;
 import io.snaproll.schema.ColumnType.Kind;
 import io.snaproll.schema.TableDescription;
@@ -100,6 +101,15 @@ final class ChunkReaderTest {
             + "\",\"ab\",00000000-0000-0000-0000-000000000001,,\n";
     assertThat(new String(chunk.body(), UTF_8)).endsWith("\"_deleted\"\n" + row + row);
     assertThat(chunk.locator().apply(4)).isEqualTo(file + ": row 2");
+  }
+
+  /** The file has pandas' metadata without Arrow's, and 10:00 in a zoned and in a local column. */
+  @Test
+  void shiftsNoInt96TimestampThatPandasMarksAsZoned() throws IOException {
+    byte[] content =
+        Resources.toByteArray(Resources.getResource(ChunkReaderTest.class, "pandas-int96.parquet"));
+    Chunk chunk = readFirstChunk(Files.write(directory.resolve("a"), content), "Europe/Berlin");
+    assertThat(chunk.body()).asString(UTF_8).contains("2027-01-05T10:00:00Z,2027-01-05T09:00:00Z");
   }
 
   @Test
