@@ -15,4 +15,7 @@ restrictions. Two known units may be added if their constant factors differ. A t
 Only an equality with a constant passes through a join, and nothing enters a materialized CTE. More would give the same rows, but PostgreSQL would evaluate
 expressions over the partial rows that it discards later, and could divide by an empty count.
 
-**Tests.** `SqlPushdownTest`, of whose 28 cases 26 failed before; the rule `derivations` of `PostgresStructureTest`; `SqlUnitsTest`.
+**Still refused,** although release 2 answered them: a sum whose unit only `NOT (currency <> 'USD')`, `(...) = true` or an `EXISTS` fixes, and `day - $1` in a
+select list with an untyped number, which PostgreSQL types as a date.
+
+**Tests.** `SqlPushdownTest`, of whose first 28 cases 26 failed before; the rule `derivations` of `PostgresStructureTest`; `SqlUnitsTest`.

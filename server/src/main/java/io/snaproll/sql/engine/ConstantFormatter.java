@@ -241,11 +241,10 @@ final class ConstantFormatter {
       return "NULL";
     }
     Integer index = tokenIndexesByLocation.get(literal.getInt("location"));
-    String text = index == null ? null : findLiteralText(index);
-    if (text == null || (isTime && CLOCK_WORD.matcher(text).find())) {
+    String sql = index == null ? null : findLiteralSql(index);
+    if (sql == null || (isTime && CLOCK_WORD.matcher(sql).find())) {
       return null;
     }
-    String sql = "'" + text.replace("'", "''") + "'";
     int modifier = literal.getInt("consttypmod");
     if (modifier < 0) {
       return sql;
@@ -256,17 +255,21 @@ final class ConstantFormatter {
   }
 
   /** A sign is part of a number, and a string may go on in the next line. */
-  private @Nullable String findLiteralText(int index) {
+  private @Nullable String findLiteralSql(int index) {
     Token token = tokens.get(index);
     Token next = index + 1 < tokens.size() ? tokens.get(index + 1) : null;
     if (next != null && token.is("-") && next.kind() == Kind.NUMBER) {
-      return "-" + next.text();
+      return "'-" + next.text() + "'";
+    }
+    boolean isContinued = next != null && next.kind() == Kind.STRING;
+    if (token.kind() == Kind.ENCODED_STRING && !isContinued) {
+      return token.text();
     }
     boolean isComplete =
         token.kind() == Kind.NUMBER
             || token.is("true")
             || token.is("false")
-            || (token.kind() == Kind.STRING && (next == null || next.kind() != Kind.STRING));
-    return isComplete ? token.text() : null;
+            || (token.kind() == Kind.STRING && !isContinued);
+    return isComplete ? "'" + token.text().replace("'", "''") + "'" : null;
   }
 }

@@ -26,6 +26,9 @@ public final class ScanConditions {
   /** A chain of CTEs is not bounded by the limit of nesting. */
   private static final int MAX_DEPTH = 50;
 
+  /** No condition names this column, so only a constant false, as in WHERE 1 = 0, restricts it. */
+  private static final int NO_COLUMN_INDEX = -1;
+
   static final int ANY_SUBLINK_TYPE = 2;
   private static final int EXCEPT_OPERATION = 3;
 
@@ -99,7 +102,10 @@ public final class ScanConditions {
 
   private Restriction restrictByReaders(Source column, int depth) {
     QueryTree query = column.relation().query();
-    if (query.has("limitCount") || query.has("limitOffset")) {
+    if (restrictOutput(query, NO_COLUMN_INDEX, depth).equals(Restriction.NO_VALUES)) {
+      return Restriction.NO_VALUES;
+    }
+    if (column.index() == NO_COLUMN_INDEX || query.has("limitCount") || query.has("limitOffset")) {
       return Restriction.ALL_VALUES;
     }
     if (query.has("setOperations")) {

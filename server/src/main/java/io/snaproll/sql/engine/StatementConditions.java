@@ -104,6 +104,16 @@ public final class StatementConditions {
     return Restriction.unite(alternatives);
   }
 
+  /** Returns the conjuncts of {@code clause}, also within an OR whose other operands are false. */
+  List<QueryTree> listImpliedConjuncts(QueryTree clause) {
+    List<List<QueryTree>> alternatives = listAlternatives(clause);
+    return alternatives.size() == 1 && !alternatives.getFirst().isEmpty()
+        ? alternatives.getFirst().stream()
+            .flatMap(operand -> listImpliedConjuncts(operand).stream())
+            .toList()
+        : clause.listConjuncts();
+  }
+
   /** Returns lists of operands, such that all of one list are true if {@code node} is. */
   private List<List<QueryTree>> listAlternatives(QueryTree node) {
     List<QueryTree> operands = node.getList("args");

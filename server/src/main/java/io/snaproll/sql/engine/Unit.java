@@ -80,6 +80,11 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
     return parent == null ? this : parent.getRoot();
   }
 
+  /** Returns the last variable among this unit and its ancestors, or else this unit. */
+  Unit getRootVariable() {
+    return parent != null && parent.kind == Kind.VARIABLE ? parent.getRootVariable() : this;
+  }
+
   /** Returns the nearest unit that amounts of both have, or null if they may differ. */
   @Nullable Unit findCommonAncestor(Unit other) {
     return kind == Kind.MIXED

@@ -86,6 +86,7 @@ public final class UnitChecker {
       }
       // Either pass is a proof. A unit that is constant from the start hides an outer join on it.
       checker.appliesRestrictions = true;
+      checker.equalities.mergesConstants = true;
       checker.checkQuery(statement, null);
     }
   }
@@ -133,7 +134,10 @@ public final class UnitChecker {
     }
     List<QueryTree> joins = new ArrayList<>(query.get("jointree").listJoins());
     joins.add(query.get("jointree"));
-    joins.forEach(join -> equalities.addCondition(join.get("quals"), join, scope));
+    joins.forEach(
+        join ->
+            equalities.addCondition(
+                scans.conditions.listImpliedConjuncts(join.get("quals")), join, scope));
     joins.forEach(join -> evaluate(join.get("quals"), scope));
     evaluate(query.get("havingQual"), scope);
     return evaluateAll(query.getList("targetList"), scope);
@@ -369,10 +373,8 @@ public final class UnitChecker {
 
   private Quantity applyConstantFactor(QueryTree call, Quantity product) {
     for (QueryTree operand : call.getList("args")) {
-      if (operand.findFreeColumns().isEmpty()
-          && operand.findAll("AGGREF").isEmpty()
-          && operand.findAll("WINDOWFUNC").isEmpty()
-          && operand.findAll("QUERY").isEmpty()) {
+      if (!hasAggregate(operand)
+          && operand.findFreeColumns().keySet().stream().allMatch(this::isConstantColumn)) {
         Object factor = List.of(catalog.getOperatorName(call), operand.hashStructure());
         return product.withAmounts(
             product.amounts().stream().map(unit -> unit.applyFactor(factor)).collect(toSet()));
@@ -381,13 +383,27 @@ public final class UnitChecker {
     return product;
   }
 
+  private boolean isConstantColumn(QueryTree column) {
+    QueryScopes scopes = scans.conditions.scopes;
+    QueryTree definition =
+        column.getInt("varattno") > 0 ? scopes.findDefinition(scopes.getSource(column)) : null;
+    return definition != null
+        && definition.findFreeColumns().isEmpty()
+        && !hasAggregate(definition);
+  }
+
+  private static boolean hasAggregate(QueryTree node) {
+    return !node.findAll("AGGREF").isEmpty() || !node.findAll("WINDOWFUNC").isEmpty();
+  }
+
   /** {@code owner} is the level over whose rows {@code call} aggregates. */
   private Quantity evaluateAggregate(QueryTree call, UnitScope scope, UnitScope owner) {
     boolean isWindow = call.is("WINDOWFUNC");
     Quantity operands =
         scope.evaluateInIsolation(
             () -> {
-              equalities.addCondition(call.get("aggfilter"), call, scope);
+              equalities.addCondition(
+                  scans.conditions.listImpliedConjuncts(call.get("aggfilter")), call, scope);
               evaluate(call.get("aggfilter"), scope);
               evaluate(call.get("aggdirectargs"), scope);
               // The keys of an aggregate's ORDER BY are junk.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class UnitEqualities {
   private static final Set<Integer> TEXT_OIDS = Set.of(25, 1_042, 1_043);
 
+  /** Whether a FULL JOIN keeps a side's equality with the other, instead of its constant. */
+  boolean mergesConstants;
+
   private final EngineCatalog catalog;
   private final Function<QueryTree, @Nullable String> singleValueFinder;
   private final BiFunction<QueryTree, UnitScope, Quantity> evaluator;
@@ -60,9 +63,9 @@ final class UnitEqualities {
     return unit;
   }
 
-  /** {@code join} is the node that has {@code condition} as its ON, WHERE or FILTER. */
-  void addCondition(QueryTree condition, QueryTree join, UnitScope scope) {
-    for (QueryTree conjunct : condition.listConjuncts()) {
+  /** {@code join} is the node that has {@code conjuncts} in its ON, WHERE or FILTER. */
+  void addCondition(List<QueryTree> conjuncts, QueryTree join, UnitScope scope) {
+    for (QueryTree conjunct : conjuncts) {
       List<QueryTree> sides =
           conjunct.is("NULLTEST") ? List.of(conjunct.get("arg")) : conjunct.getList("args");
       List<QueryTree> columns =
@@ -136,24 +139,32 @@ final class UnitEqualities {
   }
 
   /** The condition of an outer join says nothing about the rows of its preserved side. */
-  private static void addEquality(Unit left, Unit right, QueryTree join, UnitScope scope) {
+  private void addEquality(Unit left, Unit right, QueryTree join, UnitScope scope) {
     if (!join.isOuterJoin()) {
       scope.addEquality(left, right);
       return;
     }
-    int leftNumber = scope.findRelationNumber(left.getRoot());
-    int rightNumber = scope.findRelationNumber(right.getRoot());
     if (join.isFullJoin()) {
-      QueryTree side = join.get("larg");
-      if (join.containsRelation(leftNumber)
-          && join.containsRelation(rightNumber)
-          && side.containsRelation(leftNumber) != side.containsRelation(rightNumber)) {
-        scope.addMergedParent(left, right);
+      if (mergesConstants && !left.getRoot().isSame(right.getRoot())) {
+        addFullJoinEquality(left.getRootVariable(), right.getRootVariable(), join, scope);
+      } else {
+        addFullJoinEquality(left.getRoot(), right.getRoot(), join, scope);
       }
-    } else if (join.filtersInput(leftNumber)) {
+    } else if (join.filtersInput(scope.findRelationNumber(left.getRoot()))) {
       scope.addParent(left, right);
-    } else if (join.filtersInput(rightNumber)) {
+    } else if (join.filtersInput(scope.findRelationNumber(right.getRoot()))) {
       scope.addParent(right, left);
+    }
+  }
+
+  private static void addFullJoinEquality(Unit left, Unit right, QueryTree join, UnitScope scope) {
+    int leftNumber = scope.findRelationNumber(left);
+    int rightNumber = scope.findRelationNumber(right);
+    QueryTree side = join.get("larg");
+    if (join.containsRelation(leftNumber)
+        && join.containsRelation(rightNumber)
+        && side.containsRelation(leftNumber) != side.containsRelation(rightNumber)) {
+      scope.addMergedParent(left, right);
     }
   }
 }

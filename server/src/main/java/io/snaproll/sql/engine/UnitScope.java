@@ -109,7 +109,7 @@ final class UnitScope {
     if (replacement != null) {
       return resolve(replacement).withColumnName(unit.columnName());
     }
-    Unit ancestor = unit.parent() != null ? unit.parent() : parentsByIdentity.get(unit.identity());
+    Unit ancestor = parentsByIdentity.getOrDefault(unit.identity(), unit.parent());
     return ancestor == null ? unit : unit.withParent(resolve(ancestor));
   }
 
@@ -134,13 +134,16 @@ final class UnitScope {
     }
   }
 
-  /** Records the equality of a FULL JOIN, whose rows have either unit or both. */
+  /**
+   * Records the equality of two variables in a FULL JOIN, whose rows have either unit or both. It
+   * replaces a parent that is constant.
+   */
   void addMergedParent(Unit left, Unit right) {
-    Object identity = Set.of(left.getRoot().identity(), right.getRoot().identity());
-    relationNumbersByIdentity.put(identity, findRelationNumber(left.getRoot()));
+    Object identity = Set.of(left.identity(), right.identity());
+    relationNumbersByIdentity.put(identity, findRelationNumber(left));
     Unit merged = new Unit(Kind.VARIABLE, left.columnName(), identity, null);
-    addParent(left, merged);
-    addParent(right, merged);
+    parentsByIdentity.put(left.identity(), merged);
+    parentsByIdentity.put(right.identity(), merged);
   }
 
   /** Forgets afterwards the equalities that {@code evaluation} adds, as those of a FILTER. */

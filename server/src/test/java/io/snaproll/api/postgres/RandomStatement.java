@@ -304,6 +304,7 @@ final class RandomStatement {
               """
               note IN ('<note>', '<note>')
               note = '<note>'
+              note <comparison> E'\\x61\\t<note>'
               note <comparison> '<note>'
               note = ANY(ARRAY['<note>', '<note>'])
               currency = 'USD' AND note = ANY('{<note>, <note> }')

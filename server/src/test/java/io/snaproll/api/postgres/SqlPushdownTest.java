@@ -60,6 +60,8 @@ class SqlPushdownTest {
     SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE currency = 'USD' AND ('' = '' OR ship_time > ''::text::date)
     WITH p AS (SELECT upper('usd') AS code) SELECT MAX(note), SUM(gross_cents) FROM shipments, p WHERE currency = code
     SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE 1 = 0
+    SELECT COUNT(*) FROM (SELECT MAX(note), SUM(gross_cents) FROM shipments UNION SELECT 'a', 1 LIMIT 5) t WHERE 1 = 0
+    SELECT MAX(note) FROM shipments WHERE note = E'a\\\\b'
     """
         .lines();
   }

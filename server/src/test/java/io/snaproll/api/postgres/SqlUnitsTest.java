@@ -59,6 +59,9 @@ class SqlUnitsTest {
     SELECT SUM(gross_cents) FROM revenue WHERE currency = 'USD' OR seller_id = 1
     SELECT SUM(gross_cents) FROM revenue WHERE currency = COALESCE(NULL, currency)
     SELECT SUM(gross_cents) FROM revenue WHERE currency IN (SELECT 'USD' UNION SELECT 'JPY')
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD' OR '' = '') FROM revenue
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') / COUNT(*) + SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
+    SELECT SUM(COALESCE(r.gross_cents, h.gross_cents)) FROM (SELECT * FROM revenue WHERE currency = 'JPY') r FULL JOIN shipments h USING (currency)
     SELECT SUM(round(gross_cents + length(currency))) FROM revenue
     SELECT SUM(gross_cents ORDER BY currency) FROM revenue
     SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
@@ -115,6 +118,10 @@ class SqlUnitsTest {
     SELECT (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'USD') + (SELECT round(SUM(gross_cents * 1.08)) FROM revenue WHERE currency = 'EUR')
     SELECT SUM(SUM(gross_cents)) OVER () FROM revenue GROUP BY currency, seller_id HAVING currency = 'USD'
     SELECT SUM(gross_cents) FROM revenue WHERE currency IN (SELECT 'USD')
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD' OR 'USD' = '') FROM revenue
+    WITH p AS (SELECT 1.08 rate) SELECT SUM(gross_cents * rate) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue, p
+    SELECT (SELECT 1.08) * SUM(gross_cents) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue
+    SELECT currency, SUM(r.gross_cents - h.gross_cents) FROM (SELECT * FROM revenue WHERE currency = 'JPY') r FULL JOIN shipments h USING (currency) GROUP BY 1
     SELECT refund_cents - lag(refund_cents) OVER (PARTITION BY currency ORDER BY day) FROM revenue
     SELECT json_agg(r), jsonb_object_agg(currency, gross_cents), string_agg(gross_cents || currency, ',') FROM revenue r
     SELECT SUM(CASE WHEN gross_cents > 0 THEN 1 END), SUM((refund_cents > 0)::int), COUNT(gross_cents) FROM revenue
