@@ -9,5 +9,6 @@
 **Fix.** Every erasure removes the values from all such texts. Keeping those of other columns would need the compiler in the log's rules.
 
 The first version knew only the text of an overflow. Another tester found the values in that of an unknown time zone. Any text is now cut where its values begin.
+A third saw, by reading, that the shortened entry of the key index kept its old length prefix, so that a bucket could not report it (`ErasedViewsTest.overflowEntryStaysReadableWithoutItsValues`).
 
 **Tests.** `EraseTest.valueLeavesDroppedViewsFailureTextsAndFormerRolesOnAQuietLake` and `ViewExpressionTest.failureOfAnUnknownZoneLosesItsValuesToAnErasure`.

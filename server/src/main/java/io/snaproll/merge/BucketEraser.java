@@ -1,7 +1,6 @@
 package io.snaproll.merge;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Erasure;
@@ -73,7 +72,8 @@ final class BucketEraser {
     Overlay newDictionaries = new Overlay();
     return (key, value) -> {
       if (ViewProjector.isOverflowKey(key)) {
-        return Backfill.removeValues(new String(value, UTF_8)).getBytes(UTF_8);
+        String failure = Backfill.removeValues(ViewProjector.decodeOverflow(value));
+        return ViewProjector.encodeOverflow(failure).toByteArray();
       }
       if (!keyEncoder.tryDecode(key, keyRows, 0)) {
         return key[0] == 0 && dictionaryKeys.stream().anyMatch(other -> Arrays.equals(key, other))

@@ -1,9 +1,6 @@
 package io.snaproll.merge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.snaproll.change.ChangeWriter;
-import io.snaproll.common.ByteReader;
 import io.snaproll.lake.Backfill;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Lake;
@@ -132,7 +129,7 @@ final class BucketMerger {
     for (Backfill backfill : catalog.getVersions().listActiveBackfills()) {
       byte[] overflow = entries.get(ViewProjector.createOverflowKey(backfill.viewId()), 0);
       if (overflow != null) {
-        String failure = new String(new ByteReader(overflow).readBytes(), UTF_8);
+        String failure = ViewProjector.decodeOverflow(overflow);
         reports.add(new Command.ReportBackfill(backfill.viewId(), bucketId, failure));
       } else if (backfill.countSteps(snapshotId) == backfill.stepCount()
           && !backfill.confirmedBucketIds().contains(bucketId)) {

@@ -88,6 +88,16 @@ final class ViewProjector {
     return KeyBatch.of(writer.toByteArray());
   }
 
+  static ByteWriter encodeOverflow(String description) {
+    ByteWriter writer = new ByteWriter();
+    writer.writeBytes(description.getBytes(UTF_8));
+    return writer;
+  }
+
+  static String decodeOverflow(byte[] value) {
+    return new String(new ByteReader(value).readBytes(), UTF_8);
+  }
+
   static boolean isOverflowKey(byte[] key) {
     ByteReader reader = new ByteReader(key);
     if (reader.readByte() != 0 || !reader.hasRemaining()) {
@@ -182,8 +192,7 @@ final class ViewProjector {
   void saveOverflows() {
     for (Target target : backfilledTargets) {
       if (target.unsavedOverflow != null) {
-        ByteWriter description = new ByteWriter();
-        description.writeBytes(target.unsavedOverflow.getBytes(UTF_8));
+        ByteWriter description = encodeOverflow(target.unsavedOverflow);
         entries.getOverlay().put(createOverflowKey(target.view.id()), 0, description);
         target.unsavedOverflow = null;
       }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.change.ChangeReader;
+import io.snaproll.common.ByteReader;
+import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Erasure;
@@ -15,6 +17,7 @@ import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Proposal;
 import io.snaproll.lake.datafile.PackWriter;
+import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -107,6 +110,21 @@ final class ErasedViewsTest {
     assertThat(countKeptRows(mergeFirstSnapshot(id -> id == 0))).isEqualTo(ROW_COUNT);
     finishRewrite();
     assertThat(countKeptRows(mergeFirstSnapshot(id -> id == 0))).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void overflowEntryStaysReadableWithoutItsValues() throws IOException {
+    startErasure();
+    ByteWriter entry = new ByteWriter();
+    entry.writeBytes(("x".repeat(200) + " overflows INTEGER for address='a'").getBytes(UTF_8));
+    KeyIndex index = new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake).open(0);
+
+    byte[] rewritten =
+        BucketEraser.createRewriter(lake.schema().tables().getFirst(), state.getErasures(), index)
+            .rewriteValue(new byte[] {0, 1}, entry.toByteArray());
+
+    assertThat(new String(new ByteReader(rewritten).readBytes(), UTF_8))
+        .isEqualTo("x".repeat(200) + " overflows INTEGER");
   }
 
   private static void assertExactOrIncomplete(List<ChangeRange> prefix, List<ChangeRange> source) {
