@@ -1,9 +1,11 @@
 package io.snaproll.schema;
 
+import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.Token;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Bounds the stack, time and memory that new DDL costs every node and DuckDB. It counts tokens
@@ -23,6 +25,9 @@ public final class DdlLimits {
 
   /** A shard of a view takes some kilobytes of heap that no eviction frees. */
   private static final int MAX_VIEW_SHARD_COUNT = 1 << 16;
+
+  /** Every node compiles the current views, at up to about 150 bytes of heap for a token. */
+  private static final int MAX_VIEW_TOKEN_COUNT = 400_000;
 
   private static final long MAX_HISTORY_LENGTH = 16 << 20;
 
@@ -120,6 +125,24 @@ public final class DdlLimits {
         schema.views().size(),
         Math.max(previousViewCount, MAX_VIEW_SHARD_COUNT / shardCount),
         "views for a lake of %d shards; drop a view, or use fewer shards".formatted(shardCount));
+  }
+
+  /** A lake whose views exceed the limit may keep their size in {@code previousViews}. */
+  public static void checkViewSizes(List<View> previousViews, Schema schema) {
+    long tokenCount = countTokens(schema.views());
+    if (tokenCount > countTokens(previousViews)) {
+      requireAtMost(
+          tokenCount,
+          MAX_VIEW_TOKEN_COUNT,
+          "tokens in all views of a lake; drop a view, or shorten its lists");
+    }
+  }
+
+  private static long countTokens(List<View> views) {
+    return views.stream()
+        .flatMap(view -> Lexer.split(view.selectSql()).stream())
+        .mapToLong(statement -> statement.tokens().size())
+        .sum();
   }
 
   static void checkScript(String ddl, int statementCount) {

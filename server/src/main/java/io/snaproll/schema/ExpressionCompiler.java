@@ -244,9 +244,16 @@ final class ExpressionCompiler {
   }
 
   private TypedExpression compileIn(TypedExpression value, List<Expression> alternatives) {
-    return Logic.or(
+    List<TypedExpression> candidates =
         alternatives.stream()
             .map(alternative -> Literals.adaptString(compile(alternative), value))
+            .toList();
+    if (value.type().isInteger()
+        && candidates.stream().allMatch(candidate -> candidate.literal() instanceof Long)) {
+      return Logic.matchIntegers(value, candidates);
+    }
+    return Logic.or(
+        candidates.stream()
             .map(candidate -> compareValues(value, Operator.EQUAL, candidate))
             .toList());
   }

@@ -1,6 +1,9 @@
 package io.snaproll.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.snaproll.schema.syntax.Operator;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,6 +69,35 @@ final class Logic {
 
   static TypedExpression or(List<TypedExpression> operands) {
     return connect("OR", operands, 1);
+  }
+
+  /** Compiles IN for integer literals, in an eighth of the heap that its comparisons would take. */
+  static TypedExpression matchIntegers(TypedExpression value, List<TypedExpression> literals) {
+    long[] numbers =
+        literals.stream().mapToLong(literal -> (Long) requireNonNull(literal.literal())).toArray();
+    List<ColumnType> types = literals.stream().map(TypedExpression::type).toList();
+    Formula operand = value.formula();
+    List<Formula> comparisons =
+        new AbstractList<>() {
+          @Override
+          public Formula get(int index) {
+            Formula constant = new Formula.Constant(types.get(index), numbers[index]);
+            return new Formula.Infix(ColumnType.BOOLEAN, "=", List.of(operand, constant));
+          }
+
+          @Override
+          public int size() {
+            return numbers.length;
+          }
+        };
+    long[] sorted = Arrays.stream(numbers).sorted().toArray();
+    Evaluator evaluator = value.evaluator();
+    return new TypedExpression(
+        new Formula.Infix(ColumnType.BOOLEAN, "OR", comparisons),
+        value.nullable(),
+        (rows, rowIndex, result) ->
+            evaluator.evaluate(rows, rowIndex, result)
+                && result.set(Arrays.binarySearch(sorted, result.number) >= 0));
   }
 
   /** One operand equal to {@code dominantValue} decides the result, even if another is NULL. */

@@ -10,7 +10,10 @@ import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Command.CommitEvents;
 import io.snaproll.lake.Command.KeyedRequest;
 import io.snaproll.runtime.SmallHeapJvm;
+import io.snaproll.schema.Contribution;
+import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.schema.View;
 import io.snaproll.store.DirectoryStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +49,12 @@ class StateHeapTest {
     SmallHeapJvm.assertSucceeds(96, ReplacedViews.class, directory);
   }
 
+  /** Only a lake of an earlier release can have so much DDL in its current views. */
+  @Test
+  void holdsManyViewsWithLongListsOfIntegers() throws Exception {
+    SmallHeapJvm.assertSucceeds(96, KeptViews.class, directory);
+  }
+
   @Test
   void detectsDamageInEachPartOfALargeManifest() throws IOException {
     Log log = new Log(directory);
@@ -74,6 +83,14 @@ class StateHeapTest {
             .toList());
   }
 
+  private static String formatListView(String name, String firstItem) {
+    return "CREATE MATERIALIZED VIEW %s AS SELECT id, COUNT(*) AS n FROM t WHERE id IN (%s, %s) GROUP BY 1"
+        .formatted(
+            name,
+            firstItem,
+            IntStream.range(0, 38_000).mapToObj(Integer::toString).collect(joining(",")));
+  }
+
   private static final class Log {
     final Lake lake;
     final CommitLog commitLog;
@@ -97,6 +114,10 @@ class StateHeapTest {
       LogEntry entry =
           new LogEntry(id, timeMillis, timeMillis, List.of(new Proposal(id, id - 1, command)));
       return requireNonNull(state.apply(entry).get(id));
+    }
+
+    void changeSchema(String ddl) {
+      append(Command.ChangeSchema.create(lake.schema(), new SchemaDefinition(ddl, Map.of()), 1));
     }
 
     void reload() throws IOException {
@@ -162,24 +183,36 @@ class StateHeapTest {
     }
   }
 
+  static final class KeptViews {
+    private KeptViews() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Log log = new Log(Path.of(arguments[0]));
+      log.lake.catalog().startEagerCompilation();
+      for (int i = 0; i < 20; i++) {
+        log.changeSchema(formatListView("v" + i, "5000000000"));
+      }
+
+      View view = log.lake.schema().views().getLast();
+      RowBatch rows = new RowBatch(view.table());
+      for (long id : new long[] {-1, 0, 37_999, 38_000, 5_000_000_000L}) {
+        rows.setLong(0, rows.addRow(), id);
+        assertThat(view.evaluate(rows, rows.rowCount() - 1, new Contribution(view)))
+            .isEqualTo(id != -1 && id != 38_000);
+      }
+    }
+  }
+
   static final class ReplacedViews {
     private ReplacedViews() {}
 
     public static void main(String[] arguments) throws IOException {
       Log log = new Log(Path.of(arguments[0]));
       log.lake.catalog().startEagerCompilation();
-      String ddl =
-          IntStream.range(0, 38_000)
-              .mapToObj(Integer::toString)
-              .collect(
-                  joining(
-                      ",",
-                      "DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS"
-                          + " SELECT id, COUNT(*) AS n FROM t WHERE id IN (",
-                      ") GROUP BY 1"));
+      // One item that is no integer keeps the list in its general form.
+      String ddl = "DROP MATERIALIZED VIEW v;" + formatListView("v", "NULL");
       for (int i = 0; i < 20; i++) {
-        log.append(
-            Command.ChangeSchema.create(log.lake.schema(), new SchemaDefinition(ddl, Map.of()), 1));
+        log.changeSchema(ddl);
       }
 
       assertThat(log.lake.schema().views().getFirst().id()).isEqualTo(20);

@@ -7,6 +7,7 @@ import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.acceptance.Fixtures;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
@@ -66,6 +67,24 @@ class LargeDdlTest {
           cluster.getClient(0).sendWithRetries("POST", "/v1/schema", body),
           400,
           "limit of 64 views");
+    }
+  }
+
+  @Test
+  void refusesViewsThatAreTooLargeTogether() {
+    try (Cluster cluster = Cluster.builder("large-views").addNodes(1).startCluster()) {
+      ApiClient client = cluster.getClient(0);
+      String viewDdl =
+          "CREATE MATERIALIZED VIEW NAME AS SELECT seller_id, COUNT(*) AS n FROM orders WHERE"
+              + " seller_id IN (%s1) GROUP BY 1;".formatted("1,".repeat(45_000));
+      for (int i = 0; i < 4; i++) {
+        Fixtures.changeSchema(client, viewDdl.replace("NAME", "v" + i));
+      }
+      String body =
+          "{\"base_version\":%d,\"ddl\":\"%s\"}"
+              .formatted(Fixtures.fetchSchemaVersion(client), viewDdl.replace("NAME", "v4"));
+
+      assertProblem(client.sendWithRetries("POST", "/v1/schema", body), 400, "400000 tokens");
     }
   }
 

@@ -104,6 +104,7 @@ final class SchemaEndpoints {
       Schema changed = definition.compileChange(schemas.get(baseVersion));
       DdlLimits.checkViewCount(
           schemas.get(baseVersion).views().size(), changed, cluster.lake().config().shardCount());
+      DdlLimits.checkViewSizes(schemas.get(baseVersion).views(), changed);
       checkSpaceForDuckDb();
       warnings = Recompute.checkViews(changed);
       isDuckDbLoaded = true;

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
@@ -105,6 +106,7 @@ final class LakeSettings {
     LakeConfig config = createConfig(SchemaDefinition.capture(ddl));
     Schema schema = config.schema().compile();
     DdlLimits.checkViewCount(0, schema, config.shardCount());
+    DdlLimits.checkViewSizes(List.of(), schema);
     Recompute.checkViews(schema).forEach(warning -> log.println("warning: " + warning));
     ObjectStore store = ObjectStores.create(uri);
     store.checkConditionalWrites();
