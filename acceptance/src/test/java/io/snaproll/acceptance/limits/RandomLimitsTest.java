@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Node;
 import io.snaproll.acceptance.harness.Response;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Order;
@@ -57,8 +60,16 @@ class RandomLimitsTest {
   private long snapshotId;
 
   static LongStream listSeeds() {
+    return parseSeeds("6");
+  }
+
+  static LongStream listMixedSeeds() {
+    return parseSeeds("1..2");
+  }
+
+  private static LongStream parseSeeds(String defaultRange) {
     List<String> bounds =
-        Splitter.on("..").splitToList(System.getProperty("snaproll.limits.seeds", "6"));
+        Splitter.on("..").splitToList(System.getProperty("snaproll.limits.seeds", defaultRange));
     return LongStream.rangeClosed(
         Long.parseLong(bounds.getFirst()), Long.parseLong(bounds.getLast()));
   }
@@ -73,16 +84,74 @@ class RandomLimitsTest {
         switch (random.nextInt(8)) {
           case 0 -> restartNodes(cluster);
           case 1 -> addView(cluster, table.drawViewDdl(random, "added" + step));
-          default -> sendRequests(cluster, table, random);
+          default -> sendRequests(cluster, table, random, RandomLimitsTest::postCsv);
         }
         assertVisible(cluster);
       }
-      restartNodes(cluster);
-      assertVisible(cluster);
-      Launcher.Result result = cluster.runVerify();
-      assertThat(result.exitCode()).as(result.getOutput()).isZero();
-      cluster.requireRunning();
+      restartAndVerify(cluster);
     }
+  }
+
+  /** Each seed has every kind of step once, in a random order, between large requests. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listMixedSeeds")
+  void noMixOfWorkEndsANodeWhateverTheHeaps(long seed) throws IOException {
+    RandomGenerator random = new SplittableRandom(seed);
+    RandomTable table = RandomTable.draw(random);
+    RandomWork work = new RandomWork(random, table);
+    List<RandomWork.Step> steps = Arrays.asList(RandomWork.Step.values());
+    Collections.shuffle(steps, random);
+    try (Cluster cluster = startUnequalCluster(random, work.drawDdl(), "mixed-limits-" + seed)) {
+      for (RandomWork.Step step : steps) {
+        System.out.println(step);
+        if (requestCount == 0 || random.nextBoolean()) {
+          sendRequests(cluster, table, random, RandomLimitsTest::postUntilDecided);
+          assertVisible(cluster);
+        }
+        work.runStep(step, cluster);
+        cluster.requireRunning();
+      }
+      waitForMaintenance(cluster);
+      restartAndVerify(cluster);
+    }
+  }
+
+  private Cluster startUnequalCluster(RandomGenerator random, String ddl, String name)
+      throws IOException {
+    int shardCount = drawSize(random, 64);
+    Cluster.Builder builder =
+        Cluster.builder(name)
+            .setSchema(Files.writeString(directory.resolve("schema.sql"), ddl))
+            .addInitArguments("--shards", shardCount, "--replaced-file-grace", "10s")
+            .setRetention(Duration.ofSeconds(drawSize(random, 10)))
+            .addJavaOptions(List.of("-Dsnaproll.maintenance.interval=0.5s"));
+    List<String> heapOptions =
+        List.of(
+            "-Xmx" + (256 << random.nextInt(2)) + "m", "-Xmx" + (512 << random.nextInt(4)) + "m");
+    heapOptions.forEach(option -> builder.addNode(Cluster.ALL_ROLES, option));
+    System.out.printf(
+        "%s: %s shards=%d ddl_length=%d%n", name, heapOptions, shardCount, ddl.length());
+    return builder.startCluster();
+  }
+
+  private void waitForMaintenance(Cluster cluster) {
+    Path lake = cluster.getLakeDirectory();
+    Waiting.waitUntil(
+        "the events are packed and a shard has a checkpoint",
+        () -> {
+          cluster.requireRunning();
+          return Files.exists(lake.resolve("checkpoints"))
+              && Directories.listFiles(lake.resolve("data")).stream()
+                  .noneMatch(file -> file.getParent().endsWith("small"));
+        });
+  }
+
+  private void restartAndVerify(Cluster cluster) {
+    restartNodes(cluster);
+    assertVisible(cluster);
+    Launcher.Result result = cluster.runVerify();
+    assertThat(result.exitCode()).as(result.getOutput()).isZero();
+    cluster.requireRunning();
   }
 
   private Cluster startCluster(RandomGenerator random, RandomTable table, String name)
@@ -120,7 +189,11 @@ class RandomLimitsTest {
         .startCluster();
   }
 
-  private void sendRequests(Cluster cluster, RandomTable table, RandomGenerator random)
+  private void sendRequests(
+      Cluster cluster,
+      RandomTable table,
+      RandomGenerator random,
+      BiFunction<ApiClient, byte[], Response> sender)
       throws IOException {
     Map<RandomRequest, byte[]> bodies = new LinkedHashMap<>();
     for (int count = drawSize(random, MAX_CONCURRENT_REQUEST_COUNT); count > 0; count--) {
@@ -132,13 +205,21 @@ class RandomLimitsTest {
       bodies.forEach(
           (request, body) -> {
             ApiClient client = cluster.getClient(random.nextInt(cluster.getNodes().size()));
-            responses.put(request, executor.submit(() -> postCsv(client, body)));
+            responses.put(request, executor.submit(() -> sender.apply(client, body)));
           });
     }
     responses.forEach(
         (request, response) -> System.out.println(request + ": " + response.resultNow()));
     cluster.requireRunning();
     responses.forEach((request, response) -> recordOutcome(request, response.resultNow()));
+  }
+
+  /** After a 503 or a timeout the request may have committed, so only a 200 decides it. */
+  private static Response postUntilDecided(ApiClient client, byte[] body) {
+    Response response = postCsv(client, body);
+    return response.status() == 503 || response.status() == 0
+        ? ApiClient.retryRequest(() -> postCsv(client, body)).requireStatus(200)
+        : response;
   }
 
   private static Response postCsv(ApiClient client, byte[] body) {
