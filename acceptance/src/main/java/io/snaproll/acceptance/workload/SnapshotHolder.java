@@ -124,7 +124,10 @@ final class SnapshotHolder extends RandomReader {
     while (true) {
       Endpoint node = chooseNode();
       Response response = node.getClient().sendJson(method, path, json, REQUEST_TIMEOUT);
-      if (!Response.isRetryable(response.status())
+      // An expired snapshot cannot be tagged while an erasure rewrites the data.
+      boolean awaitsErasure =
+          response.status() == 409 && response.body().contains("GET /v1/erasure");
+      if (!(awaitsErasure || Response.isRetryable(response.status()))
           || client.isAborted()
           || getMonotonicMillis() > deadlineMillis) {
         if (!allowedStatuses.contains(response.status())) {
