@@ -10,6 +10,7 @@ CREATE TABLE sales (
     quantity INTEGER,
     price    DECIMAL(12,2),
     units    BIGINT,
+    code     CHAR(3),
     PRIMARY KEY (sale_id, shop)
 ) WITH (version_column = 'version');
 
@@ -37,6 +38,7 @@ SELECT UPPER(label)                                          AS upper_label,
        SUM(ROUND(price * 0.075, 2))                          AS tax,
        SUM(CASE WHEN units BETWEEN -9 AND 9 THEN units * 3 END) AS guarded_sum,
        SUM(COALESCE(price, quantity)) FILTER (WHERE units > 0.5) AS filtered_sum,
+       COUNT(NULLIF(COALESCE(code, COALESCE(label, 'x  ')), 'x')) AS trimmed_count,
        COUNT(is_paid)                                        AS known_count
 FROM sales
 WHERE is_paid IS NOT FALSE OR label > 'b' OR quantity IN (1, -2)
