@@ -12,16 +12,18 @@ Found by independent model testers, on real PostgreSQL.
 
 `DebeziumKeyTest` has each. The shift now ends in a stop, with the rows that had moved.
 
-A second tester found two regressions of that fix, both with ordinary keys:
+A second tester found regressions of that fix, all with ordinary keys:
 
 | case | cause | fix |
 | --- | --- | --- |
 | A transaction with a key change, inserts and `ADD COLUMN` lost 11 changes without a stop | The old rows had another column, so they looked displaced. | A change of the columns clears the arrivals: PostgreSQL refuses `ALTER TABLE` while two rows share a key. Only the delete at a moved row's key is dropped; other differences stop. |
 | Renaming 100 text keys stopped the partition | Their range was that of their hashes. | It is that of their text. Over 64 moves to random keys among the old ones still stop. |
+| Under `message.key.columns`, an exchange through a temporary key was dropped | A change of the primary key is then one update, which was looked up by its new key. | It leaves its old key, and arrives at the new one. |
+| Changing that column in 200 rows stopped the partition | The header of a new record key counted as a move. | Only if the record key is the primary key. |
 
 ## What no record shows
 
 - A row that moves to a key and on, or is deleted there, gives a create and a delete with equal values. So does a row that displaces an equal row, or passes through an occupied key.
   Only the key's earlier state tells them apart, and the consumer has no state by key. Stopping would halt the common exchange through a temporary key.
 - Under `REPLICA IDENTITY USING INDEX`, an update of the primary key alone is one `u` with the new key and no old row, like any other update.
-  [The example connector now replaces that identity](debezium-settings.md).
+  `replica.identity.autoset.values` would prevent it, but [can break the source's writes](debezium-settings.md).

@@ -17,7 +17,7 @@ That first fix had two holes:
 ## A replay that pauses
 
 Waiting rows are written after 3 s of silence, or a quiet table would never get them. On real programs, that brought back a deleted row whose update was replayed behind its tombstone.
-An update with an old row cannot directly follow a tombstone, so it now waits without a timer.
+An update cannot directly follow a tombstone, so it now waits without a timer.
 
 The rest has no fix in the records. After a tombstone, a replayed create whose delete is still to come equals a new create that the previous run never sent, and likewise
 for a change around a snapshot's time. One history needs the row written, the other not, and no further record need arrive in the first. `DebeziumModelTest` has the expected failure.

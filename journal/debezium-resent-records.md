@@ -25,7 +25,9 @@ timestamp than its original, whatever the clock did in between. A waiting row is
 repeated all that lay between, so the row is its key's last record. A new change of a *replaced* run proves nothing of the kind, and releases no row.
 
 Runs are ordered by their ids, which are UUIDs of version 7, or else by first appearance. A worker's clock can misorder two runs. Changes do not depend on that order,
-and a run that sends new changes alone for a minute counts as the newest.
+and a run that sends new changes alone for a minute counts as the newest. Reads and tombstones do: after a worker that was 10 minutes ahead, a second tester's snapshot was ignored.
+A run's clock is ahead by at most the least delay from a commit to its record, so those of an unknown run now stop the partition if that delay could explain its earlier id.
+A successor whose clock is behind sends the same records as a paused worker; `DebeziumFaultTest` has that expected failure.
 
 Two things are not proved: the write of waiting rows [after 3 s of silence](debezium-earlier-states.md), and their write when they exceed the cursor's size.
 Both keep the key correctable, so the error ends with the replay. Between partitions, [another rule](debezium-versions-across-partitions.md) applies.
@@ -51,13 +53,13 @@ The example connectors now also enable idempotence. The rule does not rely on it
 | A resent MySQL row counted as a second change of a compressed transaction | An equal position and image is the latest change. |
 | A replaced run's blocking snapshot did not hold back the changes before it | Its time is recorded too. |
 
-With 4,000 seeds instead of 150 it found more, and the test now has those seeds:
+With up to 20,000 seeds instead of 150 it found more, and the test now has those seeds:
 
 | finding | fix |
 | --- | --- |
 | Lost rows: compaction left a resent batch's second copy of the key that a replay was waiting for, at an earlier position | Any later record of that key ends the wait. |
 | A repeat of a waiting change was never written in a quiet table | It leaves the row as it is. |
-| A resent read left an older waiting row of its key, which was written later | After a gap, it replaces that row. |
+| A resent read left an older waiting row of its key, which was written later; or it had no version with GTIDs | After a gap, it waits in that row's place. |
 | A change with an out-of-date previous commit passed a blocking snapshot | Its time alone decides. |
 | A change of the key's type released the rows of an unfinished replay, and a read with a GTID had too low a version | They are discarded; it gets its transaction's version. |
 

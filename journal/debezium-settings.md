@@ -11,11 +11,13 @@ The manual listed more such settings, and the node checked none of them.
 | The same, without that type | A wrapped value is a negative `int64`. | The first one in a column stops the partition. Records with the example's header pass, so that release 2's example keeps working; it has always set the precise mode. |
 | A zero date in a `NOT NULL` column | It is sent as the epoch. | The first one in a column stops the partition. |
 | NULL replaced by a default, without schemas | `source.snapshot` of a change is `"false"` instead of NULL. | The first value of a nullable column stops the partition. |
-| A key update under `REPLICA IDENTITY USING INDEX`; a custom placeholder | An update with its whole old row has neither problem. | The example sets `REPLICA IDENTITY FULL`. An update without an old row stops a partition that has had one. |
+| A key update under `REPLICA IDENTITY USING INDEX`; a custom placeholder | An update with its whole old row has neither problem. | An update without an old row stops the partition if its table has had one. |
 | A lag above `delete.retention.ms` | Missing offsets, the time of the record before them, and the topic's configuration. | The partition stops. |
 
-`DebeziumSettingsTest` has the first five, `KafkaFaultTest.expiredTombstoneStopsThePartition` the last, and
-`DebeziumDifferentialTest.exampleGetsTheOldRowsOfATableWithAnotherReplicaIdentity` the example on real PostgreSQL.
+`DebeziumSettingsTest` has the first five, and `KafkaFaultTest.expiredTombstoneStopsThePartition` the last.
+
+For a while the example set `replica.identity.autoset.values=.*:FULL`, which fixed both cases of the replica identity on real PostgreSQL. A second tester found that PostgreSQL 18
+then refuses every update and delete of a table with a generated column. That outage of the source is worse, so the setting is gone.
 
 ## What no record shows
 
@@ -34,5 +36,5 @@ the released manual. Looking up each updated key would reveal a key update, but 
 
 ## Cost
 
-The PostgreSQL example alters the captured tables and enlarges their WAL. A real 1970-01-01 in a `NOT NULL` MySQL column needs one skip in each partition, as does a negative `BIGINT`
+A real 1970-01-01 in a `NOT NULL` MySQL column needs one skip in each partition, as does a negative `BIGINT`
 from a connector with neither source types nor the header. A compacted topic also stops if an aborted transaction follows a silence longer than `delete.retention.ms`.

@@ -26,6 +26,10 @@ source positions order its changes. So:
 Refusing two topics at the node's start was rejected: it misses a topic that replaces another, and shards with disjoint keys are a valid use.
 Versions from the commit time would need no stop, but would rest on the source's clock.
 
+A third tester lost 10 of 10 tombstones to rule 3, after the key's type returned to an earlier one, and where a table's partitions share a topic. The encoding now omits
+the schema's name. After a gap, a tombstone in any other encoding stops the partition. A fresh read makes its encoding current if its run sent the latest change.
+Otherwise it may be from a run that is behind a paused worker, and still only fills missing rows: in the model, applying it reverted rows, and a stop halted rebalances.
+
 ## Tests
 
 `DebeziumKeyTest`, and `DebeziumFaultModelTest` with a change of the key's type. The model found that a waiting row outlived its layout and overwrote the moved key.

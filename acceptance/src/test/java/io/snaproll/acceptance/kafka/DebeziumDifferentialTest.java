@@ -165,36 +165,8 @@ class DebeziumDifferentialTest {
               readStops().stream()
                   .anyMatch(line -> line.contains(lossy.table) && line.contains(lossy.reason)));
     }
-  }
-
-  /** Without the old row, the update looks like an insert, and has the placeholder as its note. */
-  @Test
-  void exampleGetsTheOldRowsOfATableWithAnotherReplicaIdentity() throws IOException {
-    database = new PostgresSource();
-    database.startServers();
-    database.executeSql(
-        """
-        CREATE TABLE shop.t (id BIGINT PRIMARY KEY, x BIGINT NOT NULL UNIQUE, note TEXT STORAGE EXTERNAL);
-        ALTER TABLE shop.t REPLICA IDENTITY USING INDEX t_x_key;
-        INSERT INTO shop.t VALUES (1, 7, repeat('x', 9000))
-        """);
-    broker.createTopic("identity.shop.t", 1, Map.of());
-    connectorOverrides.put("snapshot.mode", "no_data");
-    connectorOverrides.put("unavailable.value.placeholder", "custom");
-    putConnector("identity");
-    startCluster(
-        "identity",
-        List.of("t"),
-        formatLakeDdl("t", "id BIGINT PRIMARY KEY, x BIGINT, note VARCHAR", "id"));
-    ApiClient client = cluster.getClient(0);
-    waitUntil(
-        "the insert is visible", () -> client.queryRollup("t_rows").getRows().equals("[[1,1]]"));
-    database.executeSql("UPDATE shop.t SET id = 2");
-    waitUntil(
-        "the update is visible", () -> client.queryRollup("t_rows").getRows().contains("[2,1]"));
-    assertThat(client.getPath("/v1/tables/t/rows?id=2").body()).contains("x".repeat(9000));
-    waitUntil(
-        "the old key is deleted", () -> client.queryRollup("t_rows").getRows().equals("[[2,1]]"));
+    // PostgreSQL would refuse this if the connector had set REPLICA IDENTITY FULL.
+    database.executeSql("UPDATE shop.computed SET id = 2");
   }
 
   private void replicateThroughFaults(int rekeyedPartitionCount) throws IOException {

@@ -8,6 +8,7 @@ import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -22,7 +23,9 @@ final class AmbiguousValues {
   /** The columns in which an operator has accepted negative integers, or the epoch. */
   private Set<String> acceptedColumns = new TreeSet<>();
 
-  private boolean hasOldRows;
+  /** The source table of the last update with an old row; a table's partitions may differ. */
+  private @Nullable String oldRowTable;
+
   private boolean acceptsUpdatesWithoutOldRow;
 
   /** The example connectors' header; they have always had bigint.unsigned.handling.mode=precise. */
@@ -64,9 +67,12 @@ final class AmbiguousValues {
     if (!operation.equals("u") || !message.payload().path("source").has("lsn")) {
       return;
     }
+    String sourceTable = message.payload().path("source").path("table").asString("");
     if (message.payload().path("before").isObject()) {
-      hasOldRows |= DebeziumRows.classifyOldRow(table, message) != OldRow.KEY_ONLY;
-    } else if (hasOldRows && !acceptsUpdatesWithoutOldRow) {
+      if (DebeziumRows.classifyOldRow(table, message) != OldRow.KEY_ONLY) {
+        oldRowTable = sourceTable;
+      }
+    } else if (sourceTable.equals(oldRowTable) && !acceptsUpdatesWithoutOldRow) {
       throw new PartitionStoppedException(
           "the update has no old row, unlike earlier ones, so the source table's REPLICA IDENTITY"
               + " is no longer FULL, and a change of the primary key may leave the old row. A skip"

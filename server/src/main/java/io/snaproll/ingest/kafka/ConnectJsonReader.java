@@ -61,14 +61,18 @@ final class ConnectJsonReader {
     return new Message(root.path("payload"), wrapperFields, json);
   }
 
-  /** Returns a hash of what, apart from its values, decides the bytes of the last key read. */
-  int hashEncoding(Message key) {
-    if (!key.fields().isEmpty() && wrapperPrefix.length > 0) {
-      return Arrays.hashCode(wrapperPrefix);
-    }
+  /**
+   * Returns a hash of what, apart from its values, decides the bytes of a key. It omits the
+   * schema's name, which differs between tables that share a topic but no key, such as a table's
+   * partitions.
+   */
+  static int hashEncoding(Message key) {
     int hash = 0;
     for (Map.Entry<String, JsonNode> entry : key.payload().properties()) {
-      hash = Objects.hash(hash, entry.getKey(), entry.getValue().getNodeType().name());
+      JsonNode field = key.getField(entry.getKey());
+      String type =
+          field.isMissingNode() ? entry.getValue().getNodeType().name() : field.toString();
+      hash = Objects.hash(hash, entry.getKey(), type);
     }
     return hash;
   }

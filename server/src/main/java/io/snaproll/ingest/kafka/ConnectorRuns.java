@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,41 @@ final class ConnectorRuns {
 
   /** The replaced run whose records an operator has accepted after such a gap. */
   private String acceptedRunId = "";
+
+  /** From the source's time to the newest run's timestamp; its clock is at most this far ahead. */
+  private @Nullable Long minDelayMillis;
+
+  void recordDelay(String runId, long delayMillis) {
+    if (runId.equals(newestRunId)) {
+      minDelayMillis = minDelayMillis == null ? delayMillis : Math.min(minDelayMillis, delayMillis);
+    }
+  }
+
+  /** Stops at a record without a position if only a wrong clock may make its run look replaced. */
+  void checkOrder(String runId) {
+    if (isReplaced(runId)
+        && !isKnown(runId)
+        && minDelayMillis != null
+        && parseStartMillis(newestRunId) - parseStartMillis(runId) < minDelayMillis) {
+      throw new PartitionStoppedException(
+          ("connector run %s appears after run %s but has an earlier id, so either its worker was"
+                  + " paused, or the other worker's clock was ahead. A skip takes it for the newest"
+                  + " run; if it was paused, take a snapshot afterwards")
+              .formatted(runId, newestRunId),
+          accepted -> accepted.sequencer.runs.selectNewestRun(runId));
+    }
+  }
+
+  private static long parseStartMillis(String runId) {
+    return UUID.fromString(runId).getMostSignificantBits() >>> 16;
+  }
+
+  private void selectNewestRun(String runId) {
+    if (!runId.equals(newestRunId)) {
+      minDelayMillis = null;
+    }
+    newestRunId = runId;
+  }
 
   void recordGap() {
     hasGap = true;
@@ -93,7 +129,7 @@ final class ConnectorRuns {
         versionsByRunId.remove(versionsByRunId.keySet().iterator().next());
       }
     }
-    newestRunId = runId;
+    selectNewestRun(runId);
   }
 
   void recordNewChange(String runId, long timeMicros) {
@@ -104,7 +140,7 @@ final class ConnectorRuns {
       overlapStartMicros = timeMicros;
     } else if (timeMicros - overlapStartMicros > MAX_OVERLAP_MICROS) {
       overlapStartMicros = null;
-      newestRunId = runId;
+      selectNewestRun(runId);
     }
   }
 }

@@ -203,7 +203,9 @@ final class DebeziumDecoder {
     byte[] key = record.key();
     String runId = readHeader(record, RUN_ID_HEADER);
     int keyEncoding = findKeyEncoding(table, key);
-    boolean fenced = state.isFenced(runId, keyEncoding);
+    // After a gap, an earlier encoding may have returned with the delete that compaction removed.
+    int fencingEncoding = state.sequencer.isGapless() ? keyEncoding : 0;
+    boolean fenced = state.isFenced(runId, fencingEncoding);
     boolean mayBeResent = state.mayBeResent(record);
     state.recordTimestamp(record, false);
     boolean current = !fenced && !mayBeResent && state.sequencer.order.isCaughtUp(runId);
@@ -222,6 +224,7 @@ final class DebeziumDecoder {
     SourceRow row =
         output.createRow(table, DebeziumRows.convertKey(table, message.payload(), message));
     if (fenced) {
+      state.sequencer.runs.checkOrder(runId);
       output.accept(row, state.getFencedVersion(runId, keyEncoding));
       return;
     }
@@ -246,6 +249,9 @@ final class DebeziumDecoder {
       crossPartitionOrder.checkSource(state);
     }
     int keyEncoding = findKeyEncoding(table, record.key());
+    if (operation.equals("r")) {
+      state.recordReadEncoding(record, readHeader(record, RUN_ID_HEADER), keyEncoding);
+    }
     if (state.isFenced(readHeader(record, RUN_ID_HEADER), keyEncoding)
         && decodeFencedEnvelope(table, record, message, keyEncoding, state, output)) {
       return;
@@ -281,6 +287,7 @@ final class DebeziumDecoder {
     String operation = message.payload().path("op").stringValue("");
     Change change = findChange(record, message.payload());
     if (operation.equals("r")) {
+      state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER));
       if (change != null && !isIncremental(message)) {
         state.sequencer.recordSnapshotTime(
             change.position(),
@@ -320,8 +327,14 @@ final class DebeziumDecoder {
     state.recordRun(readHeader(record, RUN_ID_HEADER));
     state.recordTimestamp(record, !envelope.path("op").stringValue("").equals("r"));
     recordDelete(record, envelope, state);
+    JsonNode source = envelope.path("source");
+    long sourceMillis = source.path("ts_ms").longValue(0);
+    if (sourceMillis > 0 && !source.path("snapshot").stringValue("").equals("incremental")) {
+      state.sequencer.runs.recordDelay(
+          readHeader(record, RUN_ID_HEADER), record.timestamp() - sourceMillis);
+    }
     // In a change, source.snapshot is itself a NULL with the default "false".
-    JsonNode snapshot = envelope.path("source").path("snapshot");
+    JsonNode snapshot = source.path("snapshot");
     if (snapshot.isNull() || readHeader(record, REPLACE_NULL_HEADER).equals("false")) {
       state.defaultValues = DefaultValues.PROVEN;
     } else if (state.defaultValues == DefaultValues.PROVEN
@@ -445,19 +458,29 @@ final class DebeziumDecoder {
       checkMove(table, change, relation, envelope, state);
     }
     boolean repeated = relation != Relation.NEW;
-    boolean moved = record.headers().lastHeader(OLD_KEY_HEADER) != null;
+    boolean moved =
+        record.headers().lastHeader(OLD_KEY_HEADER) != null
+            && computeKeyEncoding(table, record.key()) != 0;
     boolean displaced =
         (repeated ? state.repeatedKeyMoves : state.keyMoves)
             .recordChange(table, change, message, moved, repeated);
     Supplier<List<SourceRow>> rows =
-        () -> displaced ? List.of() : convertChange(table, message, state, output);
+        () -> {
+          if (!displaced) {
+            return convertChange(table, message, state, output);
+          }
+          return change.operation().equals("u") && DebeziumRows.changesPrimaryKey(table, envelope)
+              ? List.of(
+                  output.createRow(table, DebeziumRows.convertAfterImage(table, message, state)))
+              : List.of();
+        };
     if (relation == Relation.NEW) {
       sequencer.checkFollowsSnapshot(change.position());
       crossPartitionOrder.checkLayout(change.position(), keyEncoding, partitionCount, state);
       state.ambiguousValues.checkOldRow(table, change.operation(), message);
       boolean updatesRow =
           change.operation().equals("u")
-              && envelope.path("before").isObject()
+              && envelope.has("before")
               && !DebeziumRows.changesPrimaryKey(table, envelope);
       sequencer.addNewChange(change, updatesRow, rows.get(), output);
     } else {
@@ -512,12 +535,16 @@ final class DebeziumDecoder {
    * Returns 0 unless the record key has only key columns, and selects one of several partitions.
    */
   private int findKeyEncoding(Table table, byte @Nullable [] key) {
-    if (partitionCount == 1 || key == null) {
+    return partitionCount == 1 ? 0 : computeKeyEncoding(table, key);
+  }
+
+  private int computeKeyEncoding(Table table, byte @Nullable [] key) {
+    if (key == null) {
       return 0;
     }
     try {
       Message message = keyReader.readMessage(key);
-      return hasOnlyKeyColumns(table, message) ? keyReader.hashEncoding(message) | 1 : 0;
+      return hasOnlyKeyColumns(table, message) ? ConnectJsonReader.hashEncoding(message) | 1 : 0;
     } catch (JacksonException _) {
       return 0;
     }

@@ -170,6 +170,17 @@ final class DebeziumState {
             || record.timestamp() <= changeTimestampMillis);
   }
 
+  /** No run replays a read, so one of a run that has caught up shows that its encoding is back. */
+  void recordReadEncoding(
+      ConsumerRecord<byte[], byte[]> record, String recordRunId, int keyEncoding) {
+    if (!mayBeResent(record)
+        && sequencer.order.isCaughtUp(recordRunId)
+        && hasLeftEncoding(keyEncoding)
+        && !sequencer.runs.isReplaced(recordRunId)) {
+      recordKeyEncoding(keyEncoding);
+    }
+  }
+
   long getMaxTimestampMillis() {
     return maxTimestampMillis;
   }

@@ -55,7 +55,8 @@ final class KeyMoves {
   /**
    * Returns whether {@code change} is of a row whose key another row has taken.
    *
-   * @param moved whether a header shows that the change is the create of a key change
+   * @param moved whether a header shows that the change is the create of a change of the primary
+   *     key
    * @param repeated whether the change was checked before, so that it must not stop the partition
    */
   boolean recordChange(
@@ -81,8 +82,11 @@ final class KeyMoves {
       deleteLsn = 0;
     }
     columnsHash = newColumnsHash;
+    JsonNode before = message.payload().path("before");
+    boolean changesKey =
+        change.operation().equals("u") && DebeziumRows.changesPrimaryKey(table, message.payload());
     // Several rows may share a record key.
-    long keyHash = DebeziumRows.hashImage(0, image, name -> DebeziumRows.isKeyColumn(table, name));
+    long keyHash = hashKey(table, changesKey ? before : image);
     if (change.operation().equals("c")) {
       boolean matched =
           position.offset() == deleteLsn && hashValues(table, after) == deleteValueHash;
@@ -96,10 +100,19 @@ final class KeyMoves {
       }
       return false;
     }
-    boolean displaced = isDisplaced(table, change, keyHash, message, repeated);
-    if (change.operation().equals("d")) {
+    boolean leavesKey = changesKey || change.operation().equals("d");
+    boolean displaced = isDisplaced(table, leavesKey, keyHash, message, repeated);
+    if (changesKey) {
+      removeArrival(keyHash);
+      hasMoves = true;
+      addArrival(
+          table,
+          hashKey(table, after),
+          after,
+          hashValues(table, before) == hashValues(table, after));
+    } else if (leavesKey) {
       deleteLsn = position.offset();
-      deleteValueHash = hashValues(table, message.payload().path("before"));
+      deleteValueHash = hashValues(table, before);
       removeArrival(keyHash);
     } else if (!displaced) {
       valueHashes.computeIfPresent(keyHash, (_, _) -> hashValues(table, after));
@@ -109,6 +122,7 @@ final class KeyMoves {
   }
 
   private void addArrival(Table table, long keyHash, JsonNode after, boolean matched) {
+    removeArrival(keyHash);
     valueHashes.put(keyHash, hashValues(table, after));
     if (matched) {
       matchedKeyHashes.add(keyHash);
@@ -135,10 +149,9 @@ final class KeyMoves {
   }
 
   private boolean isDisplaced(
-      Table table, Change change, long keyHash, Message message, boolean repeated) {
+      Table table, boolean deleted, long keyHash, Message message, boolean repeated) {
     JsonNode before = message.payload().path("before");
     Long valueHash = valueHashes.get(keyHash);
-    boolean deleted = change.operation().equals("d");
     if (valueHash == null) {
       if (!repeated
           && deleted
@@ -214,6 +227,10 @@ final class KeyMoves {
               field.path("parameters").path("scale").asString(""));
     }
     return hash;
+  }
+
+  private static long hashKey(Table table, JsonNode image) {
+    return DebeziumRows.hashImage(0, image, name -> DebeziumRows.isKeyColumn(table, name));
   }
 
   private static long hashValues(Table table, JsonNode image) {

@@ -157,7 +157,7 @@ final class RowSequencer {
         || (lostVersion > 0 && versions.findVersionBefore(position) < lostVersion);
   }
 
-  /** With {@code updatesRow}, the change's old row shows that its key had a row. */
+  /** With {@code updatesRow}, the change is an update whose key had a row. */
   void addNewChange(
       Change change, boolean updatesRow, List<SourceRow> rows, ObjLongConsumer<SourceRow> output) {
     SourcePosition position = change.position();
@@ -257,7 +257,7 @@ final class RowSequencer {
     if (relation == Relation.LATEST || relation == Relation.UNKNOWN) {
       deferred.recordKey(change.keyHash());
     } else {
-      deferred.recordRepeatedKey(change.keyHash());
+      recordRepeatedKey(change);
     }
     if (relation == Relation.UNKNOWN || relation == Relation.PROBABLY_EARLIER) {
       extendTimeBound(new TimeBound(change.runId(), position.timeMicros()));
@@ -348,11 +348,21 @@ final class RowSequencer {
     long version =
         precedesSnapshotTime(read.position()) ? 0 : versions.findVersionBefore(read.position());
     output.accept(row, version);
-    deferred.recordRepeatedKey(read.keyHash());
-    if (!isGapless() && deferred.removeKey(row)) {
+    recordRepeatedKey(read);
+    boolean lacksVersion = version == 0 && !precedesSnapshotTime(read.position());
+    if (!isGapless() && (deferred.removeKey(row) || lacksVersion)) {
       long awaitedKeyHash = requireNonNull(order.findLatest()).keyHash();
       deferred.addRow(row, Kind.REPEATED, new Bounds(version, 0), awaitedKeyHash);
       limitDeferredRows(0, output);
+    }
+  }
+
+  /** Rows that await another key than the latest change's are from a replay that has ended. */
+  private void recordRepeatedKey(Change change) {
+    if (change.keyHash() == requireNonNull(order.findLatest()).keyHash()) {
+      deferred.recordRepeatedKey(change.keyHash());
+    } else {
+      deferred.recordKey(change.keyHash());
     }
   }
 

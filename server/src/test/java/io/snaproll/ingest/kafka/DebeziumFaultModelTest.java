@@ -91,6 +91,8 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
     "MYSQL,true,1,2755",
     "MYSQL,true,1,2865",
     "MYSQL,true,1,2951",
+    "MYSQL,true,1,12328",
+    "MYSQL_WITH_GTIDS,true,1,13137",
     "MYSQL_WITH_GTIDS,false,2,344",
     "MYSQL_WITH_GTIDS,false,2,723",
     "MYSQL_WITH_GTIDS,false,2,953"

@@ -275,7 +275,7 @@ final class DebeziumFaultTest extends DebeziumFixture {
     selectRun(2);
     for (int i = 2; i <= 3; i++) {
       String update = formatChange("u", 1, 10 + i, formatPosition("sequence", i));
-      readRecord(1, update.replace("'after'", "'before':{'id':1,'cents':10},'after'"));
+      readRecord(1, update.replace("'after'", "'before':null,'after'"));
       recordIdle();
       assertRows("");
     }
@@ -283,6 +283,37 @@ final class DebeziumFaultTest extends DebeziumFixture {
     readChange("c", 1, 15, formatPosition("sequence", 5));
     recordIdle();
     assertRows("1=15");
+  }
+
+  /** The first run's records are 10 s later than their commits, and its id is 9 s later. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtAnUnknownRunIfTheLastOnesClockMayBeAhead(boolean tombstone) {
+    selectRun(10_000);
+    recordTimeMillis = 10_001;
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    selectRun(1_000);
+    recordTimeMillis = 1_001;
+    gapOffsetCount = tombstone ? 1 : 0;
+    String value = tombstone ? null : formatChange("r", 1, 11, INCREMENTAL);
+    passGap();
+    assertStopAndSkip("clock", () -> readRecord(1, value));
+    recordIdle();
+    assertRows(tombstone ? "" : "1=11");
+  }
+
+  /** The records equal those of a paused worker that resumes. */
+  @Test
+  @ExpectedFailure("1=10")
+  void appliesTheReadsOfANewRunWhoseClockIsBehind() {
+    selectRun(10_000);
+    recordTimeMillis = 10_001;
+    readChange("c", 1, 10, formatWal(10_001, 50, 100));
+    selectRun(1_000);
+    recordTimeMillis = 1_001;
+    readChange("r", 1, 11, INCREMENTAL);
+    recordIdle();
+    assertRows("1=11");
   }
 
   private void readTruncate(int transactionId) {

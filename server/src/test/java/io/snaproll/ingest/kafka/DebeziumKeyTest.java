@@ -2,7 +2,10 @@ package io.snaproll.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -195,6 +198,92 @@ final class DebeziumKeyTest extends DebeziumFixture {
     }
     headers.put(RUN_ID_HEADER, "second");
     assertStop("failover", () -> readChange("c", 1, 11, formatBinlog(gtid, 1, 900, 3)));
+  }
+
+  /** With message.key.columns, a change of the primary key is one update. */
+  @ParameterizedTest
+  @CsvSource({"5>999 7>5 999>7", "5>7 7>5"})
+  void exchangesPrimaryKeysUnderOneRecordKey(String moves) {
+    keyFormat = "{'seller':2}";
+    headers.put("__debezium.oldkey", "{'seller':1}");
+    readWithSchema("c", 5, 50, formatWal(2, 250, 300));
+    readWithSchema("c", 7, 70, formatWal(moves.contains("999") ? 2 : 3, 250, 310));
+    headers.clear();
+    long lsn = 400;
+    for (String move : Splitter.on(' ').split(moves)) {
+      List<String> ids = Splitter.on('>').splitToList(move);
+      int cents = ids.getLast().equals("5") ? 70 : 50;
+      readRecord(
+          0,
+          ("{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'cents'}]}]},"
+                  + "'payload':{'op':'u','before':{'id':%s,'cents':%d},"
+                  + "'after':{'id':%3$s,'cents':%2$d},'source':{%4$s}}}")
+              .formatted(
+                  ids.getFirst(),
+                  cents,
+                  ids.getLast(),
+                  formatWal(moves.contains("999") ? 2 : 4, 250, lsn++)));
+    }
+    assertRows("5=70 7=50");
+  }
+
+  @Test
+  void appliesManyChangesOfARecordKeyThatIsNotThePrimaryKey() {
+    for (int i = 1; i <= 100; i++) {
+      int id = 1 + 37 * i % 101;
+      keyFormat = "{'cents':1}";
+      readWithSchema("d", id, 1, formatWal(2, 250, 1000 + i));
+      keyFormat = "{'cents':2}";
+      headers.put("__debezium.oldkey", "{'cents':1}");
+      readWithSchema("c", id, 2, formatWal(2, 250, 1000 + i));
+      headers.clear();
+    }
+    assertThat(rowsById.values()).filteredOn(row -> !row.deleted()).hasSize(100);
+  }
+
+  @Test
+  void appliesAReadAndStopsAtATombstoneAfterTheKeyTypeHasReturned() {
+    partitionCount = 2;
+    String firstFormat = keyFormat;
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    keyFormat = WIDENED_KEY;
+    readChange("c", 2, 20, formatWal(2, 150, 200));
+    keyFormat = firstFormat;
+    gapOffsetCount = 1;
+    assertStopAndSkip("the record key has changed", () -> readRecord(3, null));
+    readChange("r", 1, 11, "'snapshot':'incremental'");
+    recordIdle();
+    assertRows("1=11 2=20");
+  }
+
+  @Test
+  @ExpectedFailure("1=10 2=20")
+  void appliesANewRunsReadAfterTheKeyTypeHasReturned() {
+    partitionCount = 2;
+    String firstFormat = keyFormat;
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    keyFormat = WIDENED_KEY;
+    readChange("c", 2, 20, formatWal(2, 150, 200));
+    keyFormat = firstFormat;
+    headers.put(RUN_ID_HEADER, "second");
+    readChange("r", 1, 11, "'snapshot':'incremental'");
+    recordIdle();
+    assertRows("1=11 2=20");
+  }
+
+  /** The leaf tables of a partitioned table each have a key schema of their own name. */
+  @Test
+  void appliesTheTombstoneOfOneOfSeveralTablesThatShareTheTopic() {
+    partitionCount = 2;
+    for (int id = 1; id <= 2; id++) {
+      keyFormat = WIDENED_KEY.replace("'fields'", "'name':'leaf" + id + "','fields'");
+      readChange("c", id, 10 * id, formatPosition("sequence", id));
+    }
+    keyFormat = WIDENED_KEY.replace("'fields'", "'name':'leaf1','fields'");
+    gapOffsetCount = 1;
+    readRecord(1, null);
+    recordIdle();
+    assertRows("2=20");
   }
 
   private void moveRow(int oldId, int newId, int cents, long lsn) {

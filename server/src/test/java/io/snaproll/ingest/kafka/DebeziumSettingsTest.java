@@ -62,6 +62,7 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     readRecord(
         1,
         "{'op':'u','before':{'id':1,'cents':9},'after':{'id':1,'cents':10},'source':{'lsn':100}}");
+    readChange("u", 1, 10, "'lsn':150,'table':'other_partition'");
     assertStopAndSkip("REPLICA IDENTITY", () -> readChange("u", 2, 10, "'lsn':200"));
     readChange("u", 2, 11, "'lsn':300");
     assertRows("1=10 2=11");
