@@ -10,7 +10,8 @@ Only the command and its first rows were compared with earlier loads.
 ## Fix
 
 Each chunk's commit also sets a cursor of its file, named by the path, size, modification time and `--set` values. `LoadedFiles` skips such rows where they continue a rerun.
-Elsewhere it refuses them, unless the earlier load is the table's only writer.
+Elsewhere it refuses them, unless the earlier load is the table's only writer and its later files are sent again too.
+Without that last condition, another independent model tester reverted `b`'s corrections by `load a b` and `load a`; `LoadCommandTest` had expected that.
 
 Test: `LoadRerunTest.sendsNoFileAgainUnderAnotherListOfPaths`, `sendsNoFileAgainAfterAnOptionIsAdded` and `CursorsTest.letsNoFileDisplaceOrRefuseALoad`.
 

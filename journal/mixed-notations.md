@@ -15,3 +15,4 @@ Test: `AmbiguousFileTest.refusesMixedNotationsInAScaledColumn`, `sendsNoChunkOfA
 ## Cost
 
 Every text file is scanned once more, and one with a number such as `1.500` is parsed twice unless `--decimal-separator` is given.
+A second parse added 1.5 s of CPU time, and 0.3 and 0.8 s of 5, to two loads of a million rows on a busy machine.

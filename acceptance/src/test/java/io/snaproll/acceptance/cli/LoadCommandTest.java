@@ -74,8 +74,8 @@ class LoadCommandTest {
     assertThat(runLoad(files).getOutput()).startsWith("an earlier run has loaded all rows");
     assertThat(countEvents()).isEqualTo(eventCount + 5);
 
-    assertThat(runLoad(csv).exitCode()).isZero();
-    assertSellerTotal(3, 301);
+    assertThat(runLoad(csv).getOutput()).contains("--resume", "--reload");
+    assertSellerTotal(3, 310);
     commitOrders(client, formatOrder(sellerId + "-1", 1, sellerId, 50));
     assertThat(runLoad("--reload", csv).exitCode()).isZero();
     assertSellerTotal(3, 301);

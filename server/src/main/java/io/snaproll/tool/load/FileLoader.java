@@ -90,7 +90,12 @@ public final class FileLoader {
           chunks.getPosition().withRunId(runId).formatPosition(),
           request.computeFileId(chunks.getFile()),
           new FilePosition(
-              inFile.rowCount(), inFile.rowsHash(), commandId, runId, chunks.isFileComplete()));
+              inFile.rowCount(),
+              inFile.rowsHash(),
+              commandId,
+              runId,
+              chunks.getPosition().rowCount(),
+              chunks.isFileComplete()));
     }
     sender.awaitAll();
   }

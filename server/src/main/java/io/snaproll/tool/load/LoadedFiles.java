@@ -5,9 +5,8 @@ import io.snaproll.tool.load.LegacyLoads.StatusSource;
 import io.snaproll.tool.load.LoadPlanner.Plan;
 import io.snaproll.tool.load.LoadRequest.Mode;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class LoadedFiles {
   private final LoadRequest request;
   private final StatusSource statuses;
-  private final Map<String, LoadStatus> commandStatuses = new HashMap<>();
 
   LoadedFiles(LoadRequest request, StatusSource statuses) {
     this.request = request;
@@ -34,14 +32,19 @@ final class LoadedFiles {
       return;
     }
     List<SourceFile> files = chunks.listPendingFiles();
+    int firstLoadedIndex = -1;
+    List<FilePosition> resent = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
       FilePosition loaded = fetchPosition(files.get(i));
-      if (loaded != null
-          && loaded.rowCount() > (i == 0 ? chunks.countConsumedFileRows() : 0)
-          && !isOnlyWriter(loaded)) {
-        throw createRefusal(
-            files.get(i), i == 0 ? "pass --resume to skip them" : "name only the new files");
+      if (loaded != null && loaded.rowCount() > (i == 0 ? chunks.countConsumedFileRows() : 0)) {
+        firstLoadedIndex = resent.isEmpty() ? i : firstLoadedIndex;
+        resent.add(loaded);
       }
+    }
+    if (!resent.isEmpty() && !revertsNothing(resent)) {
+      throw createRefusal(
+          files.get(firstLoadedIndex),
+          firstLoadedIndex == 0 ? "pass --resume to skip them" : "name only the new files");
     }
   }
 
@@ -68,16 +71,28 @@ final class LoadedFiles {
     }
   }
 
-  /** Sending the rows again then reverts nothing but what that load has written. */
-  private boolean isOnlyWriter(FilePosition loaded) throws IOException, InterruptedException {
-    LoadStatus status = commandStatuses.get(loaded.commandId());
-    if (status == null) {
-      status = statuses.fetchStatus(loaded.commandId());
-      commandStatuses.put(loaded.commandId(), status);
+  /**
+   * Returns whether the files are of the table's only writer, and either are its last ones in its
+   * order, or this command is that writer and replaces its own earlier run.
+   */
+  private boolean revertsNothing(List<FilePosition> resent)
+      throws IOException, InterruptedException {
+    String commandId = resent.getFirst().commandId();
+    LoadStatus status = statuses.fetchStatus(commandId);
+    if (!status.onlyWriter() || status.position() == null) {
+      return false;
     }
-    return status.onlyWriter()
-        && status.position() != null
-        && LoadPosition.parsePosition(status.position()).runId() == loaded.runId();
+    LoadPosition run = LoadPosition.parsePosition(status.position());
+    boolean isSameCommand = commandId.equals(request.computeCommandId());
+    long endRowCount = run.rowCount();
+    for (FilePosition loaded : resent.reversed()) {
+      if (loaded.runId() != run.runId()
+          || (!isSameCommand && loaded.runRowCount() != endRowCount)) {
+        return false;
+      }
+      endRowCount -= loaded.rowCount();
+    }
+    return true;
   }
 
   private @Nullable FilePosition fetchPosition(SourceFile file)
@@ -88,7 +103,7 @@ final class LoadedFiles {
 
   private static IllegalArgumentException createRefusal(SourceFile file, String remedy) {
     return new IllegalArgumentException(
-        "an earlier load committed rows of %s, which is unchanged, and the table has had other writes; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
+        "an earlier load committed rows of %s, which is unchanged, and the table has had later writes; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
             .formatted(file, remedy));
   }
 }

@@ -33,6 +33,17 @@ final class LoadPositionTest {
   @TempDir Path directory;
 
   @Test
+  void fitsAFilePositionInto64Characters() {
+    for (String hash : List.of("f".repeat(32), "0".repeat(32))) {
+      long rowCount = 39_000_000_000L;
+      FilePosition position =
+          new FilePosition(rowCount, -1, "command." + hash, (1L << 40) - 1, rowCount, true);
+      assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(64);
+      assertThat(FilePosition.parsePosition(position.formatPosition())).isEqualTo(position);
+    }
+  }
+
+  @Test
   void keepsTheIdOfACommandAndTheHashOfAFile() {
     Path path = Path.of("/data/a.csv");
     SourceFile file = new SourceFile(path, null, List.of(), 10, 1_000);
