@@ -15,6 +15,9 @@ restrictions. Two known units may be added if their constant factors differ. A t
 Only an equality with a constant passes through a join, and nothing enters a materialized CTE. More would give the same rows, but PostgreSQL would evaluate
 expressions over the partial rows that it discards later, and could divide by an empty count.
 
+An independent model tester of this change got that division from a constant in a CTE that is read twice, which emptied an aggregate's input. Only a clause
+without columns does that now. The tester also had two currencies added through a `FULL JOIN` with an empty side, which the check took for a table of rates.
+
 **Still refused,** although release 2 answered them: a sum whose unit only `NOT (currency <> 'USD')`, `(...) = true` or an `EXISTS` fixes, and `day - $1` in a
 select list with an untyped number, which PostgreSQL types as a date.
 

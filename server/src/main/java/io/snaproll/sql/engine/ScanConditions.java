@@ -88,6 +88,10 @@ public final class ScanConditions {
   }
 
   private Restriction restrictByClause(Source column, QueryTree clause) {
+    // PostgreSQL may not see that a column is constant, and would aggregate an emptied input.
+    if (column.index() == NO_COLUMN_INDEX && !clause.findFreeColumns().isEmpty()) {
+      return Restriction.ALL_VALUES;
+    }
     return conditions.deriveRestriction(
         clause,
         condition ->

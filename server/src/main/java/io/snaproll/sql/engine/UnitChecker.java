@@ -96,8 +96,8 @@ public final class UnitChecker {
     return condition == null ? null : singleValueFinder.apply(condition);
   }
 
-  /** Returns the unit of a view's rows on which the result depends, or null if there are none. */
-  private @Nullable Unit findUnit(View view, UnitScope scope) {
+  /** Returns the unit of a view's rows on which the result depends. No rows suit any one unit. */
+  private Unit findUnit(View view, UnitScope scope) {
     String name = view.dimensions().get(view.unitDimensionIndex()).name();
     if (!appliesRestrictions) {
       return Unit.createVariable(name);
@@ -111,7 +111,7 @@ public final class UnitChecker {
       values.add(conditions.stream().map(singleValueFinder).filter(Objects::nonNull).findFirst());
     }
     if (values.size() != 1) {
-      return values.isEmpty() ? null : Unit.createVariable(name);
+      return values.isEmpty() ? Unit.CONVERTED : Unit.createVariable(name);
     }
     return values
         .iterator()
@@ -210,11 +210,12 @@ public final class UnitChecker {
           evaluate(relation.get("tablefunc"), scope));
     } else if (view != null && view.unitDimensionIndex() >= 0) {
       Unit unit = findUnit(view, scope);
-      if (unit == null) {
-        return List.of();
-      }
       columns.addAll(Collections.nCopies(view.dimensions().size(), Quantity.NONE));
-      columns.set(view.unitDimensionIndex(), Quantity.ofUnit(unit));
+      columns.set(
+          view.unitDimensionIndex(),
+          unit.equals(Unit.CONVERTED)
+              ? Quantity.ofUnit(Unit.createConstant("", new Object()))
+              : Quantity.ofUnit(unit));
       for (int i = 0; i < view.measures().size(); i++) {
         columns.add(
             view.formula().aggregates().get(i).countsRows()

@@ -97,6 +97,20 @@ class SqlPushdownTest {
     }
   }
 
+  /** PostgreSQL does not see the constant in a materialized CTE, and evaluates the quotient. */
+  @Test
+  void keepsTheInputOfAnAggregateThatIsEvaluated() throws SQLException {
+    assertThat(
+            query(
+                connection,
+                """
+                WITH p AS (SELECT 'count' AS mode)
+                SELECT n FROM (SELECT 100 / COUNT(*) AS n FROM revenue) t, p WHERE mode = 'share'
+                UNION ALL SELECT 7 FROM p WHERE mode = 'count'
+                """))
+        .containsExactly("7");
+  }
+
   @Test
   void boundsTheAnalysisOfChainedCtes() throws SQLException {
     StringBuilder sql = new StringBuilder("WITH t0 AS (SELECT seller_id, 1 AS n FROM revenue)");

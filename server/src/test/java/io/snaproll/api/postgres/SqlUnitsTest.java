@@ -62,6 +62,7 @@ class SqlUnitsTest {
     SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD' OR '' = '') FROM revenue
     SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') / COUNT(*) + SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
     SELECT SUM(COALESCE(r.gross_cents, h.gross_cents)) FROM (SELECT * FROM revenue WHERE currency = 'JPY') r FULL JOIN shipments h USING (currency)
+    SELECT SUM(COALESCE(r.gross_cents, h.gross_cents)) FROM revenue r FULL JOIN (SELECT * FROM shipments WHERE 1 = 0) h ON r.currency = h.currency GROUP BY h.currency
     SELECT SUM(round(gross_cents + length(currency))) FROM revenue
     SELECT SUM(gross_cents ORDER BY currency) FROM revenue
     SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
