@@ -6,11 +6,15 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.query.coordinate.Answer;
+import io.snaproll.query.plan.Query;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.simulation.EventModel.ViewModel;
@@ -20,6 +24,7 @@ import io.snaproll.simulation.ScriptedCluster.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** Past defects of reads and of visibility. */
 class ServingScenarioTest {
@@ -49,6 +54,39 @@ class ServingScenarioTest {
       assertThat(cluster.awaitResult(tagReply).refusal().code()).isEqualTo(ErrorCode.NOT_FOUND);
       assertThat(cluster.awaitResult(snapshotReply).refusal().code())
           .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void exportWhoseLongScanLosesItsSnapshotScansAgain() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.commitRequest(node);
+      node.slowDownExecutor("scan", 300 * MILLISECOND);
+      CompletableFuture<Reply> reply = new CompletableFuture<>();
+      node.<Answer>call(
+          (process, loop) -> {
+            Query query = process.getServe().parse(Caller.LOCAL, VIEW_NAME + "?format=csv");
+            RequestContext context =
+                new RequestContext(
+                    process.getCluster().environment(),
+                    process.getCluster().memory(),
+                    MemoryPool.QUERIES,
+                    "client");
+            return process.getServe().read(List.of(query), query.options(), loop, context);
+          },
+          (answer, refusal) -> reply.complete(new Reply(answer, refusal)));
+      // The scan stalls only once it has passed the check of its time in the queue.
+      cluster.scheduler.runFor(450 * MILLISECOND);
+      node.slowDownExecutor("scan", 60 * SECOND);
+      cluster.scheduler.runFor(SECOND);
+      node.slowDownExecutor("scan", 0);
+      for (int i = 0; i < 12; i++) {
+        cluster.commitRequest(node);
+        cluster.scheduler.runFor(5 * SECOND);
+      }
+
+      assertThat(cluster.awaitResult(reply).refusal()).isNull();
     }
   }
 

@@ -48,6 +48,7 @@ final class CoordinatedRead {
 
   private static final long MAX_INLINE_MERGE_ROW_COUNT = 2_000;
   private static final long MAX_RETRY_DELAY_MILLIS = 50;
+  private static final int MAX_LATE_ATTEMPT_COUNT = 3;
 
   /** What all reads of a node share. */
   record Context(
@@ -87,6 +88,7 @@ final class CoordinatedRead {
   private final CompletableFuture<Answer> answer = new CompletableFuture<>();
   private RequestException lastRefusal =
       RequestException.unavailable("no replica reached the requested snapshot in time");
+  private int lateAttemptCount;
   private boolean syncRequested;
   private boolean synced;
   private boolean merging;
@@ -356,10 +358,25 @@ final class CoordinatedRead {
                 attempts.removeIf(other -> other.route().equals(attempt.route()));
                 if (lastRefusal.code() != ErrorCode.UNAVAILABLE && attempts.isEmpty()) {
                   fail(lastRefusal);
+                } else if (attempts.isEmpty()) {
+                  repeatLongExport(attempt);
                 }
               }
             },
             executor);
+  }
+
+  /**
+   * {@link #step} starts no attempt this late, but an export has the time. An eviction can take a
+   * snapshot from its scan, and the next attempt then reads the checkpoint.
+   */
+  private void repeatLongExport(Attempt failed) {
+    if (options.csv()
+        && cluster.environment().monotonicMillis() - startMillis >= REFUSAL_TIMEOUT_MILLIS
+        && lateAttemptCount++ < MAX_LATE_ATTEMPT_COUNT) {
+      failed.context().close();
+      tryStartAttempt();
+    }
   }
 
   private void mergeIfComplete(Attempt attempt) {
