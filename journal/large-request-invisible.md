@@ -9,13 +9,13 @@
 **Fix.** The cost of a commit is taken as its events times their tables' views.
 
 - From 3,000,000, it and every commit behind it are acknowledged once it is visible, or after 25 s.
-- Over 40,000,000, a request of more than 40,000 events gets 413, because reads would be too stale during its merge.
+- Over 40,000,000, a request of more than 40,000 events gets 413, because reads would be too stale during its merge. A retry whose key is committed is exempt: an independent model tester got 413 for one after `CREATE VIEW`.
 
 With 39 views, the same events were visible 0.2 s after the acknowledgement.
 
 **Test.** `ExpensiveRequestTest`.
 
-**Cost.** Such acknowledgements are later, and a producer for a table of over 40 views must send fewer than 1,000,000 events at a time. Chunks of `load` and Kafka batches are not delayed.
+**Cost.** Such acknowledgements are later, and a producer for a table of over 40 views must send fewer than 1,000,000 events at a time. Chunks of `load` and Kafka batches are neither delayed nor refused.
 
 **Still open.** A node whose processors are saturated by other work is late all the same (`VisibilityScenarioTest.commitIsVisibleInTimeOnAStarvedNode`, expected to fail). On one pinned core, eight analysts and a
 flood delayed another seller's slowest tile to 1.4 and 1.7 s, against 0.07 s without them. Other processes shared that core, and the cause was not traced.

@@ -1,8 +1,5 @@
 package io.snaproll.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
@@ -14,7 +11,6 @@ import io.snaproll.lake.datafile.SmallFiles.RequestBatch;
 import io.snaproll.runtime.FailureLog;
 import io.snaproll.schema.RowBatch;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -112,15 +108,12 @@ final class GroupWriter {
     return List.copyOf(batchesByTableId.values());
   }
 
-  /** A key's digest is the first 128 bits of its SHA-256, so no client can craft a collision. */
   private static List<KeyedRequest> listKeys(List<IngestRequest> requests) {
     List<KeyedRequest> keyedRequests = new ArrayList<>();
     for (int i = 0; i < requests.size(); i++) {
       String key = requests.get(i).idempotencyKey();
       if (key != null) {
-        ByteBuffer digest = ByteBuffer.wrap(Hashing.sha256().hashString(key, UTF_8).asBytes());
-        keyedRequests.add(
-            new KeyedRequest(i, digest.getLong(), digest.getLong(), requests.get(i).bodyDigest()));
+        keyedRequests.add(KeyedRequest.create(i, key, requests.get(i).bodyDigest()));
       }
     }
     return keyedRequests;

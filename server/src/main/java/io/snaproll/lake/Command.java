@@ -1,11 +1,15 @@
 package io.snaproll.lake;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.hash.Hashing;
 import io.snaproll.access.Principal;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.View;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -64,7 +68,13 @@ public sealed interface Command {
   }
 
   /** A request that came with an idempotency key, as digests of the key and of its content. */
-  record KeyedRequest(int requestIndex, long keyDigestHigh, long keyDigestLow, long bodyDigest) {}
+  record KeyedRequest(int requestIndex, long keyDigestHigh, long keyDigestLow, long bodyDigest) {
+    /** A key's digest is the first 128 bits of its SHA-256, so no client can craft a collision. */
+    public static KeyedRequest create(int requestIndex, String key, long bodyDigest) {
+      ByteBuffer digest = ByteBuffer.wrap(Hashing.sha256().hashString(key, UTF_8).asBytes());
+      return new KeyedRequest(requestIndex, digest.getLong(), digest.getLong(), bodyDigest);
+    }
+  }
 
   /** Replaces the rules for the commands that follow, in this entry too. */
   record SetRules(LogRules rules) implements Command {}

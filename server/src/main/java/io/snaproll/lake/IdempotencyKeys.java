@@ -152,6 +152,10 @@ final class IdempotencyKeys {
             <= maxCount;
   }
 
+  boolean contains(KeyedRequest request) {
+    return findAddress(request) != FREE_SLOT;
+  }
+
   /** Records {@code request} as part of {@code entry}; returns false if its key is known. */
   boolean add(KeyedRequest request, LogEntry entry) {
     if (findAddress(request) != FREE_SLOT) {

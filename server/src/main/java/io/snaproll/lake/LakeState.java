@@ -163,6 +163,10 @@ public final class LakeState {
     return cursors.findConflict(updates);
   }
 
+  public synchronized boolean hasIdempotencyKey(Command.KeyedRequest request) {
+    return idempotencyKeys.contains(request);
+  }
+
   public synchronized @Nullable Hold findTag(String name) {
     return tags.findByName(name);
   }

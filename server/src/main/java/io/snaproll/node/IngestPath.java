@@ -5,10 +5,13 @@ import io.snaproll.access.Permission;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.IngestService;
+import io.snaproll.lake.Command.KeyedRequest;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.LoadStatus;
 import io.snaproll.lake.Outcome;
 import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.ValueText;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +26,14 @@ import org.jspecify.annotations.Nullable;
 public final class IngestPath {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
   private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+
+  /**
+   * Rows times views. Nothing later is visible until they are merged: about 11 processor seconds.
+   */
+  private static final long MAX_EVALUATION_COUNT = 40_000_000;
+
+  /** Any number of views allows this many rows. */
+  private static final int MIN_ROW_LIMIT = 40_000;
 
   private IngestPath() {}
 
@@ -41,7 +52,39 @@ public final class IngestPath {
               .formatted(idempotencyKey.length(), MAX_IDEMPOTENCY_KEY_LENGTH));
     }
     String scopedKey = idempotencyKey == null ? null : caller.getPrincipal() + "/" + idempotencyKey;
-    return node.getIngest().submit(batches, scopedKey, bodyDigest);
+    IngestService ingest = node.getIngest();
+    Cluster cluster = node.getCluster();
+    RequestException refusal = findCostRefusal(cluster.lake().schema(), batches);
+    if (refusal == null) {
+      return ingest.submit(batches, scopedKey, bodyDigest);
+    }
+    // An earlier attempt may have committed while its tables had fewer views.
+    return cluster
+        .log()
+        .syncOrFail()
+        .thenCompose(
+            _ ->
+                scopedKey != null
+                        && cluster
+                            .state()
+                            .hasIdempotencyKey(KeyedRequest.create(0, scopedKey, bodyDigest))
+                    ? ingest.submit(batches, scopedKey, bodyDigest)
+                    : CompletableFuture.failedFuture(refusal));
+  }
+
+  private static @Nullable RequestException findCostRefusal(Schema schema, List<RowBatch> batches) {
+    long rowCount = 0;
+    long evaluationCount = 0;
+    for (RowBatch batch : batches) {
+      rowCount += batch.rowCount();
+      evaluationCount += (long) batch.rowCount() * schema.viewsOf(batch.table()).size();
+    }
+    return evaluationCount > MAX_EVALUATION_COUNT && rowCount > MIN_ROW_LIMIT
+        ? new RequestException(
+            ErrorCode.TOO_LARGE,
+            "the request's rows times their tables' views are %d, and the limit is %d; split it"
+                .formatted(evaluationCount, MAX_EVALUATION_COUNT))
+        : null;
   }
 
   /**

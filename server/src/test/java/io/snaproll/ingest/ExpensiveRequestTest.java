@@ -2,15 +2,27 @@ package io.snaproll.ingest;
 
 import static io.snaproll.cluster.LocalCluster.TIMEOUT;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.parse.EventFormat;
+import io.snaproll.ingest.parse.EventParser;
+import io.snaproll.node.IngestPath;
 import io.snaproll.node.TestNode;
 import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,9 +65,31 @@ class ExpensiveRequestTest {
 
   @Test
   void isRefusedIfItsMergeWouldOutlastTheStalenessLimit() {
-    assertThatThrownBy(() -> node.commitRows(200_001, 1))
+    assertThatThrownBy(() -> submit(parseRows(200_001), null))
+        .cause()
         .isInstanceOfSatisfying(
             RequestException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_LARGE))
         .hasMessageContaining("views");
+  }
+
+  /** A view that was created since the first attempt can put a retry over the limit. */
+  @Test
+  void isNotRefusedIfItsKeyIsCommitted() throws Exception {
+    long snapshotId = submit(parseRows(1), "key");
+
+    assertThat(submit(parseRows(200_001), "key")).isEqualTo(snapshotId);
+  }
+
+  private List<RowBatch> parseRows(int rowCount) throws IOException {
+    Schema schema = node.getNode().getCluster().lake().schema();
+    InputStream body = new ByteArrayInputStream(node.formatRows(rowCount, 1).getBytes(UTF_8));
+    return new EventParser(schema).parse(body, EventFormat.JSON_LINES, schema.tables().getFirst());
+  }
+
+  private long submit(List<RowBatch> batches, String idempotencyKey) {
+    return CompletableFuture.completedFuture(batches)
+        .thenCompose(
+            _ -> IngestPath.submit(node.getNode(), Caller.LOCAL, batches, idempotencyKey, 1))
+        .join();
   }
 }

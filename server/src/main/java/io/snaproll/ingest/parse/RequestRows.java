@@ -13,14 +13,6 @@ import java.util.Map;
 
 /** The rows of one request, by table. The parsing thread owns it. */
 final class RequestRows {
-  /**
-   * Rows times views. Nothing later is visible until they are merged, in about 6 s on two cores.
-   */
-  private static final long MAX_EVALUATION_COUNT = 40_000_000;
-
-  /** The rows of a chunk of {@code snaproll load}, which any number of views allows. */
-  private static final int MIN_ROW_LIMIT = 40_000;
-
   private final Schema schema;
   private final WorkLimits limits;
   private final ParseOptions options;
@@ -66,21 +58,9 @@ final class RequestRows {
   }
 
   List<RowBatch> finishBatches() {
-    List<RowBatch> batches =
-        buildersByTableName.values().stream()
-            .map(RowBuilder::finishBatch)
-            .filter(batch -> batch.rowCount() > 0)
-            .toList();
-    long evaluationCount =
-        batches.stream()
-            .mapToLong(batch -> (long) batch.rowCount() * schema.viewsOf(batch.table()).size())
-            .sum();
-    if (evaluationCount > MAX_EVALUATION_COUNT && rowCount > MIN_ROW_LIMIT) {
-      throw new RequestException(
-          ErrorCode.TOO_LARGE,
-          "the request's rows times their tables' views are %d, and the limit is %d; split it"
-              .formatted(evaluationCount, MAX_EVALUATION_COUNT));
-    }
-    return batches;
+    return buildersByTableName.values().stream()
+        .map(RowBuilder::finishBatch)
+        .filter(batch -> batch.rowCount() > 0)
+        .toList();
   }
 }
