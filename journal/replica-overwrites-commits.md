@@ -8,7 +8,10 @@ it acknowledged more events, and applied the original's later entries on top of 
 **Fix of the second part.**
 
 - Each entry has the commit time of its predecessor. No node or tool applies an entry after another predecessor, so a mixed log is refused, also after a restart.
-- Each process reads back the first entry that it appended, once a second until that expires, and exits if it was replaced or deleted.
+- Every 2 s a process that has led reads back the oldest unexpired entry since its first, and exits if it was replaced or deleted.
+- A node that skips to a manifest checks that its own last snapshot is in that history.
+
+The first version watched only the first entry. An independent model tester showed that a source which has trimmed its log never replaces that one, and that the node then adopted the source's manifest.
 
 **Why the loss has no fix in the node.** Between two runs of a periodic replication, the replica has exactly the bytes of a finished copy, on which nodes must commit. The overwrite comes after the
 acknowledgement, from a program that ignores put-if-absent. Refusing every copy until an operator confirms it would only move the same mistake to that step, and would break each move of a lake.
@@ -19,4 +22,4 @@ one and the write to the other, because no S3 request is conditional on another 
 
 **Tests.** `ReplicaLakeTest`; its `commitToAReplicaSurvivesTheNextReplication` is expected to fail.
 
-**Cost.** A field in each entry, and one read a second on a node that has just led. A mixed log does not open until the lake is copied again, or the replaced entry is restored.
+**Cost.** A field in each entry, and one read a second on a node that has led. A mixed log does not open until the lake is copied again, or the replaced entry is restored.

@@ -358,7 +358,7 @@ public final class LogFollower {
     try {
       CommitLog.Entries batch = commitLog.read(nextId, maxCount);
       if (batch == null) {
-        LakeState loaded = commitLog.loadManifestState();
+        LakeState loaded = commitLog.loadLaterManifestState(state.getLatest());
         return () -> {
           replaceState(loaded);
           pollRequested = true;

@@ -96,7 +96,7 @@ final class Sequencer {
             follower::toLogTimeMillis,
             peerClocks::listTimes,
             storeClock::findTime);
-    overwriteMonitor = new OverwriteMonitor(environment, commitLog);
+    overwriteMonitor = new OverwriteMonitor(environment, lake, follower::getState);
     dailyTags = new DailyTags(lake);
     writeExecutor = environment.createExecutor("log-write", 1);
     transport.register(

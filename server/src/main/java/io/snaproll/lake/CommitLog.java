@@ -32,11 +32,13 @@ public final class CommitLog {
   /** Consecutive entries; {@code reachedEnd} means that the next one did not exist. */
   public record Entries(List<LogEntry> entries, boolean reachedEnd) {}
 
+  private final Lake lake;
   private final ObjectStore store;
   private final LakeConfig config;
   private final SchemaCatalog catalog;
 
   public CommitLog(Lake lake) {
+    this.lake = lake;
     store = lake.store();
     config = lake.config();
     catalog = lake.catalog();
@@ -65,24 +67,40 @@ public final class CommitLog {
   }
 
   /**
-   * Returns false if an entry has expired, and true if it is stored with {@code commitTimeMillis}.
-   *
-   * @throws IllegalStateException if another program has replaced or deleted it
+   * Throws IllegalStateException if another program has replaced or deleted an entry that has not
+   * expired.
    */
-  public boolean checkEntryUnchanged(long snapshotId, long commitTimeMillis) throws IOException {
+  public void checkEntryUnchanged(long snapshotId, long commitTimeMillis) throws IOException {
     String key = getEntryKey(snapshotId);
     byte[] object = store.get(key);
-    if (object != null
-        && FeatureLevel.decode(ENTRY_FORMAT, key, object, LogEntry.class).commitTimeMillis()
-            == commitTimeMillis) {
-      return true;
-    }
     checkState(
-        readBoundary() >= snapshotId,
-        "log entry %s, which this node wrote, was replaced or deleted; %s",
+        (object != null
+                && FeatureLevel.decode(ENTRY_FORMAT, key, object, LogEntry.class).commitTimeMillis()
+                    == commitTimeMillis)
+            || readBoundary() >= snapshotId,
+        "log entry %s was replaced or deleted; %s",
         snapshotId,
         LogEntry.OVERWRITE_REMEDY);
-    return false;
+  }
+
+  /**
+   * Like {@link #loadManifestState}, for a node whose last snapshot is {@code known}. Throws
+   * IllegalStateException if the manifest's history has another snapshot with that id.
+   */
+  public LakeState loadLaterManifestState(Snapshot known) throws IOException {
+    LakeState state = loadManifestState();
+    try {
+      checkState(
+          state.getLatest().id() < known.id()
+              || SnapshotTimeline.readRecordedTime(lake, state, known.id())
+                  == known.commitTimeMillis(),
+          "the newest manifest has another snapshot %s than this node; %s",
+          known.id(),
+          LogEntry.OVERWRITE_REMEDY);
+    } catch (IOException _) {
+      // The packs of an old manifest may have been replaced, which must not block its use.
+    }
+    return state;
   }
 
   /** Returns the state in the newest readable manifest, from which {@link #read} can continue. */
@@ -186,7 +204,8 @@ public final class CommitLog {
     return false;
   }
 
-  private long readBoundary() throws IOException {
+  /** Returns the id of the last expired entry, or 0. */
+  public long readBoundary() throws IOException {
     String markerKey = store.findLastMarker(BOUNDARY_PREFIX);
     return markerKey.isEmpty() ? 0 : SnapshotKeys.parse(markerKey);
   }

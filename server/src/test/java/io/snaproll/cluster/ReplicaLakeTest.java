@@ -7,6 +7,8 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeConfigs;
+import io.snaproll.lake.LakeState;
+import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.runtime.SystemEnvironment;
@@ -72,13 +74,8 @@ class ReplicaLakeTest {
     copyObjects(original, replica);
     createTag(original, "original");
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
     try (SystemEnvironment environment = new SystemEnvironment(failure::complete)) {
-      Cluster node =
-          new Cluster(
-              environment, new LocalTransport.Network().connect(self), Lake.open(replica), self);
-      node.start();
-      LocalCluster.waitUntil(node::isMember, LocalCluster.TIMEOUT);
+      startNode(environment, replica);
 
       if (deletes) {
         replica.delete(FIRST_ENTRY_KEY);
@@ -87,8 +84,56 @@ class ReplicaLakeTest {
       }
 
       assertThat(failure.get(30, TimeUnit.SECONDS))
-          .hasMessageContaining("log entry 1, which this node wrote, was replaced or deleted");
+          .hasMessageContaining("log entry 1 was replaced or deleted");
     }
+  }
+
+  /** The source's manifests replace the entry in which the two logs first differ. */
+  @ParameterizedTest(name = "the source has {0} entries")
+  @ValueSource(ints = {10, 40})
+  void nodeStopsWhenReplicationBringsATrimmedLog(int entryCount, @TempDir Path directory)
+      throws Exception {
+    ObjectStore original = DirectoryStore.create(directory.resolve("original"));
+    ObjectStore replica = DirectoryStore.create(directory.resolve("replica"));
+    Lake.create(original, LakeConfigs.create(1));
+    copyObjects(original, replica);
+    CommitLog log = new CommitLog(Lake.open(original));
+    LakeState state = log.loadLatestState();
+    for (long id = 1; id <= entryCount; id++) {
+      LogEntry entry = new LogEntry(id, id, id, List.of());
+      assertThat(log.tryAppend(entry)).isTrue();
+      state.apply(entry);
+      log.writeManifest(state.toManifest());
+    }
+    for (String key : log.raiseBoundary()) {
+      original.delete(key);
+    }
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    try (SystemEnvironment environment = new SystemEnvironment(failure::complete)) {
+      Cluster node = startNode(environment, replica);
+      while (node.state().getLatest().id() < 20) {
+        LocalCluster.commit(node, new Command.Barrier());
+      }
+
+      for (String prefix : List.of("manifests/", "boundary/", "log/")) {
+        for (String key : original.list(prefix)) {
+          replica.put(key, original.get(key));
+        }
+      }
+
+      assertThat(failure.get(30, TimeUnit.SECONDS)).hasMessageContaining("end its replication");
+    }
+  }
+
+  private static Cluster startNode(SystemEnvironment environment, ObjectStore store)
+      throws Exception {
+    Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
+    Cluster node =
+        new Cluster(
+            environment, new LocalTransport.Network().connect(self), Lake.open(store), self);
+    node.start();
+    LocalCluster.waitUntil(node::isMember, LocalCluster.TIMEOUT);
+    return node;
   }
 
   private static void createTag(ObjectStore store, String name) throws Exception {
