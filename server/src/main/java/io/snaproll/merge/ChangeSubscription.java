@@ -156,7 +156,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
   }
 
   private void chooseSources() {
-    Member relay = context.relay().get();
+    Member relay = startedOnUnwritableLake() ? null : context.relay().get();
     hasLiveRelay = relay != null && cluster.peers().hasContact(relay);
     BitSet relayedIds = new BitSet();
     for (int bucketId = 0; relay != null && bucketId < buffers.size(); bucketId++) {
@@ -317,9 +317,13 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
         });
   }
 
-  /** A process that started on a read-only lake is admitted by no peer. */
+  /** Such a process may be admitted by no peer, and its relay may be one too. */
+  private boolean startedOnUnwritableLake() {
+    return !cluster.isMember() && cluster.isActingMember();
+  }
+
   private void sendFetch(Member source, FetchChunks request) {
-    if (!cluster.isMember() && cluster.isActingMember() && !cluster.peers().hasContact(source)) {
+    if (startedOnUnwritableLake() && !cluster.peers().hasContact(source)) {
       Snapshot latest = cluster.state().getLatest();
       cluster
           .transport()

@@ -6,6 +6,7 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Member.Role;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,21 +96,33 @@ class UnwritableLakeScenarioTest {
     }
   }
 
-  private static void assertAnswerAfterReadOnlyRestart(ScriptedCluster cluster, Machine machine) {
+  @Test
+  void readerBehindARelayAnswersAfterARestartOnAReadOnlyLake() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 60_000)) {
+      Machine relay = cluster.addNode(Role.SERVE);
+      Machine reader = cluster.addNode(Role.SERVE);
+      assertAnswerAfterReadOnlyRestart(cluster, relay, reader);
+    }
+  }
+
+  private static void assertAnswerAfterReadOnlyRestart(
+      ScriptedCluster cluster, Machine... restarted) {
     List<Machine> machines = cluster.simulation.machines;
     cluster.scheduler.runFor(5 * SECOND);
     machines.forEach(other -> other.denyWrites("changelog/"));
     long snapshotId = cluster.commitRequest(cluster.getNode(0));
     machines.forEach(other -> other.denyWrites(ALL_KEYS));
-    machine.crash();
-    machine.start();
-    cluster.waitUntil("the node has read the log", machine::hasNode);
-    machine.getCluster().markLakeUnwritable();
+    Arrays.stream(restarted).forEach(Machine::crash);
+    for (Machine machine : restarted) {
+      machine.start();
+      cluster.waitUntil("the node has read the log", machine::hasNode);
+      machine.getCluster().markLakeUnwritable();
 
-    cluster.waitUntil(
-        "the restarted node serves the last commit",
-        () -> machine.getServedSnapshotId() >= snapshotId);
-    cluster.readAnswer(machine, createRequest("orders_daily", snapshotId, null));
+      cluster.waitUntil(
+          "the restarted node serves the last commit",
+          () -> machine.getServedSnapshotId() >= snapshotId);
+      cluster.readAnswer(machine, createRequest("orders_daily", snapshotId, null));
+    }
   }
 
   private static boolean hasPack(Storage storage) {
