@@ -270,6 +270,16 @@ final class CheckpointWriter {
 
   private void writeEarlier(Checkpoint shared, long snapshotId) throws IOException {
     List<SegmentReference> chain = shared.segments();
+    // A power loss can bring back an expired checkpoint, whose segments only this node still has.
+    for (SegmentReference segment : chain) {
+      if (lake.store().getRange(segment.key(), 0, 1) == null) {
+        checkpoints.deleteWithSegment(
+            shared.shardId(),
+            segment.key(),
+            new CorruptDataException(segment.key() + " is missing"));
+        return;
+      }
+    }
     Draft draft = new Draft(shared.shardId(), snapshotId, chain);
     if (!chain.isEmpty() && chain.getLast().lastSnapshotId() > snapshotId) {
       draft.mergeSegments(chain.size() - 1, chain.size(), snapshotId);

@@ -267,6 +267,17 @@ class ShardCheckpointsTest {
   }
 
   @Test
+  void separatesNoHoldFromACheckpointThatLostASegment() throws IOException {
+    fixture.writeCheckpoints(commitHistory(), 0);
+    writeEveryTenthCheckpoint(30);
+    fixture.lake.store().delete(fixture.checkpoints.findKnown(0, 21).segments().getFirst().key());
+
+    fixture.separateHolds(30, 15);
+
+    assertThat(listIds()).doesNotContain(15L, 21L);
+  }
+
+  @Test
   void restoreCopiesATableThatFitsHoweverManyLayersRepeatItsSeries() throws IOException {
     long id = 0;
     for (int i = 1; i <= 70; i++) {
