@@ -1,7 +1,5 @@
 package io.snaproll.simulation;
 
-import static com.google.common.collect.MoreCollectors.onlyElement;
-
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
@@ -88,12 +86,14 @@ final class DerivedDataCheck implements Storage.Listener {
 
   @Override
   public void onCollectionStarted(String nodeId) {
+    // The task of a crashed machine can get here after the machine was removed.
     Machine machine =
         machines.stream()
             .filter(candidate -> candidate.getNodeId().equals(nodeId))
-            .collect(onlyElement());
+            .findAny()
+            .orElse(null);
     knownHeldIdsByNodeId.remove(nodeId);
-    if (machine.hasNode()) {
+    if (machine != null && machine.hasNode()) {
       knownHeldIdsByNodeId.put(
           nodeId, machine.getCluster().state().getRetention().listHeldSnapshotIds());
     }
