@@ -8,7 +8,7 @@ it acknowledged more events, and applied the original's later entries on top of 
 **Fix of the second part.**
 
 - Each entry has the commit time of its predecessor. No node or tool applies an entry after another predecessor, so a mixed log is refused, also after a restart.
-- Every 2 s a process that has led reads back the oldest unexpired entry since its first, and exits if it was replaced or deleted.
+- Once a second, a process that has led reads back the oldest unexpired entry since its first, and exits if it was replaced or deleted.
 - A node that skips to a manifest checks that its own last snapshot is in that history.
 
 The first version watched only the first entry. An independent model tester showed that a source which has trimmed its log never replaces that one, and that the node then adopted the source's manifest.

@@ -16,13 +16,17 @@ import java.util.function.Supplier;
  * log executor calls it; the other state belongs to its own executor.
  */
 final class OverwriteMonitor {
-  private static final long CHECK_INTERVAL_MILLIS = 2_000;
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
+
+  /** The boundary rises at most once in a maintenance interval. */
+  private static final int CHECKS_PER_BOUNDARY_READ = 10;
 
   private final Environment environment;
   private final Lake lake;
   private final CommitLog commitLog;
   private final Supplier<LakeState> states;
   private boolean hasAppended;
+  private long checkCount;
   private long snapshotId;
   private long commitTimeMillis;
 
@@ -47,7 +51,8 @@ final class OverwriteMonitor {
 
   private void checkOldestEntry() {
     try {
-      long oldestId = commitLog.readBoundary() + 1;
+      long oldestId =
+          ++checkCount % CHECKS_PER_BOUNDARY_READ == 0 ? commitLog.readBoundary() + 1 : snapshotId;
       LakeState state = states.get();
       if (snapshotId < oldestId && oldestId <= state.getLatest().id()) {
         commitTimeMillis = SnapshotTimeline.readRecordedTime(lake, state, oldestId);
