@@ -111,14 +111,14 @@ final class UpstreamSelector {
     return relays;
   }
 
-  /** A relay has an entry once it has been usable, so a first contact carries no penalty. */
+  /** A relay has an entry once it has been healthy, so its first restore carries no penalty. */
   private void updatePenalties(List<Member> relays) {
     penaltyEndTicks.keySet().retainAll(relays);
     for (Member relay : relays) {
       FeedState state = states.apply(relay);
       if (state == FeedState.HEALTHY) {
         penaltyEndTicks.putIfAbsent(relay, tickCount);
-      } else if (state == FeedState.DEGRADED || penaltyEndTicks.containsKey(relay)) {
+      } else if (penaltyEndTicks.containsKey(relay)) {
         penaltyEndTicks.put(relay, tickCount + PENALTY_TICKS);
       }
     }
