@@ -11,6 +11,7 @@ The check required an empty field.
 `TotalsRows` refuses any row with such an unquoted label whose amounts are the sums of the rows above, in every dialect. That also finds subtotals. `load` checks a whole file before it sends a row.
 A last row with the label is refused without the arithmetic, unless an earlier row shows that Total is a name.
 Relying on the arithmetic alone failed: a second independent model tester loaded a total that was rounded, and one below `Colgate Total`.
+A third found that a node, which sees one chunk, refused a brand that the whole file explains. It now leaves that check to `load` (`LoadedValuesTest.judgesTotalsByTheWholeFileInsteadOfItsLastChunk`).
 
 Test: `AmbiguousFileTest.refusesAFilledRowOfTotals`, `refusesASubtotal`, `refusesALastRowOfTotalsWhateverPrecedesIt` and `loadsABrandThatIsNamedTotal`.
 

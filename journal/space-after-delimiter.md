@@ -8,7 +8,7 @@ Names are trimmed and text is not, so the header hid the padding.
 
 ## Fix
 
-If a space follows every delimiter of the header, unquoted text that starts with one is refused.
+If a space follows every delimiter of the header, unquoted text that starts with one is refused. So is a first field that ends with one, as its name does.
 
 Test: `AmbiguousFileTest.refusesTextBehindASpaceThatTheHeaderHasToo`.
 

@@ -88,6 +88,15 @@ class LoadedValuesTest {
   }
 
   @Test
+  void judgesTotalsByTheWholeFileInsteadOfItsLastChunk() throws IOException {
+    String rows = "id,v,note,whole\n" + "fuel,1,Total,7\nfuel,1,Shell,9\n".repeat(20_000);
+    Path file = directory.resolve("a.csv");
+    assertRefused(Files.writeString(file, rows + "fuel,1,Total,320000\n"), "may hold totals");
+    Files.writeString(file, rows + "fuel,1,Shell,20\nfuel,1,Shell,30\nfuel,1,Total,50\n");
+    assertLoaded(file);
+  }
+
+  @Test
   void refusesTextThatHasTwoReadings() throws Exception {
     Path file = directory.resolve("a.tsv");
     String header = "id\tv\tnote\twhole\n";

@@ -12,6 +12,7 @@ import io.snaproll.ingest.IngestService;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.GzipInput;
+import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.Node;
 import io.snaproll.runtime.Environment;
@@ -184,12 +185,16 @@ final class EventEndpoints {
       throw new RequestException(ErrorCode.OVERLOADED, "too many requests wait to be parsed");
     }
     ingest.checkBacklog();
+    ParseOptions options =
+        request.head().headers().contains("Load-File-Id")
+            ? ParseOptions.FILE_CHUNK
+            : ParseOptions.DEFAULT;
     EventFormat format =
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(request.head()), "text/csv")
             ? EventFormat.CSV
             : EventFormat.JSON_LINES;
     try (EventBody body = new EventBody(decompress(request, context))) {
-      List<RowBatch> batches = new EventParser(schema, context).parse(body, format, table);
+      List<RowBatch> batches = new EventParser(schema, context, options).parse(body, format, table);
 
       return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));
     } catch (CharacterCodingException _) {

@@ -60,10 +60,15 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
   private final IntArrayList blankPositions = new IntArrayList();
 
   private final IntArrayList blankLengths = new IntArrayList();
+  boolean checksTotals = true;
+
   private boolean headerRead;
 
   /** Whether a space follows every delimiter of the header. */
   private boolean headerPadded = true;
+
+  /** Whether a space precedes the header's first delimiter. */
+  private boolean firstNamePadded;
 
   private boolean rowBegun;
   private boolean hasTotalsLabel;
@@ -115,7 +120,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
           HiddenRows.checkTitles(header, columns);
         }
       }
-      if (totalsLineNumber > 0) {
+      if (checksTotals && totalsLineNumber > 0) {
         throw new AmbiguousInputException(
             "line %d: the last row may hold totals; remove it, or put its first field in quotes"
                 .formatted(totalsLineNumber));
@@ -149,6 +154,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
       columns.add(
           name.isEmpty() ? CsvColumn.SKIPPED : sink.describeColumn(fieldIndexes.getInt(position)));
       usesQuoting |= quoted;
+      firstNamePadded |= position == 0 && length > 0 && text[offset + length - 1] == ' ';
       headerPadded &= position == 0 || length == 0 || (!quoted && text[offset] == ' ');
       return;
     }
@@ -178,12 +184,13 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     setField(position, text, offset, length);
     totals.addField(position, text, offset, length, quoted);
     if (headerPadded
-        && position > 0
         && !quoted
-        && text[offset] == ' '
+        && (position > 0
+            ? text[offset] == ' '
+            : firstNamePadded && text[offset + length - 1] == ' ')
         && columns.get(position).content() == CsvColumn.Content.TEXT) {
       throw new IllegalArgumentException(
-          "field %d starts with a space, as the header's names do, which may be padding or text; remove it from all lines, or only from the header if it is text"
+          "field %d starts or ends with a space, as its name does, which may be padding or text; remove it from all lines, or only from the header if it is text"
               .formatted(position + 1));
     }
     if (!quoted
@@ -330,7 +337,9 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
             "a quoted field spans lines that are also whole rows if its quotes are text; save the"
                 + " file with commas and quoted fields");
       }
-      totals.endRow();
+      if (checksTotals) {
+        totals.endRow();
+      }
     }
     rowBegun = false;
     blankPositions.clear();

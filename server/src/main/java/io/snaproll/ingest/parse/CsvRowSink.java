@@ -11,7 +11,8 @@ import java.io.PushbackInputStream;
 /** Builds the rows of a CSV request. The parsing thread owns it. */
 record CsvRowSink(RequestRows rows, RowBuilder builder, TableDescription table, char delimiter)
     implements DelimitedReader.Sink {
-  static void readRequest(InputStream utf8, RequestRows rows, Table table) throws IOException {
+  static void readRequest(InputStream utf8, RequestRows rows, Table table, boolean checksTotals)
+      throws IOException {
     PushbackInputStream text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET + 1);
     try {
       CsvHeader header = CsvHeader.read(text);
@@ -20,6 +21,7 @@ record CsvRowSink(RequestRows rows, RowBuilder builder, TableDescription table, 
           new CsvRowSink(
               rows, rows.getBuilder(table.name()), TableDescription.of(table), header.delimiter());
       CsvRowReader reader = new CsvRowReader(new StrictUtf8Reader(text), header, null, false, sink);
+      reader.checksTotals = checksTotals;
       while (reader.readRow()) {
         sink.endRow(reader);
       }

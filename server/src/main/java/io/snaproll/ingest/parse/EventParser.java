@@ -64,7 +64,7 @@ public final class EventParser {
           throw RequestException.invalid(
               "CSV holds the rows of one table; send it to /v1/tables/TABLE/events");
         }
-        CsvRowSink.readRequest(text, rows, table);
+        CsvRowSink.readRequest(text, rows, table, options.checksTotals());
       }
     }
     return rows.finishBatches();

@@ -1,6 +1,15 @@
 package io.snaproll.ingest.parse;
 
-/** What an operator has declared about the JSON rows of a source. */
-public record ParseOptions(ValueFormat valueFormat, boolean skipsUnknownFields) {
+/** What an operator or a sender has declared about the rows of a source. */
+public record ParseOptions(
+    ValueFormat valueFormat, boolean skipsUnknownFields, boolean checksTotals) {
   public static final ParseOptions DEFAULT = new ParseOptions(ValueFormat.UNSPECIFIED, false);
+
+  /** Only the whole file shows which rows are totals, so the sender of a chunk has checked that. */
+  public static final ParseOptions FILE_CHUNK =
+      new ParseOptions(ValueFormat.UNSPECIFIED, false, false);
+
+  public ParseOptions(ValueFormat valueFormat, boolean skipsUnknownFields) {
+    this(valueFormat, skipsUnknownFields, true);
+  }
 }

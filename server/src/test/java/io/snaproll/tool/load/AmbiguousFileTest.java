@@ -244,7 +244,9 @@ final class AmbiguousFileTest {
 
   @Test
   void refusesTextBehindASpaceThatTheHeaderHasToo() throws IOException {
-    assertRefusedOnEveryPath("v, id, price\n1, a, 2\n", "line 2: field 2 starts with a space");
+    assertRefusedOnEveryPath(
+        "v, id, price\n1, a, 2\n", "line 2: field 2 starts or ends with a space");
+    assertRefusedOnEveryPath("id | v | price\na | 1 | 2\n", "line 2: field 1 starts or ends");
     assertThat(readText("id, v, price\na, 1, 2\n")).containsExactly("a 1 200");
     assertThat(readText("v,id,price\n1, a,2\n")).containsExactly(" a 1 200");
   }
