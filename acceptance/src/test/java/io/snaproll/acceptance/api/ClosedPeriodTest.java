@@ -63,7 +63,7 @@ class ClosedPeriodTest {
           admin,
           "DROP MATERIALIZED VIEW payouts; DROP MATERIALIZED VIEW margins;"
               + formatViews("COUNT(*) AS row_count")
-              + "GRANT SELECT ON margins TO seller");
+              + "GRANT SELECT ON margins TO seller; GRANT SELECT ON payouts TO seller");
       assertTag(admin, seller, "third", 300);
       Waiting.waitUntil(
           "the snapshots expire",
@@ -101,6 +101,9 @@ class ClosedPeriodTest {
       Launcher.Result result = cluster.runVerify("--tag", "second");
       assertThat(result.exitCode()).as("%s", result).isZero();
       assertThat(result.getOutput()).contains("payouts: comparing");
+
+      changeSchema(admin, "REVOKE SELECT ON payouts FROM seller");
+      assertProblem(seller.queryRollup("payouts?tag=third"), 404, "not granted");
     }
   }
 
