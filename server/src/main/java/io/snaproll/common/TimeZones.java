@@ -30,16 +30,14 @@ public final class TimeZones {
   private TimeZones() {}
 
   public static ZoneRules getRules(ZoneId zone) {
-    return zone instanceof ZoneOffset
-        ? zone.getRules()
-        : RULES_BY_ZONE.computeIfAbsent(zone, TimeZones::loadRules);
+    // The provider of another zone decides whether its rules may be cached.
+    return org.threeten.bp.zone.ZoneRulesProvider.getAvailableZoneIds().contains(zone.getId())
+        ? RULES_BY_ZONE.computeIfAbsent(zone, TimeZones::loadRules)
+        : zone.getRules();
   }
 
   private static ZoneRules loadRules(ZoneId zone) {
     String name = zone.getId();
-    if (!org.threeten.bp.zone.ZoneRulesProvider.getAvailableZoneIds().contains(name)) {
-      return zone.getRules();
-    }
     var bundled = org.threeten.bp.zone.ZoneRulesProvider.getVersions(name).lastEntry();
     if (bundled.getKey().compareTo(ZoneRulesProvider.getVersions(name).lastKey()) <= 0) {
       return zone.getRules();
