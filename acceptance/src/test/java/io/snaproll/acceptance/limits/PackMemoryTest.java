@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
+import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.io.Writer;
@@ -87,6 +88,48 @@ class PackMemoryTest {
       lake = cluster.getLakeDirectory();
     }
     assertPackedAndRebuilt(lake, rowCount);
+  }
+
+  @Test
+  void largestEventsFitTheSmallerHeap() throws IOException {
+    int rowCount = 25;
+    Path lake;
+    try (Cluster cluster =
+        disablePacking(Cluster.builder("largest-events"), formatDdl(1, 901))
+            .addNode("ingest", "-Xmx6g")
+            .addNode("merge,serve", "-Xmx512m")
+            .startCluster()) {
+      assertThat(postWideRows(cluster.getClient(0), 3, 900).requireStatus(400).body())
+          .contains("an event has at most 8388608 bytes");
+      long snapshotId = postWideRows(cluster.getClient(0), rowCount, 127).getSnapshotId();
+      assertRows(
+          cluster.getClient(1).queryRollup("row_counts?min_snapshot=" + snapshotId),
+          "[['a',%d]]".formatted(rowCount));
+      lake = cluster.getLakeDirectory();
+    }
+    assertPackedAndRebuilt(lake, rowCount);
+  }
+
+  /** Posts rows with {@code valueCount} incompressible values of nearly 64 KiB each. */
+  private Response postWideRows(ApiClient client, int rowCount, int valueCount) throws IOException {
+    Path bodyFile = directory.resolve("wide-events.csv");
+    try (Writer writer = Files.newBufferedWriter(bodyFile)) {
+      writer.write("id,version,c0" + joinTexts(valueCount, i -> ",c" + (i + 1)) + "\n");
+      RandomGenerator random = new SplittableRandom(1);
+      byte[] incompressible = new byte[49_149];
+      for (int i = 0; i < rowCount; i++) {
+        writer.write(i + ",1,a");
+        for (int j = 0; j < valueCount; j++) {
+          random.nextBytes(incompressible);
+          writer.write("," + Base64.getEncoder().encodeToString(incompressible));
+        }
+        writer.write("\n");
+      }
+    }
+    return client.postBody(
+        "/v1/tables/t0/events",
+        BodyPublishers.ofFile(bodyFile),
+        Map.of("Content-Type", "text/csv"));
   }
 
   private static void assertPackedAndRebuilt(Path lake, int rowCount) {

@@ -1,5 +1,6 @@
 package io.snaproll.ingest.parse;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
@@ -26,6 +27,9 @@ import java.util.List;
 final class RowBuilder {
   /** The index of an unknown field that the options allow. */
   static final int SKIPPED = -1;
+
+  /** No reader splits a row, so the smallest heap must hold several copies of the largest. */
+  private static final int MAX_ROW_BYTES = 8 << 20;
 
   private static final int MAX_ASCII_VALUE_LENGTH = 48;
   private static final int MAX_SHARED_STRING_BYTES = 24;
@@ -245,7 +249,13 @@ final class RowBuilder {
 
   void endRow() {
     validator.validate(batch, rowIndex);
-    sizeBytes += batch.estimateSizeBytes(rowIndex, rowIndex + 1);
+    long rowBytes = batch.estimateSizeBytes(rowIndex, rowIndex + 1);
+    checkArgument(
+        rowBytes <= MAX_ROW_BYTES,
+        "an event has at most %s bytes, not %s",
+        MAX_ROW_BYTES,
+        rowBytes);
+    sizeBytes += rowBytes;
     if (sizeBytes - reservedSizeBytes >= RESERVATION_STEP_BYTES) {
       // The next row may double the batch's arrays.
       limits.reserve(2 * (sizeBytes - reservedSizeBytes));
