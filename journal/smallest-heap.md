@@ -14,4 +14,4 @@ decoder's buffer in each of 48 read threads, also took a larger share than the a
 
 **Failed attempt.** With G1 instead of ZGC, 3 of 4 runs still failed at 224 MiB.
 
-**Test.** `SmallestHeapTest`. It loads the 6,000,000 events of the symptom and checks the last shop; `-Dsnaproll.smallest.rows=30000000` is the load that it had while it was expected to fail, which takes too long for CI.
+**Test.** `SmallestHeapTest`. It loads 30,000,000 events and checks the last shop.

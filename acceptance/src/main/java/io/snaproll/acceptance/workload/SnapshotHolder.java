@@ -126,7 +126,10 @@ final class SnapshotHolder extends RandomReader {
       Response response = node.getClient().sendJson(method, path, json, REQUEST_TIMEOUT);
       // An expired snapshot cannot be tagged while an erasure rewrites the data.
       boolean awaitsErasure =
-          response.status() == 409 && response.body().contains("GET /v1/erasure");
+          method.equals("PUT")
+              && allowedStatuses.contains(410)
+              && response.status() == 409
+              && response.body().contains("GET /v1/erasure");
       if (!(awaitsErasure || Response.isRetryable(response.status()))
           || client.isAborted()
           || getMonotonicMillis() > deadlineMillis) {

@@ -74,7 +74,9 @@ class LoadCommandTest {
     assertThat(runLoad(files).getOutput()).startsWith("an earlier run has loaded all rows");
     assertThat(countEvents()).isEqualTo(eventCount + 5);
 
-    assertThat(runLoad(csv).getOutput()).contains("--resume", "--reload");
+    Launcher.Result refusal = runLoad(csv);
+    assertThat(refusal.exitCode()).isEqualTo(2);
+    assertThat(refusal.getOutput()).contains("--resume", "--reload");
     assertSellerTotal(3, 310);
     commitOrders(client, formatOrder(sellerId + "-1", 1, sellerId, 50));
     assertThat(runLoad("--reload", csv).exitCode()).isZero();

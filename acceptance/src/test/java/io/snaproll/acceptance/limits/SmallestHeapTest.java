@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A node starts with 224 MiB, although the manual requires 512. */
 class SmallestHeapTest {
   private static final int REQUEST_ROW_COUNT = 50_000;
-  private static final int ROW_COUNT = Integer.getInteger("snaproll.smallest.rows", 6_000_000);
+  private static final int ROW_COUNT = 30_000_000;
   private static final String DDL =
       """
       CREATE TABLE sales (id BIGINT PRIMARY KEY, version BIGINT NOT NULL, region VARCHAR,

@@ -146,6 +146,8 @@ class SqlTransactionTest {
       int count = node.getSales().size();
       List<String> before = List.of("version:20|one:1700|zero:1700", "1|" + count + "|0");
       List<String> after = List.of("version:20|zero:1700|one:1700", "1|0|" + count);
+      assertThat(transaction.queryText(select)).isEqualTo(before);
+
       // No checkpoint had the tag's view when it was dropped, so the node rebuilds it.
       String probe = "BEGIN; SET LOCAL snaproll.tag = 'before'; SELECT COUNT(*) FROM totals";
       long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
@@ -155,7 +157,6 @@ class SqlTransactionTest {
       }
       client.queryText("ROLLBACK");
 
-      assertThat(transaction.queryText(select)).isEqualTo(before);
       assertThat(
               client.queryText(
                   "BEGIN; SET LOCAL snaproll.tag = 'before'; %s; COMMIT; %s"
