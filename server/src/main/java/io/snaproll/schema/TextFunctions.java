@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.UnaryOperator;
 
 /** LIKE, UPPER, LOWER and the removal of padding, over UTF-8. */
 final class TextFunctions {
@@ -15,17 +16,7 @@ final class TextFunctions {
   private TextFunctions() {}
 
   static TypedExpression mapCase(TypedExpression text, CaseMapping mapping) {
-    Evaluator evaluator = text.evaluator();
-    return new TypedExpression(
-        new Formula.MappedCase(text.formula(), mapping),
-        text.nullable(),
-        (rows, rowIndex, result) -> {
-          if (!evaluator.evaluate(rows, rowIndex, result)) {
-            return false;
-          }
-          result.bytes = mapping.apply(result.bytes);
-          return true;
-        });
+    return mapBytes(text, new Formula.MappedCase(text.formula(), mapping), mapping::apply);
   }
 
   static String trimPadding(String text) {
@@ -33,15 +24,20 @@ final class TextFunctions {
   }
 
   static TypedExpression trimPadding(TypedExpression text) {
+    return mapBytes(text, new Formula.Trimmed(text.formula()), TextType::trimPadding);
+  }
+
+  private static TypedExpression mapBytes(
+      TypedExpression text, Formula formula, UnaryOperator<byte[]> function) {
     Evaluator evaluator = text.evaluator();
     return new TypedExpression(
-        new Formula.Trimmed(text.formula()),
+        formula,
         text.nullable(),
         (rows, rowIndex, result) -> {
           if (!evaluator.evaluate(rows, rowIndex, result)) {
             return false;
           }
-          result.bytes = TextType.trimPadding(result.bytes);
+          result.bytes = function.apply(result.bytes);
           return true;
         });
   }
