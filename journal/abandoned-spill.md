@@ -1,6 +1,6 @@
 # A spill that outlived its replay counted a snapshot twice
 
-**Found by** a review of the read path, and then an independent tester of rollups on unchanged processes.
+**Found by** a review of the read path, and then an independent model tester of rollups on unchanged processes.
 
 **Symptom.** With nodes of 512 MiB and commits of 100,000 to 150,000 rows, `gross_cents` was 465,155,400 instead of 465,000,000 at the newest snapshot,
 on every node, also after a restart with empty disks. Tags were wrong with 2 to 3 GiB. A read of such a checkpoint stopped the node if a row count was negative.

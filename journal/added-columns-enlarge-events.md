@@ -1,6 +1,6 @@
 # `ADD COLUMN` made an acknowledged commit too large to pack
 
-**Found by** an independent stress tester.
+**Found by** an independent model tester of limits.
 
 **How it showed.** With 512 MiB, 400,000 orders and then 100 added columns ended all three nodes at the next pack, and at every restart.
 

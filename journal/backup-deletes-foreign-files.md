@@ -1,6 +1,6 @@
 # `backup` deleted the live lake
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent model tester of the operator's tools.
 
 **How it showed.** `backup --lake V/data --to V` exited with 0 after deleting 30 of 30 event files. Any target lost the files below its `tmp/`.
 

@@ -1,6 +1,6 @@
 # Checkpoints and evictions exhausted the heap
 
-**Found by** an independent tester that recorded histories under load, and by a review of the read path.
+**Found by** an independent model tester that recorded histories under load, and by a review of the read path.
 
 **Symptom.** With `-Xmx512m`, one writer ended all three nodes with `OutOfMemoryError` when one shard had most of a view's groups, or with 4 shards.
 

@@ -1,6 +1,6 @@
 # Release 1's `cluster` command was refused after the upgrade
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent model tester of the operator's tools.
 
 **How it showed.** `cluster --dir D --schema examples/marketplace.sql`, from release 1's README, exited with 2 on its own lake.
 

@@ -1,6 +1,6 @@
 # A refused `restore` put its checkpoints into another restore's lake
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent model tester of the operator's tools.
 
 **How it showed.** A slow restore of Tuesday's backup overlapped a restore of Monday's to the same location. It exited with 2, but the lake answered 51,000 cents for 1,000.
 In another run, the lake had one restore's `config` and another's manifest.

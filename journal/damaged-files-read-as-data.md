@@ -1,6 +1,6 @@
 # The tools read damaged event files, and `backup` kept them
 
-**Found by** independent testers of the operator's tools and of storage faults.
+**Found by** independent model testers of the operator's tools and of storage faults.
 
 **How it showed.** After one flipped bit, `diff` printed a wrong amount and exited with 0, and `verify` blamed the correct views. `backup` succeeded over a damaged file in its target.
 It also kept a change log segment of another history under the same name, and the restored lake answered 100,100 cents for 102.

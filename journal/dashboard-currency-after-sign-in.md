@@ -1,6 +1,6 @@
 # The currency was lost with an expired token, and kept for another seller
 
-**Found by** an independent tester of the dashboard, in Chromium.
+**Found by** an independent model tester of the dashboard, in Chromium.
 
 **How it showed.** After an expiry, JPY became USD. After signing out and pressing Back, the next seller got the last one's currency.
 

@@ -1,6 +1,6 @@
 # A proxy's page was saved as the CSV file
 
-**Found by** an independent tester of the dashboard, in Chromium.
+**Found by** an independent model tester of the dashboard, in Chromium.
 
 **How it showed.** A 200 with HTML became the download. On a phone, the message of a failed download was off the screen.
 

@@ -1,6 +1,6 @@
 # The health view named wrong causes
 
-**Found by** an independent tester of the dashboard, in Chromium.
+**Found by** an independent model tester of the dashboard, in Chromium.
 
 **How it showed.** A restarting node showed "No leader", a dead one kept "All members are live", and an unreachable lake was not mentioned.
 

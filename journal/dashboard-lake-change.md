@@ -1,6 +1,6 @@
 # A tab never recovered from a restore or a new lake
 
-**Found by** an independent tester of the dashboard, in Chromium.
+**Found by** an independent model tester of the dashboard, in Chromium.
 
 **How it showed.** It showed a raw 410 or 503 for good.
 

@@ -1,6 +1,6 @@
 # A seller's page showed all sellers' revenue
 
-**Found by** an independent tester of the dashboard, in Chromium.
+**Found by** an independent model tester of the dashboard, in Chromium.
 
 **How it showed.** After the nodes had restarted without a secret, the page titled "Seller 42" had the whole marketplace's figures.
 

@@ -1,6 +1,6 @@
 # The chart's tooltip kept an earlier selection's amounts
 
-**Found by** an independent tester of the dashboard, in Chromium.
+**Found by** an independent model tester of the dashboard, in Chromium.
 
 **How it showed.** After the pointer had slid from a bar onto the axis, the tooltip stayed open with the previous seller's, currency's or snapshot's amounts.
 

@@ -1,6 +1,6 @@
 # A typed date was shown but not applied
 
-**Found by** an independent tester of the dashboard, in Chromium.
+**Found by** an independent model tester of the dashboard, in Chromium.
 
 **How it showed.** After typing From, clicking To and clicking elsewhere, the figures and the CSV kept the old range.
 

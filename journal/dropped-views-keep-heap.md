@@ -1,6 +1,6 @@
 # Dropped views kept their compiled form
 
-**Found by** an independent stress tester.
+**Found by** an independent model tester of limits.
 
 **Symptom.** A node of 512 MiB exited after 25 replacements of two views, each with a list of 38,000 ids.
 

@@ -1,6 +1,6 @@
 # `diff` and `duckdb-view` succeeded without their output
 
-**Found by** independent testers of the operator's tools and of files.
+**Found by** independent model testers of the operator's tools and of files.
 
 **How it showed.** On a full disk, `diff` wrote 0 of 25,028 bytes and exited with 0. `duckdb-view` also answered for a snapshot id that a restore had lost, with the backup's rows.
 

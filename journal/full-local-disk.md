@@ -1,6 +1,6 @@
 # One full local disk stopped background work everywhere
 
-**Found by** an independent tester of storage.
+**Found by** an independent model tester of storage.
 
 **Symptom.** With one of three data directories full, a past tag stayed at 66%, an erasure stayed in `key_index`, and two of six shards got no checkpoint. All nodes were ready.
 

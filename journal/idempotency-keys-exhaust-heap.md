@@ -1,6 +1,6 @@
 # Idempotency keys exhausted the heap before their limit
 
-**Found by** two independent testers, of stress and of storage.
+**Found by** two independent model testers, of stress and of storage.
 
 **Symptom.** A node of 512 MiB exited after 1.6 million keys. The limit is 4 million.
 

@@ -1,6 +1,6 @@
 # A long retention exhausted the heap
 
-**Found by** an independent storage tester.
+**Found by** an independent model tester of storage.
 
 **Symptom.** With `--snapshot-retention 1d`, a node of 512 MiB exited after 255,000 commits, and at its next start. The manifest had 133 MB.
 

@@ -1,6 +1,6 @@
 # Many views on many shards exhausted the heap
 
-**Found by** an independent stress tester.
+**Found by** an independent model tester of limits.
 
 **Symptom.** With 1,024 shards and 512 MiB, a schema change of 400 views was acknowledged, and the node then ran out of memory at every start, without any row.
 

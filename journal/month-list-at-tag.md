@@ -1,6 +1,6 @@
 # A list of months was refused at an older tag
 
-**Found by** an independent tester of rollups.
+**Found by** an independent model tester of rollups.
 
 **Symptom.** At a tag whose segments had left the node's disk, a query for July and August 2026 got 503 on every attempt. The same months as a range were answered.
 

@@ -1,6 +1,6 @@
 # The merge of a wide table's packs exhausted the heap
 
-**Found by** an independent stress tester.
+**Found by** an independent model tester of limits.
 
 **How it showed.** With 512 MiB, the merge of 12 packs of a table with 300 columns ended the node, also at every restart.
 

@@ -1,6 +1,6 @@
 # Small requests to many tables ended the packer's node
 
-**Found by** an independent stress tester.
+**Found by** an independent model tester of limits.
 
 **How it showed.** With 512 MiB, 1,040,000 rows in requests of 2,000 to 60 tables of 50 columns ended the node at its first pack, and at every restart.
 

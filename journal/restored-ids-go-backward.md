@@ -1,6 +1,6 @@
 # A later restore had lower snapshot ids than an earlier one
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent model tester of the operator's tools.
 
 **How it showed.** The restore of a restored lake's backup began 127 days of ids ahead of the clock. After a further restore, its session tokens got 503 instead of 410.
 

@@ -1,6 +1,6 @@
 # A truncated segment or a full tmpfs broke reads
 
-**Found by** independent testers of storage and of the core.
+**Found by** independent model testers of storage and of the core.
 
 **Symptom.** After its mapped segments were truncated, a node answered every read of a tag with 500, although the lake had intact copies. A node whose data directory was a full tmpfs exited.
 

@@ -1,6 +1,6 @@
 # A resumed serving node made a merge node delete its key index
 
-**Found by** an independent tester of the core.
+**Found by** an independent model tester of the core.
 
 **Symptom.** A serving node resumed after a pause of 200 s, and a healthy merge node discarded its live key index and merged old events again.
 

@@ -1,6 +1,6 @@
 # A node accepted a request that a smaller one could not merge
 
-**Found by** an independent stress tester.
+**Found by** an independent model tester of limits.
 
 **Symptom.** An ingest node of 4 GiB acknowledged 1,000,000 refunds. The merge node of 512 MiB ran out of heap, and again at every restart.
 

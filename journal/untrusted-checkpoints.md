@@ -1,6 +1,6 @@
 # Checkpoints of release 2, or of another lake, were trusted
 
-**Found by** independent testers of rollups and of the operator's tools.
+**Found by** independent model testers of rollups and of the operator's tools.
 
 **Symptom.**
 
