@@ -99,7 +99,12 @@ export function formatQuery(view, parameters) {
  * @returns {Promise<{ snapshot: Snapshot, results: Row[][] }>}
  */
 export async function fetchPage(queries, tag, signal) {
-  const body = JSON.stringify({ queries, tag, min_snapshot: Number(getMinSnapshotId()) });
+  // HAProxy does not repeat a page that has the field "tag", even if it is null.
+  const body = JSON.stringify({
+    queries,
+    tag: tag ?? undefined,
+    min_snapshot: Number(getMinSnapshotId()),
+  });
   /** @type {{ snapshot_id: bigint, committed_at: string, staleness_ms: bigint, results: { columns: string[], rows: unknown[][] }[] }} */
   const page = await fetchJson("v1/queries", signal, body);
   if (tag === null && page.snapshot_id < getMinSnapshotId()) {

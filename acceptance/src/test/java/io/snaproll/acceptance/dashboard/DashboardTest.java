@@ -196,6 +196,26 @@ class DashboardTest {
     browser.waitUntilTextContains("#failure", "from=2027-02-30 is not a date");
   }
 
+  /** The shipped HAProxy repeats no page whose body has one of these names. */
+  @Test
+  void livePageNamesNoTagOrSnapshot() throws IOException {
+    commitOrder("USD", 100);
+    try (PageProxy proxy = new PageProxy(admin)) {
+      List<String> requests = new CopyOnWriteArrayList<>();
+      proxy.setInterceptor(
+          (request, answer) -> {
+            requests.add(request);
+            return answer;
+          });
+      browser.openUrl(proxy.getUrl() + sellerPath);
+      browser.waitUntilTextIs("#net", "$1.00");
+
+      assertThat(String.join("", requests))
+          .contains("\"queries\"")
+          .doesNotContain("\"tag\"", "\"snapshot\"");
+    }
+  }
+
   @Test
   void neverGoesBackwardWhenAnAnswerIsDelayedOrReplayed() throws IOException {
     commitOrder("USD", 100);
