@@ -167,6 +167,11 @@ public final class LakeState {
     return idempotencyKeys.contains(request);
   }
 
+  /** Returns whether the key of {@code request} was committed with its body. */
+  public synchronized boolean hasRequest(Command.KeyedRequest request) {
+    return idempotencyKeys.getSnapshotId(request) != Outcome.EventsCommitted.KEY_CONFLICT;
+  }
+
   public synchronized @Nullable Hold findTag(String name) {
     return tags.findByName(name);
   }

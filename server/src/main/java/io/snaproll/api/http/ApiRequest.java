@@ -58,6 +58,12 @@ record ApiRequest(
     return new SequenceInputStream(Iterators.asEnumeration(chunks));
   }
 
+  /** Reads the body and keeps it. */
+  InputStream peekBody() {
+    return new SequenceInputStream(
+        Iterators.asEnumeration(bodyChunks.stream().map(ByteArrayInputStream::new).iterator()));
+  }
+
   /** Parses a JSON object with no field but {@code fieldNames}; an empty body has no fields. */
   JsonNode readObject(Set<String> fieldNames) {
     JsonNode body = parseBody();

@@ -212,18 +212,21 @@ public final class ApiRouter {
 
   /**
    * For a handler that consumes the body under this node's schema, which may be outdated. A client
-   * takes 400 and 404 as proof that nothing was committed, even by an earlier attempt.
+   * takes 400, 404 and 413 as proof that nothing was committed, even by an earlier attempt.
    */
   private Handler confirmRefusal(Handler handler) {
     return (request, segment) -> {
       int schemaVersion = cluster.lake().schema().version();
+      boolean hasKey = request.head().headers().contains(EventEndpoints.IDEMPOTENCY_KEY);
+      boolean wasKeyCommitted = events.isKeyCommitted(request.head(), request.caller());
       return CompletableFuture.completedFuture(request)
           .thenCompose(_ -> handler.apply(request, segment))
           .exceptionallyCompose(
               failure -> {
                 RequestException refusal = RequestException.from(failure);
                 if (refusal.code() != ErrorCode.INVALID_REQUEST
-                    && refusal.code() != ErrorCode.NOT_FOUND) {
+                    && refusal.code() != ErrorCode.NOT_FOUND
+                    && !(hasKey && refusal.code() == ErrorCode.TOO_LARGE)) {
                   throw refusal;
                 }
                 return cluster
@@ -231,6 +234,12 @@ public final class ApiRouter {
                     .syncOrFail()
                     .thenApply(
                         _ -> {
+                          if (!wasKeyCommitted
+                              && events.isKeyCommitted(request.head(), request.caller())) {
+                            throw RequestException.unavailable(
+                                "an earlier request with this Idempotency-Key has committed;"
+                                    + " retry");
+                          }
                           throw cluster.lake().schema().version() == schemaVersion
                               ? refusal
                               : RequestException.unavailable(
@@ -276,6 +285,15 @@ public final class ApiRouter {
             ErrorCode.TOO_LARGE, "the body is above the limit of " + maxBytes + " bytes");
       }
     }
+  }
+
+  /** A client would take TOO_LARGE for a committed request as a reason to send its events again. */
+  RequestException convertBodyRefusal(HttpRequest head, Caller caller, RequestException refusal) {
+    return refusal.code() == ErrorCode.TOO_LARGE && events.isKeyCommitted(head, caller)
+        ? RequestException.unavailable(
+            "this Idempotency-Key has committed, but this node's heap cannot hold the body; retry"
+                + " on the node that first received it")
+        : refusal;
   }
 
   static boolean hasEvents(HttpRequest request) {

@@ -3,9 +3,11 @@ package io.snaproll.api.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.AsciiString;
+import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
@@ -15,9 +17,9 @@ import io.snaproll.ingest.parse.GzipInput;
 import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.Node;
+import io.snaproll.node.RequestKeys;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
-import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code POST /v1/tables/TABLE/events}, {@code POST /v1/events} and {@code GET /v1/loads/ID}. */
 final class EventEndpoints {
   static final long MAX_BODY_BYTES = 256L << 20;
+  static final String IDEMPOTENCY_KEY = "Idempotency-Key";
 
   private static final long MAX_TINY_BODY_BYTES = 4L << 10;
   private static final long MIN_LARGE_BODY_BYTES = 4L << 20;
@@ -46,7 +49,7 @@ final class EventEndpoints {
 
   record Load(@Nullable String position) {}
 
-  private record ParsedBody(List<RowBatch> batches, long digest) {}
+  private record ParsedBody(List<RowBatch> batches, long rowCount, long digest) {}
 
   private final Node node;
   private final Environment environment;
@@ -79,6 +82,10 @@ final class EventEndpoints {
     }
   }
 
+  boolean isKeyCommitted(HttpRequest head, Caller caller) {
+    return RequestKeys.isKeyCommitted(node, caller, head.headers().get(IDEMPOTENCY_KEY));
+  }
+
   CompletableFuture<ApiResponse> postTableEvents(ApiRequest request, String tableName) {
     Schema schema = node.getCluster().lake().schema();
     return ingest(request, schema, TableEndpoint.getTable(schema, tableName));
@@ -98,11 +105,9 @@ final class EventEndpoints {
             task ->
                 executeAfterLakeStall(task, selectExecutor(request), ingest, MAX_LAKE_WAIT_MILLIS))
         .thenCompose(
-            body -> {
-              long rowCount = body.batches().stream().mapToLong(RowBatch::rowCount).sum();
-              return commit(request, body)
-                  .thenApply(snapshotId -> new Acknowledgement(snapshotId, rowCount));
-            })
+            body ->
+                commit(request, body)
+                    .thenApply(snapshotId -> new Acknowledgement(snapshotId, body.rowCount())))
         .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));
   }
 
@@ -135,7 +140,7 @@ final class EventEndpoints {
 
   private CompletableFuture<Long> commit(ApiRequest request, ParsedBody body) {
     HttpHeaders headers = request.head().headers();
-    String idempotencyKey = headers.get("Idempotency-Key");
+    String idempotencyKey = headers.get(IDEMPOTENCY_KEY);
     String loadId = headers.get("Load-Id");
     if (loadId == null) {
       return IngestPath.submit(
@@ -189,14 +194,43 @@ final class EventEndpoints {
         request.head().headers().contains("Load-File-Id")
             ? ParseOptions.FILE_CHUNK
             : ParseOptions.DEFAULT;
+    EventParser parser = new EventParser(schema, context, options);
+    if (!isKeyCommitted(request.head(), request.caller())) {
+      return readBody(request, request.openBody(context), parser, table, true);
+    }
+    try {
+      return readBody(request, request.peekBody(), parser, table, true);
+    } catch (RequestException refusal) {
+      // The first attempt may have met a larger heap or another schema. The log answers a retry
+      // from its key and digest, so it needs no rows.
+      ParsedBody counted =
+          readBody(request, request.openBody(context), new EventParser(schema), table, false);
+      String idempotencyKey = request.head().headers().get(IDEMPOTENCY_KEY);
+      if (!RequestKeys.isBodyCommitted(node, request.caller(), idempotencyKey, counted.digest())) {
+        throw refusal;
+      }
+      return counted;
+    }
+  }
+
+  private static ParsedBody readBody(
+      ApiRequest request,
+      InputStream content,
+      EventParser parser,
+      @Nullable Table table,
+      boolean keepsRows) {
     EventFormat format =
         AsciiString.contentEqualsIgnoreCase(HttpUtil.getMimeType(request.head()), "text/csv")
             ? EventFormat.CSV
             : EventFormat.JSON_LINES;
-    try (EventBody body = new EventBody(decompress(request, context))) {
-      List<RowBatch> batches = new EventParser(schema, context, options).parse(body, format, table);
-
-      return new ParsedBody(batches, body.getDigest() + (table == null ? -1 : table.id()));
+    try (EventBody body = new EventBody(decompress(request, content))) {
+      List<RowBatch> batches = keepsRows ? parser.parse(body, format, table) : List.of();
+      long rowCount =
+          keepsRows
+              ? batches.stream().mapToLong(RowBatch::rowCount).sum()
+              : parser.countRows(body, format, table);
+      return new ParsedBody(
+          batches, rowCount, body.getDigest() + (table == null ? -1 : table.id()));
     } catch (CharacterCodingException _) {
       throw RequestException.invalid("the body is not valid UTF-16");
     } catch (IOException e) {
@@ -204,15 +238,16 @@ final class EventEndpoints {
     }
   }
 
-  private static InputStream decompress(ApiRequest request, WorkLimits limits) throws IOException {
+  private static InputStream decompress(ApiRequest request, InputStream content)
+      throws IOException {
     String encoding = request.head().headers().get(HttpHeaderNames.CONTENT_ENCODING);
     if (encoding == null || HttpHeaderValues.IDENTITY.contentEqualsIgnoreCase(encoding)) {
-      return request.openBody(limits);
+      return content;
     }
     if (!HttpHeaderValues.GZIP.contentEqualsIgnoreCase(encoding)) {
       throw RequestException.invalid(
           "Content-Encoding " + ValueText.quote(encoding) + " is not supported; use gzip");
     }
-    return new GzipInput(request.openBody(limits));
+    return new GzipInput(content);
   }
 }

@@ -127,8 +127,12 @@ abstract class Exchange {
       recordProgress();
       bodyBytes += content.readableBytes();
       ApiRouter.checkBodySize(head, bodyBytes);
-      if (admission instanceof Accepted) {
-        resources.addBodyChunk(content);
+      if (admission instanceof Accepted accepted) {
+        try {
+          resources.addBodyChunk(content);
+        } catch (RequestException e) {
+          throw getRouter().convertBodyRefusal(head, accepted.caller(), e);
+        }
       }
     }
   }

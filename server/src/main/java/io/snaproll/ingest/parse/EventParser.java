@@ -50,7 +50,21 @@ public final class EventParser {
    */
   public List<RowBatch> parse(InputStream body, EventFormat format, @Nullable Table table)
       throws IOException {
-    RequestRows rows = new RequestRows(schema, limits, options);
+    return readRows(body, format, table, options).finishBatches();
+  }
+
+  /**
+   * Counts the rows of a body without keeping them, or checking them against constraints and views.
+   */
+  public int countRows(InputStream body, EventFormat format, @Nullable Table table)
+      throws IOException {
+    return readRows(body, format, table, ParseOptions.COUNT_ONLY).getRowCount();
+  }
+
+  private RequestRows readRows(
+      InputStream body, EventFormat format, @Nullable Table table, ParseOptions rowOptions)
+      throws IOException {
+    RequestRows rows = new RequestRows(schema, limits, rowOptions);
     InputStream text;
     try {
       text = Utf8Input.open(body);
@@ -64,10 +78,10 @@ public final class EventParser {
           throw RequestException.invalid(
               "CSV holds the rows of one table; send it to /v1/tables/TABLE/events");
         }
-        CsvRowSink.readRequest(text, rows, table, options.checksTotals());
+        CsvRowSink.readRequest(text, rows, table, rowOptions.checksTotals());
       }
     }
-    return rows.finishBatches();
+    return rows;
   }
 
   /** Omits Jackson's advice on its features, which a user cannot set. */

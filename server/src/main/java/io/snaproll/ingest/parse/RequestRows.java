@@ -52,6 +52,10 @@ final class RequestRows {
     }
   }
 
+  int getRowCount() {
+    return rowCount;
+  }
+
   /** Returns the most fields that a valid row of any table has, {@code _deleted} included. */
   int findMaxFieldCount() {
     return schema.tables().stream().mapToInt(table -> table.columns().size()).max().orElse(0) + 1;

@@ -248,6 +248,10 @@ final class RowBuilder {
   }
 
   void endRow() {
+    if (!options.keepsRows()) {
+      batch.clear();
+      return;
+    }
     validator.validate(batch, rowIndex);
     long rowBytes = batch.estimateSizeBytes(rowIndex, rowIndex + 1);
     checkArgument(
