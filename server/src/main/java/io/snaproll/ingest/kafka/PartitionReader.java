@@ -152,12 +152,19 @@ final class PartitionReader {
    * was after the preceding record's time, and after the first read if a row of the key was read.
    */
   void checkDeleteRetention(
-      List<ConsumerRecord<byte[], byte[]>> records, long nextOffset, long nowMillis) {
+      List<ConsumerRecord<byte[], byte[]>> records,
+      long nextOffset,
+      long lakeCreateTimeMillis,
+      long nowMillis) {
     if (!source.debezium()) {
       return;
     }
     if (position.readStartMillis == null) {
-      position.readStartMillis = nowMillis;
+      // Formats 1 and 2 lack both times. The lake's creation and the source's times precede them.
+      position.readStartMillis =
+          position.debezium == null
+              ? nowMillis
+              : Math.max(lakeCreateTimeMillis, position.debezium.sequencer.findSourceTimeMillis(nowMillis));
     }
     long startMillis =
         Math.max(
@@ -165,8 +172,8 @@ final class PartitionReader {
             position.debezium == null ? 0 : position.debezium.getMaxTimestampMillis());
     long gapOffset = position.offset;
     for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.offset() == gapOffset) {
-        gapOffset++;
+      if (record.offset() <= gapOffset) {
+        gapOffset = Math.max(gapOffset, record.offset() + 1);
         startMillis = Math.max(startMillis, record.timestamp());
       }
     }

@@ -279,7 +279,10 @@ final class Partitions {
     }
     if (next != null) {
       reader.checkDeleteRetention(
-          records, next.offset(), cluster.environment().currentTimeMillis());
+          records,
+          next.offset(),
+          cluster.lake().config().createTimeMillis(),
+          cluster.environment().currentTimeMillis());
     }
     reader.readRecords(records, schema, output);
     long nowMillis = cluster.environment().monotonicMillis();

@@ -10,6 +10,8 @@ import io.snaproll.ingest.kafka.DeferredRows.Bounds;
 import io.snaproll.ingest.kafka.DeferredRows.Kind;
 import io.snaproll.ingest.kafka.DeferredRows.Limits;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -79,6 +81,17 @@ final class RowSequencer {
 
   boolean hasDeferredRows() {
     return deferred.hasRows();
+  }
+
+  /** Returns the time of the latest change or snapshot, or 0; it ignores one after {@code nowMillis}. */
+  long findSourceTimeMillis(long nowMillis) {
+    Change latest = order.findLatest();
+    return Stream.of(latest == null ? null : latest.position(), versions.findSnapshotPosition())
+        .filter(Objects::nonNull)
+        .mapToLong(position -> position.timeMicros() / 1000)
+        .filter(timeMillis -> timeMillis <= nowMillis)
+        .max()
+        .orElse(0);
   }
 
   List<SourceRow> listDeferredRows() {

@@ -135,7 +135,7 @@ abstract class DebeziumFixture {
     cursorsByName.put(getCursorName(), reader.takeUpdate().position());
   }
 
-  private PartitionReader createReader(KafkaPosition position) {
+  PartitionReader createReader(KafkaPosition position) {
     return new PartitionReader(
         "cursor",
         new KafkaSettings.Source("t", true, ParseOptions.DEFAULT),
