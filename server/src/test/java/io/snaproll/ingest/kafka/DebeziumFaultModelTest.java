@@ -81,7 +81,6 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
     runSeeds(nextSource);
   }
 
-  /** Each of these seeds lost or reverted a row. */
   @ParameterizedTest
   @CsvSource({
     "POSTGRESQL,false,1,256",

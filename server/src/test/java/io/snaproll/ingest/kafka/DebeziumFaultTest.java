@@ -264,8 +264,9 @@ final class DebeziumFaultTest extends DebeziumFixture {
     assertRows("1=13");
   }
 
-  @Test
-  void keepsARowDeletedWhileAReplayStallsAtAnUpdateBeforeItsTombstone() {
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "{'id':1,'cents':10}"})
+  void keepsARowDeletedWhileAReplayStallsAtAnUpdateBeforeItsTombstone(String oldRow) {
     selectRun(1);
     readChange("c", 1, 10, formatWal(1, 50, 100));
     gapOffsetCount = 3;
@@ -275,7 +276,7 @@ final class DebeziumFaultTest extends DebeziumFixture {
     selectRun(2);
     for (int i = 2; i <= 3; i++) {
       String update = formatChange("u", 1, 10 + i, formatPosition("sequence", i));
-      readRecord(1, update.replace("'after'", "'before':null,'after'"));
+      readRecord(1, update.replace("'after'", "'before':" + oldRow + ",'after'"));
       recordIdle();
       assertRows("");
     }

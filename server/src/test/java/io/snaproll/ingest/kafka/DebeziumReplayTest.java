@@ -124,7 +124,10 @@ final class DebeziumReplayTest extends DebeziumFixture {
       gapOffsetCount = entry.value == null ? 0 : gapLength;
       readRecord(entry.id, entry.value);
       recordPartitionEnd();
-      hasWaited |= mayWait && requireNonNull(decodeCursor().debezium).sequencer.hasDeferredRows();
+      hasWaited =
+          mayWait
+              && (requireNonNull(decodeCursor().debezium).sequencer.hasDeferredRows()
+                  || (hasWaited && entry.changeIndex < history.size() - 2));
       for (int id = 1; id < visibleChangeCounts.length; id++) {
         Row row = rowsById.get((long) id);
         String cents = row == null || row.deleted() ? null : row.cents();
