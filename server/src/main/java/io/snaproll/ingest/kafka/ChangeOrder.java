@@ -56,6 +56,15 @@ final class ChangeOrder {
   private List<Long> fingerprints = new ArrayList<>();
 
   private long transactionStartOffset;
+  private long transactionStartFingerprint;
+
+  /**
+   * The run that has repeated that transaction's first change at its position, from the same log.
+   */
+  private @Nullable String sameLogRunId;
+
+  /** Whether a change of that transaction was UNKNOWN, so that a replay may have to correct it. */
+  private boolean hasUnknownChange;
 
   /** Whether offsets are missing in that transaction, and after the latest change. */
   private boolean gapInTransaction;
@@ -193,18 +202,31 @@ final class ChangeOrder {
     if (change.fingerprint == latest.fingerprint && index == fingerprints.size() - 1) {
       return Relation.LATEST;
     }
-    if (index >= 0) {
-      // A run may continue with a change that equals an earlier one.
-      return change.runId.equals(latest.runId) ? Relation.EARLIER : Relation.PROBABLY_EARLIER;
+    // Without run ids, only the file shows a failover: no transaction spans two.
+    boolean sameRun = change.runId.equals(latest.runId) && sameFile;
+    if (index >= 0 && sameRun) {
+      return Relation.EARLIER;
     }
-    if (!gapInTransaction && fingerprints.size() < MAX_FINGERPRINT_COUNT) {
+    if (index < 0 && !gapInTransaction && fingerprints.size() < MAX_FINGERPRINT_COUNT) {
       return Relation.NEW;
     }
     boolean inRange =
         position.offset() >= transactionStartOffset && position.offset() < last.offset();
-    return (isReplaying() && !gapAfterLatest) || (sameFile && inRange)
+    if (!sameRun) {
+      // It may resume after the latest change, with equal changes or at another server's offsets.
+      boolean sameLog = change.runId.equals(sameLogRunId) || isTransactionStart(change);
+      return sameLog && sameFile && inRange && !hasUnknownChange
+          ? Relation.PROBABLY_EARLIER
+          : Relation.UNKNOWN;
+    }
+    return (isReplaying() && !gapAfterLatest) || inRange
         ? Relation.PROBABLY_EARLIER
         : Relation.UNKNOWN;
+  }
+
+  private boolean isTransactionStart(Change change) {
+    return change.position.offset() == transactionStartOffset
+        && change.fingerprint == transactionStartFingerprint;
   }
 
   /** Records a gap and a row without a position, between which a replay may have ended. */
@@ -217,6 +239,10 @@ final class ChangeOrder {
   void recordChange(Change change, Relation relation) {
     previousRelation = relation;
     SourcePosition position = change.position;
+    hasUnknownChange |= relation == Relation.UNKNOWN;
+    if (relation == Relation.PROBABLY_EARLIER && isTransactionStart(change)) {
+      sameLogRunId = change.runId;
+    }
     if (relation == Relation.LATEST) {
       // PostgreSQL's repeat may have an out-of-date previous commit; MySQL's, another server's
       // file.
@@ -252,6 +278,9 @@ final class ChangeOrder {
       fingerprints.clear();
       gapInTransaction = false;
       transactionStartOffset = position.offset();
+      transactionStartFingerprint = change.fingerprint;
+      sameLogRunId = null;
+      hasUnknownChange = false;
       if (position.hasGtid()) {
         if (change.runId.isEmpty()) {
           recordRecentGtid(position);
