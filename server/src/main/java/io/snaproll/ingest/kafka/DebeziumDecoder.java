@@ -46,6 +46,9 @@ final class DebeziumDecoder {
   /** Marks the create with which a change of the record key ends. */
   private static final String OLD_KEY_HEADER = "__debezium.oldkey";
 
+  /** Marks the delete with which it begins. */
+  private static final String NEW_KEY_HEADER = "__debezium.newkey";
+
   /** The events to commit, and the rows that were deferred instead, which need validation too. */
   static final class Output implements ObjLongConsumer<SourceRow> {
     final List<byte[]> events = new ArrayList<>();
@@ -286,6 +289,7 @@ final class DebeziumDecoder {
       Output output) {
     String operation = message.payload().path("op").stringValue("");
     Change change = findChange(record, message.payload());
+    state.oldKeyVersions.invalidateVersions();
     if (operation.equals("r")) {
       state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER));
       if (change != null && !isIncremental(message)) {
@@ -392,6 +396,9 @@ final class DebeziumDecoder {
     SourceRow row = output.createRow(table, DebeziumRows.convertAfterImage(table, message, state));
     Change read = findChange(record, message.payload());
     boolean mayBeResent = state.mayBeResent(record);
+    if (mayChangePartition(keyEncoding)) {
+      state.oldKeyVersions.recordRead(hashLayout(readKey(record.key())));
+    }
     if (read == null || isIncremental(message)) {
       sequencer.addRowWithoutPosition(
           row, hashKey(record.key()), readTimeBound(record), mayBeResent, output);
@@ -460,7 +467,8 @@ final class DebeziumDecoder {
     boolean repeated = relation != Relation.NEW;
     boolean moved =
         record.headers().lastHeader(OLD_KEY_HEADER) != null
-            && computeKeyEncoding(table, record.key()) != 0;
+            && (computeKeyEncoding(table, record.key()) != 0
+                || hasOtherPrimaryKey(table, record, OLD_KEY_HEADER));
     boolean displaced =
         (repeated ? state.repeatedKeyMoves : state.keyMoves)
             .recordChange(table, change, message, moved, repeated);
@@ -482,10 +490,64 @@ final class DebeziumDecoder {
           change.operation().equals("u")
               && envelope.has("before")
               && !DebeziumRows.changesPrimaryKey(table, envelope);
-      sequencer.addNewChange(change, updatesRow, rows.get(), output);
+      List<SourceRow> newRows = rows.get();
+      ObjLongConsumer<SourceRow> rowOutput = output;
+      if (mayChangePartition(keyEncoding)
+          && change.position().database() == SourcePosition.Database.POSTGRESQL) {
+        Message key = readKey(record.key());
+        boolean leavesKey =
+            change.operation().equals("u")
+                ? DebeziumRows.changesPrimaryKey(table, envelope)
+                : hasOtherPrimaryKey(table, record, NEW_KEY_HEADER);
+        rowOutput =
+            state.oldKeyVersions.wrapOutput(
+                change,
+                hashLayout(key),
+                leavesKey
+                    && key != null
+                    && DebeziumRows.hasLoggedKey(table, message, key.payload()),
+                newRows,
+                sequencer.versions,
+                output);
+      }
+      sequencer.addNewChange(change, updatesRow, newRows, rowOutput);
     } else {
       sequencer.addRepeatedChange(change, relation, rows, output);
     }
+    if (repeated || sequencer.hasDeferredRows()) {
+      state.oldKeyVersions.invalidateVersions();
+    }
+  }
+
+  /** Returns whether the record key in a header has another primary key than the record's. */
+  private boolean hasOtherPrimaryKey(
+      Table table, ConsumerRecord<byte[], byte[]> record, String headerName) {
+    Header header = record.headers().lastHeader(headerName);
+    Message other = header == null ? null : readKey(header.value());
+    if (other == null) {
+      return false;
+    }
+    Message key = readKey(record.key());
+    return key != null
+        && key.payload().propertyNames().stream()
+            .anyMatch(
+                name ->
+                    DebeziumRows.isKeyColumn(table, name)
+                        && !key.payload().path(name).equals(other.payload().path(name)));
+  }
+
+  /** Returns null unless {@code key} is a JSON object. */
+  private @Nullable Message readKey(byte @Nullable [] key) {
+    try {
+      Message message = key == null ? null : keyReader.readMessage(key);
+      return message != null && message.payload().isObject() ? message : null;
+    } catch (JacksonException _) {
+      return null;
+    }
+  }
+
+  private int hashLayout(@Nullable Message key) {
+    return Objects.hash(partitionCount, key == null ? 0 : ConnectJsonReader.hashEncoding(key));
   }
 
   /** A change that takes a row out of a partition needs the version of its position. */

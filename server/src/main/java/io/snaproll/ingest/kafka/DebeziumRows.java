@@ -263,6 +263,20 @@ final class DebeziumRows {
     return hasPlaceholder || message.fields().isEmpty() ? OldRow.UNKNOWN : OldRow.WHOLE;
   }
 
+  /** Returns whether the old row has the logged value of each column of {@code key}. */
+  static boolean hasLoggedKey(Table table, Message message, JsonNode key) {
+    JsonNode before = message.payload().path("before");
+    boolean whole = classifyOldRow(table, message) == OldRow.WHOLE;
+    return !message.fields().isEmpty()
+        && key.propertyNames().stream()
+            .allMatch(
+                name ->
+                    whole
+                        || isKeyColumn(table, name)
+                        || (before.has(name)
+                            && !mayBePlaceholder(before.path(name), message.getField(name))));
+  }
+
   private static boolean mayBePlaceholder(JsonNode value, JsonNode field) {
     return isZero(value) || value.equals(field.path("default"));
   }

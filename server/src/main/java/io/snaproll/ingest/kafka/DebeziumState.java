@@ -33,6 +33,7 @@ final class DebeziumState {
   RowSequencer sequencer = new RowSequencer();
   KeyMoves keyMoves = new KeyMoves();
   KeyMoves repeatedKeyMoves = new KeyMoves();
+  OldKeyVersions oldKeyVersions = new OldKeyVersions();
   AmbiguousValues ambiguousValues = new AmbiguousValues();
 
   /** The last truncates that an operator has skipped; see {@link SourcePosition#formatEventId}. */

@@ -49,7 +49,10 @@ public final class KafkaPosition {
   /** An operator has accepted whatever stops the partition here. */
   boolean skipRequested;
 
-  /** When the Debezium partition was first read, or a loss of its deletes was last accepted. After an upgrade, a time before which no unread tombstone can have begun to expire. */
+  /**
+   * When the Debezium partition was first read, or a loss of its deletes was last accepted. After
+   * an upgrade, a time before which no unread tombstone can have begun to expire.
+   */
   @Nullable Long readStartMillis;
 
   /** Null for plain JSON, and before the first record. */

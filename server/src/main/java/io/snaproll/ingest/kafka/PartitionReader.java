@@ -164,7 +164,9 @@ final class PartitionReader {
       position.readStartMillis =
           position.debezium == null
               ? nowMillis
-              : Math.max(lakeCreateTimeMillis, position.debezium.sequencer.findSourceTimeMillis(nowMillis));
+              : Math.max(
+                  lakeCreateTimeMillis,
+                  position.debezium.sequencer.findSourceTimeMillis(nowMillis));
     }
     long startMillis =
         Math.max(

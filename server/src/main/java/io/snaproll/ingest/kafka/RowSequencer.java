@@ -11,10 +11,10 @@ import io.snaproll.ingest.kafka.DeferredRows.Kind;
 import io.snaproll.ingest.kafka.DeferredRows.Limits;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +83,10 @@ final class RowSequencer {
     return deferred.hasRows();
   }
 
-  /** Returns the time of the latest change or snapshot, or 0; it ignores one after {@code nowMillis}. */
+  /**
+   * Returns the time of the latest change or snapshot, or 0; it ignores one after {@code
+   * nowMillis}.
+   */
   long findSourceTimeMillis(long nowMillis) {
     Change latest = order.findLatest();
     return Stream.of(latest == null ? null : latest.position(), versions.findSnapshotPosition())

@@ -150,6 +150,13 @@ record SourcePosition(
         + step;
   }
 
+  /** Returns the lowest fine version of the PostgreSQL transaction, or 0 if it is unknown. */
+  long computeFirstFineVersion() {
+    return segment > 0
+        ? new SourcePosition(database, segment, 0, 0, transaction, timeMicros).computeFineVersion()
+        : 0;
+  }
+
   boolean hasDistinctFineVersion() {
     return database == Database.MYSQL || segment - offset <= MAX_FINE_DISTANCE_BYTES;
   }

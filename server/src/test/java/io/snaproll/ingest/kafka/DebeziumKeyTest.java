@@ -227,6 +227,47 @@ final class DebeziumKeyTest extends DebeziumFixture {
     assertRows("5=70 7=50");
   }
 
+  /** Each row stays in the partition of its cents, so neither sees the other's arrival. */
+  @ParameterizedTest
+  @CsvSource({
+    "true,5>7>51 7>5>70", "false,5>7>51 7>5>70",
+    "true,5>9>51 7>5>70 9>7>51", "false,5>9>51 7>5>70 9>7>51",
+    "true,7>8>70 5>8>51 8>5>70 8>7>51", "false,7>8>70 5>8>51 8>5>70 8>7>51"
+  })
+  void exchangesPrimaryKeysUnderRecordKeysOfDifferentPartitions(boolean hasIdInKey, String moves) {
+    partitionCount = 2;
+    readMovableChange(hasIdInKey, 0, 5, 51, formatWal(1, 9000, 100));
+    readMovableChange(hasIdInKey, 0, 7, 70, formatWal(1, 9000, 200));
+    long lsn = 300;
+    for (String move : Splitter.on(' ').split(moves)) {
+      int[] values = Splitter.on('>').splitToStream(move).mapToInt(Integer::parseInt).toArray();
+      lsn += 100;
+      readMovableChange(hasIdInKey, values[0], values[1], values[2], formatWal(2, 9100, lsn));
+    }
+    assertRows("5=70 7=51");
+  }
+
+  @Test
+  void removesTheTemporaryKeysOfMoreMovableRowsThanItRemembers() {
+    partitionCount = 2;
+    readMovableChange(false, 0, 1, 0, formatWal(1, 50, 100));
+    for (int id = 2; id <= 100; id++) {
+      readMovableChange(false, 0, id, 2 * id, formatWal(2, 150, 100L * id));
+    }
+    readMovableChange(false, 2, 1002, 4, formatWal(2, 150, 20_000));
+    assertThat(formatRows()).startsWith("1=0 3=6").endsWith("1002=4");
+  }
+
+  /** The same two records follow an insert at a free key, which the delete must remove. */
+  @Test
+  @ExpectedFailure("1=10")
+  void keepsTheRowAtADeferrableKeyThatAnotherRowPassesThrough() {
+    readWithSchema("c", 1, 10, formatWal(1, 50, 100));
+    readWithSchema("c", 1, 11, formatWal(2, 150, 200));
+    readWithSchema("d", 1, 11, formatWal(2, 150, 300));
+    assertRows("1=10");
+  }
+
   @Test
   void appliesManyChangesOfARecordKeyThatIsNotThePrimaryKey() {
     for (int i = 1; i <= 100; i++) {
@@ -284,6 +325,32 @@ final class DebeziumKeyTest extends DebeziumFixture {
     readRecord(1, null);
     recordIdle();
     assertRows("2=20");
+  }
+
+  /** An id of 0 stands for no row. The record key is cents, or cents and id. */
+  private void readMovableChange(
+      boolean hasIdInKey, int oldId, int newId, int cents, String source) {
+    keyFormat = "{'cents':" + cents + (hasIdInKey ? ",'id':%d}" : "}");
+    if (hasIdInKey && oldId != 0 && newId != 0) {
+      headers.put("__debezium.newkey", keyFormat.formatted(newId).replace('\'', '"'));
+      readMovableChange(true, oldId, 0, cents, source);
+      readRecord(oldId, null);
+      headers.clear();
+      headers.put("__debezium.oldkey", keyFormat.formatted(oldId).replace('\'', '"'));
+      readMovableChange(true, 0, newId, cents, source);
+      headers.clear();
+      return;
+    }
+    partition = cents % partitionCount;
+    readRecord(
+        Math.max(oldId, newId),
+        ("{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'cents'}]}]},"
+                + "'payload':{'op':'%s','before':%s,'after':%s,'source':{%s}}}")
+            .formatted(
+                oldId == 0 ? "c" : newId == 0 ? "d" : "u",
+                oldId == 0 ? "null" : "{'id':%d,'cents':%d}".formatted(oldId, cents),
+                newId == 0 ? "null" : "{'id':%d,'cents':%d}".formatted(newId, cents),
+                source));
   }
 
   private void moveRow(int oldId, int newId, int cents, long lsn) {
