@@ -47,6 +47,7 @@ final class AnswerOrder {
     } finally {
       lock.lock();
       pendingSnapshotIds.remove(minSnapshotId);
+      pendingChanged.signalAll();
     }
   }
 
