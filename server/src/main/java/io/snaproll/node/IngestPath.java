@@ -13,6 +13,7 @@ import io.snaproll.lake.Outcome;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.ValueText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestPath {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
+  private static final int MAX_FILE_CURSOR_COUNT = 2;
   private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
   /**
@@ -89,7 +91,8 @@ public final class IngestPath {
 
   /**
    * Commits {@code batches} only if the caller's load is at {@code previousPosition}. The same
-   * commit sets the cursor of {@code fileId} to {@code filePosition}, wherever it is.
+   * commit sets the cursors of {@code fileId} to {@code filePosition}, wherever they are. Commas
+   * separate the values of both.
    */
   public static CompletableFuture<Long> submitLoadChunk(
       Node node,
@@ -107,15 +110,10 @@ public final class IngestPath {
                 ? null
                 : checkLoadValue("Load-Previous-Position", previousPosition),
             checkLoadValue("Load-Position", position));
-    List<CursorUpdate> updates =
-        fileId == null
-            ? List.of(update)
-            : List.of(
-                update,
-                new CursorUpdate(
-                    formatCursorName(caller, checkLoadValue("Load-File-Id", fileId)),
-                    null,
-                    checkLoadValue("Load-File-Position", filePosition)));
+    List<CursorUpdate> updates = new ArrayList<>(List.of(update));
+    if (fileId != null) {
+      updates.addAll(parseFileCursors(caller, fileId, filePosition));
+    }
     return node.getIngest()
         .submit(batches, updates)
         .exceptionallyCompose(
@@ -126,6 +124,26 @@ public final class IngestPath {
               }
               return confirmConflict(node.getCluster(), updates);
             });
+  }
+
+  private static List<CursorUpdate> parseFileCursors(
+      Caller caller, String idList, String positionList) {
+    String[] ids = idList.split(",", -1);
+    String[] positions = positionList.split(",", -1);
+    if (ids.length != positions.length || ids.length > MAX_FILE_CURSOR_COUNT) {
+      throw RequestException.invalid(
+          "Load-File-Id has %d values and Load-File-Position has %d; the counts must be equal, and at most %d"
+              .formatted(ids.length, positions.length, MAX_FILE_CURSOR_COUNT));
+    }
+    List<CursorUpdate> updates = new ArrayList<>();
+    for (int i = 0; i < ids.length; i++) {
+      updates.add(
+          new CursorUpdate(
+              formatCursorName(caller, checkLoadValue("Load-File-Id", ids[i])),
+              null,
+              checkLoadValue("Load-File-Position", positions[i])));
+    }
+    return updates;
   }
 
   /** The ingest role finds a conflict in this node's state, which may be outdated. */

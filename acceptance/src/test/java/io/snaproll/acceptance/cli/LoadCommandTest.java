@@ -131,6 +131,11 @@ class LoadCommandTest {
     assertThat(early.join().getSnapshotId()).isGreaterThan(firstSnapshotId);
     assertProblem(postChunk(Map.of("Load-Position", "a"), 1), 409, "position b");
     assertProblem(postChunk(Map.of(), 1), 400, "Load-Position");
+    assertProblem(
+        postChunk(
+            Map.of("Load-Position", "c", "Load-File-Id", "x,y", "Load-File-Position", "z"), 1),
+        400,
+        "Load-File-Id has 2 values");
     assertThat(client.getPath("/v1/loads/" + sellerId).body()).isEqualTo("{\"position\":\"b\"}");
     assertSellerTotal(1, 2);
   }

@@ -91,6 +91,15 @@ class LoadRerunTest {
   }
 
   @Test
+  void sendsARowThatIsRemovedAndAppendedAgain() throws IOException {
+    for (int cents : List.of(99, 10, 99)) {
+      String lastRow = cents == 99 ? formatRow("a", 99) : "";
+      assertLoaded(Files.writeString(writeOrder("a.csv", "a", 10), lastRow, APPEND));
+      assertSellerTotal(1, cents);
+    }
+  }
+
+  @Test
   void skipsARerunAfterAColumnIsAdded() throws IOException {
     String rows = HEADER.strip() + ",origin\n" + formatRow("a", 10).strip() + ",web\n";
     Path file = Files.writeString(directory.resolve("a.csv"), rows);
@@ -160,6 +169,131 @@ class LoadRerunTest {
   }
 
   @Test
+  void continuesAnInterruptedResendOfADirectory() throws IOException {
+    interruptResend();
+    assertLoaded(directory);
+    assertSellerTotal(2, 299);
+
+    correctOrder("a", 50);
+    assertThat(assertLoaded(directory)).startsWith("an earlier run");
+  }
+
+  @Test
+  void refusesToContinueAnInterruptedResendAfterACorrection() throws IOException {
+    interruptResend();
+    correctOrder("a", 50);
+    assertRefused("an interrupted load", directory);
+    assertRefused("an interrupted load", "--resume", directory);
+    assertSellerTotal(1, 50);
+  }
+
+  @Test
+  void skipsNoFileOfAnInterruptedResendUnderAnotherCommand() throws IOException {
+    interruptResend();
+    Files.delete(directory.resolve("2.csv"));
+    assertRefused("an interrupted load", "--resume", "--time-zone=UTC", directory);
+    assertLoaded(directory);
+    assertSellerTotal(1, 99);
+  }
+
+  @Test
+  void continuesAnInterruptedReloadOfFilesThatOtherCommandsLoaded() throws IOException {
+    Path first = writeOrder("1.csv", "a", 10);
+    Path last = writeOrder("3.csv", "a", 99);
+    assertLoaded(first);
+    assertLoaded(last);
+    Path invalid = writeInvalidFile("2.csv");
+    assertRefused("without --reload continues", "--reload", directory);
+    Files.delete(invalid);
+    correctOrder("b", 100);
+
+    assertLoaded(directory);
+    assertSellerTotal(2, 199);
+  }
+
+  @Test
+  void refusesToContinueAReloadWhoseRemainingFileWasLoadedSince() throws IOException {
+    writeOrder("1.csv", "a", 10);
+    Path last = writeOrder("3.csv", "a", 99);
+    assertLoaded(directory);
+    writeInvalidFile("2.csv");
+    assertRefused("without --reload continues", "--reload", directory);
+    assertLoaded("--reload", last);
+    correctOrder("a", 50);
+
+    writeOrder("2.csv", "b", 200);
+    assertRefused("an interrupted load", directory);
+    assertSellerTotal(1, 50);
+  }
+
+  @Test
+  void continuesALoadThatNamesAFileTwice() throws IOException {
+    Path repeated = writeOrder("last.csv", "a", 99);
+    Path others = writeOrder("others/1.csv", "a", 10).getParent();
+    Path invalid = writeInvalidFile("others/2.csv");
+    assertRefused("continues from there", repeated, others, repeated);
+    Files.delete(invalid);
+
+    assertLoaded(repeated, others, repeated);
+    assertSellerTotal(1, 99);
+  }
+
+  @Test
+  void needsAnOptionForAMovedCopiedOrRewrittenFileOfADirectory() throws IOException {
+    writeOrder("in/1.csv", "a", 1);
+    Path file = writeOrder("in/2.csv", "b", 10);
+    assertLoaded(file.getParent());
+    correctOrder("b", 90);
+
+    Path moved = Files.move(file, directory.resolve("moved.csv"));
+    Path copy = writeOrder("copy.csv", "b", 10);
+    for (Path path : List.of(moved, copy, writeOrder("in/2.csv", "b", 10))) {
+      assertRefused("pass --resume", path);
+    }
+    Path added = writeOrder("added.csv", "c", 100);
+    assertRefused("name only the new files", added, copy);
+    assertLoaded("--resume", moved, added);
+    assertSellerTotal(3, 191);
+    assertLoaded("--reload", moved);
+    assertSellerTotal(3, 111);
+  }
+
+  @Test
+  void refusesALoadedFileThatMovesIntoALoadedDirectory() throws IOException {
+    Path archive = writeOrder("archive/1.csv", "a", 1).getParent();
+    Path file = writeOrder("2.csv", "b", 10);
+    assertLoaded(archive);
+    assertLoaded(file);
+    correctOrder("b", 90);
+
+    Files.move(file, archive.resolve("2.csv"));
+    assertRefused("pass --resume", archive);
+    assertSellerTotal(2, 91);
+  }
+
+  @Test
+  void loadsARewrittenDataSetOfWhichAPartIsEqual() throws IOException {
+    for (int cents : List.of(10, 90, 10)) {
+      writeOrder("1.csv", "a", cents);
+      writeOrder("2.csv", "b", 1);
+      assertLoaded(directory);
+      assertSellerTotal(2, cents + 1);
+      correctOrder("b", 5);
+    }
+  }
+
+  @Test
+  void loadsEqualBytesInAnotherPartition() throws IOException {
+    String rows = HEADER.replace("order_id,", "") + formatRow("", 10).replace(sellerId + "-,", "");
+    for (String key : List.of("a", "b")) {
+      Path partition = Files.createDirectory(directory.resolve("order_id=" + sellerId + key));
+      assertLoaded(Files.writeString(partition.resolve("1.csv"), rows));
+      correctOrder("c", 1);
+    }
+    assertSellerTotal(3, 21);
+  }
+
+  @Test
   void continuesALoadOfRelease2() throws IOException {
     Path file =
         Files.writeString(
@@ -209,6 +343,22 @@ class LoadRerunTest {
       assertThat(assertLoaded(Files.setLastModifiedTime(file, BEFORE_UPGRADE)))
           .startsWith("an earlier run");
     }
+  }
+
+  /** A second run sends 1.csv again, and stops before 3.csv, which corrects its row. */
+  private void interruptResend() throws IOException {
+    writeOrder("1.csv", "a", 10);
+    writeOrder("3.csv", "a", 99);
+    assertLoaded(directory);
+    writeInvalidFile("2.csv");
+    assertRefused("continues from there", directory);
+    assertSellerTotal(1, 10);
+    writeOrder("2.csv", "b", 200);
+  }
+
+  private Path writeInvalidFile(String name) throws IOException {
+    return Files.writeString(
+        directory.resolve(name), HEADER + formatRow("b", 5).replace(",5,", ",x,"));
   }
 
   private String formatRow(String key, long cents) {

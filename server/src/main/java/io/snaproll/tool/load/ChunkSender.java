@@ -77,12 +77,9 @@ final class ChunkSender {
     sentPosition = position;
   }
 
-  void send(Chunk chunk, String position, String fileId, FilePosition filePosition)
+  /** The commit also sets the cursors of {@code filePositionsById}. */
+  void send(Chunk chunk, String position, Map<String, String> filePositionsById)
       throws IOException, InterruptedException {
-    if (chunk.countRows() == 0) {
-      checkHeader(chunk);
-      return;
-    }
     if (requests.size() == MAX_IN_FLIGHT_COUNT) {
       awaitFirst();
     }
@@ -91,7 +88,11 @@ final class ChunkSender {
             chunk,
             sentPosition,
             position,
-            Map.of("Load-File-Id", fileId, "Load-File-Position", filePosition.formatPosition())));
+            Map.of(
+                "Load-File-Id",
+                String.join(",", filePositionsById.keySet()),
+                "Load-File-Position",
+                String.join(",", filePositionsById.values()))));
     sentPosition = position;
   }
 

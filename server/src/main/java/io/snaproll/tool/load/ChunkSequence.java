@@ -54,6 +54,15 @@ final class ChunkSequence implements Closeable {
     return openCopy(opener);
   }
 
+  /** Returns true for an invalid file too, whose error the load reports when it gets there. */
+  boolean mayHaveRows(SourceFile file) {
+    try (ChunkSequence single = new ChunkSequence(List.of(file), opener, checks)) {
+      return single.peekRows() != null;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
   /** Returns null after the last chunk. An error names the file. */
   @Nullable Chunk readChunk() throws IOException {
     if (pendingChunks.isEmpty() && !readPendingChunk()) {

@@ -1,5 +1,6 @@
 package io.snaproll.tool.load;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.net.UrlEscapers;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.tool.client.NodeClient;
@@ -40,6 +41,10 @@ public final class FileLoader {
       String contentId = firstRows == null ? null : request.computeContentId(firstRows);
       Plan plan = new LoadPlanner(client, request, table, source).createPlan(contentId);
       try (ChunkSequence chunks = plan.chunks()) {
+        FileLinkIds linkIds = new FileLinkIds(table, request.options());
+        PendingResends resends =
+            new LoadedFiles(request, plan, linkIds, id -> LoadPlanner.fetchStatus(client, id))
+                .applyToPlan();
         lastSkipped = chunks.getLastSkipped();
         if (lastSkipped != null) {
           progressListener.accept(lastSkipped.fileOffset());
@@ -47,16 +52,22 @@ public final class FileLoader {
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
         } else {
-          sendRows(chunks, plan.continued(), contentId);
+          sendRows(chunks, plan.continued(), contentId, linkIds, resends);
         }
       }
     }
   }
 
-  private void sendRows(ChunkSequence chunks, @Nullable EarlierLoad continued, String contentId)
+  private void sendRows(
+      ChunkSequence chunks,
+      @Nullable EarlierLoad continued,
+      String contentId,
+      FileLinkIds linkIds,
+      PendingResends resends)
       throws IOException, InterruptedException {
     String commandId = request.computeCommandId();
     long runId = chunks.getPosition().runId();
+    long startDigest = resends.computeDigest();
     ChunkSender sender;
     if (continued != null && continued.commandId().equals(commandId)) {
       // A request of the interrupted run may still commit, and then has this run's position.
@@ -69,7 +80,7 @@ public final class FileLoader {
             .moveCursor(continued.position().withRunId(runId).formatPosition());
       }
       sender = createSender(commandId, LoadPlanner.fetchStatus(client, commandId).position());
-      sender.moveCursor(chunks.getPosition().formatPosition());
+      sender.moveCursor(chunks.getPosition().withResendDigest(startDigest).formatPosition());
     }
     createSender(contentId, LoadPlanner.fetchStatus(client, contentId).position())
         .moveCursor(request.formatContentPosition());
@@ -84,20 +95,41 @@ public final class FileLoader {
       if (chunk == null) {
         break;
       }
+      if (chunk.countRows() == 0) {
+        sender.checkHeader(chunk);
+        continue;
+      }
       LoadPosition inFile = chunks.getFilePosition();
-      sender.send(
-          chunk,
-          chunks.getPosition().withRunId(runId).formatPosition(),
-          request.computeFileId(chunks.getFile()),
+      FilePosition filePosition =
           new FilePosition(
               inFile.rowCount(),
               inFile.rowsHash(),
               commandId,
               runId,
               chunks.getPosition().rowCount(),
-              chunks.isFileComplete()));
+              chunks.isFileComplete());
+      SourceFile file = chunks.getFile();
+      resends.removeFile(file);
+      sender.send(
+          chunk,
+          chunks
+              .getPosition()
+              .withRunId(runId)
+              .withResendDigest(resends.computeDigest())
+              .formatPosition(),
+          ImmutableMap.of(
+              request.computeFileId(file), filePosition.formatPosition(),
+              linkIds.computeId(file), FileLink.createLink(request, file).formatPosition()));
     }
     sender.awaitAll();
+    if (continued != null && !continued.commandId().equals(commandId)) {
+      // This run has sent the files that the other command had yet to send again.
+      LoadPosition position = continued.position().withRunId(runId);
+      if (position.resendDigest() == startDigest) {
+        createSender(continued.commandId(), position.formatPosition())
+            .moveCursor(position.withResendDigest(PendingResends.EMPTY_DIGEST).formatPosition());
+      }
+    }
   }
 
   /** Sends the chunks without rows, whose header may be a row without a header. */

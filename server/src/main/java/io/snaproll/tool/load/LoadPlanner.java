@@ -47,14 +47,7 @@ final class LoadPlanner {
     if (request.mode() == Mode.RELOAD || contentId == null) {
       return new Plan(chunks, null);
     }
-    Plan plan = planByCommand(contentId);
-    try {
-      new LoadedFiles(request, this::fetchRetainedStatus).applyToPlan(plan);
-    } catch (IOException | RuntimeException e) {
-      plan.chunks.close();
-      throw e;
-    }
-    return plan;
+    return planByCommand(contentId);
   }
 
   private Plan planByCommand(String contentId) throws IOException, InterruptedException {
@@ -159,12 +152,16 @@ final class LoadPlanner {
   private LoadStatus fetchRetainedStatus(String loadId) throws IOException, InterruptedException {
     LoadStatus status = fetchStatus(client, loadId);
     if (status.expired()) {
-      throw new IllegalArgumentException(
-          "an earlier load probably had these files or rows, but later loads have displaced its"
-              + " position; pass --reload to send all rows, which replace later rows of an equal"
-              + " version");
+      throw createExpiryError();
     }
     return status;
+  }
+
+  static IllegalArgumentException createExpiryError() {
+    return new IllegalArgumentException(
+        "an earlier load probably had these files or rows, but later loads have displaced its"
+            + " position; pass --reload to send all rows, which replace later rows of an equal"
+            + " version");
   }
 
   private static IllegalArgumentException createChoiceError(String cause) {

@@ -13,19 +13,38 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param filesHash of the path, size and modification time of each file that had those rows
  * @param modifiedMillis the latest of those modification times
  * @param runId random, so that a request of an earlier start cannot commit in this one
+ * @param resendDigest of the run's {@link PendingResends}
  */
-record LoadPosition(long rowCount, long rowsHash, long filesHash, long modifiedMillis, long runId) {
+record LoadPosition(
+    long rowCount,
+    long rowsHash,
+    long filesHash,
+    long modifiedMillis,
+    long runId,
+    long resendDigest) {
   private static final int RADIX = Character.MAX_RADIX;
   private static final long RUN_ID_LIMIT = 1L << 40;
 
   static LoadPosition createStart() {
-    return new LoadPosition(0, 0, 0, 0, ThreadLocalRandom.current().nextLong(RUN_ID_LIMIT));
+    return new LoadPosition(
+        0,
+        0,
+        0,
+        0,
+        ThreadLocalRandom.current().nextLong(RUN_ID_LIMIT),
+        PendingResends.EMPTY_DIGEST);
   }
 
   static LoadPosition parsePosition(String text) {
     List<String> parts = Splitter.on('-').splitToList(text);
     long[] fields = parts.stream().mapToLong(LoadPosition::parseNumber).toArray();
-    return new LoadPosition(fields[0], fields[1], fields[2], fields[3], fields[4]);
+    return new LoadPosition(
+        fields[0],
+        fields[1],
+        fields[2],
+        fields[3],
+        fields[4],
+        fields.length > 5 ? fields[5] : PendingResends.EMPTY_DIGEST);
   }
 
   static long parseNumber(String text) {
@@ -38,16 +57,30 @@ record LoadPosition(long rowCount, long rowsHash, long filesHash, long modifiedM
 
   String formatPosition() {
     return String.join(
-        "-",
-        formatNumber(rowCount),
-        formatNumber(rowsHash),
-        formatNumber(filesHash),
-        formatNumber(modifiedMillis),
-        formatNumber(runId));
+            "-",
+            formatNumber(rowCount),
+            formatNumber(rowsHash),
+            formatNumber(filesHash),
+            formatNumber(modifiedMillis),
+            formatNumber(runId))
+        + (hasPendingResends() ? "-" + formatNumber(resendDigest) : "");
   }
 
   LoadPosition withRunId(long newRunId) {
-    return new LoadPosition(rowCount, rowsHash, filesHash, modifiedMillis, newRunId);
+    return new LoadPosition(rowCount, rowsHash, filesHash, modifiedMillis, newRunId, resendDigest);
+  }
+
+  LoadPosition withResendDigest(long digest) {
+    return new LoadPosition(rowCount, rowsHash, filesHash, modifiedMillis, runId, digest);
+  }
+
+  boolean hasPendingResends() {
+    return resendDigest != PendingResends.EMPTY_DIGEST;
+  }
+
+  /** Returns whether skipping the pending files could lose rows or ignore {@code --reload}. */
+  boolean requiresResends() {
+    return hasPendingResends() && (rowCount > 0 || PendingResends.isReload(resendDigest));
   }
 
   boolean hasSameRows(LoadPosition other) {
@@ -65,7 +98,12 @@ record LoadPosition(long rowCount, long rowsHash, long filesHash, long modifiedM
             .putLong(file.modifiedMillis())
             .getAsLong();
     return new LoadPosition(
-        rowCount, rowsHash, hash, Math.max(modifiedMillis, file.modifiedMillis()), runId);
+        rowCount,
+        rowsHash,
+        hash,
+        Math.max(modifiedMillis, file.modifiedMillis()),
+        runId,
+        resendDigest);
   }
 
   /** The result does not depend on how the rows are divided into chunks. */
@@ -74,6 +112,7 @@ record LoadPosition(long rowCount, long rowsHash, long filesHash, long modifiedM
     for (int i = 0; i < chunk.countRows(); i++) {
       hash = Hashing.xxh3_64().hashLongLongToLong(hash, chunk.rowHashes().getLong(i));
     }
-    return new LoadPosition(rowCount + chunk.countRows(), hash, filesHash, modifiedMillis, runId);
+    return new LoadPosition(
+        rowCount + chunk.countRows(), hash, filesHash, modifiedMillis, runId, resendDigest);
   }
 }

@@ -2,62 +2,175 @@ package io.snaproll.tool.load;
 
 import io.snaproll.lake.LoadStatus;
 import io.snaproll.tool.load.LegacyLoads.StatusSource;
+import io.snaproll.tool.load.LoadPlanner.EarlierLoad;
 import io.snaproll.tool.load.LoadPlanner.Plan;
 import io.snaproll.tool.load.LoadRequest.Mode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a plan from sending the rows of an unchanged file that another command has loaded. One
- * thread uses it.
+ * Decides whether a plan skips a file whose bytes an earlier run has loaded, sends it again, or is
+ * refused. One thread uses it.
  */
 final class LoadedFiles {
-  private final LoadRequest request;
-  private final StatusSource statuses;
+  /** Stands for a displaced cursor, whose file only {@code --reload} sends. */
+  private static final FilePosition EXPIRED = new FilePosition(Long.MAX_VALUE, 0, "", 0, 0, true);
 
-  LoadedFiles(LoadRequest request, StatusSource statuses) {
-    this.request = request;
-    this.statuses = statuses;
+  /** {@code original} has the position if the file was copied, moved or rewritten since. */
+  private record LoadedFile(SourceFile file, FilePosition position, @Nullable FileLink original) {
+    boolean isRewritten() {
+      return original != null && original.hasSamePath(file);
+    }
+
+    String describeFile() {
+      return file + (original == null ? ", which is unchanged" : ", which equals a loaded file");
+    }
   }
 
-  /** Skips such rows at the start of a rerun, and throws IllegalArgumentException for others. */
-  void applyToPlan(Plan plan) throws IOException, InterruptedException {
-    ChunkSequence chunks = plan.chunks();
-    if (plan.continued() != null || request.mode() == Mode.RESUME) {
-      skipLoadedRows(chunks);
+  private final LoadRequest request;
+  private final ChunkSequence chunks;
+  private final @Nullable EarlierLoad continued;
+  private final FileLinkIds linkIds;
+  private final StatusSource statuses;
+  private final Map<String, LoadStatus> statusesById = new HashMap<>();
+  private final Map<String, Integer> indexesByFileId = new HashMap<>();
+
+  LoadedFiles(LoadRequest request, Plan plan, FileLinkIds linkIds, StatusSource statuses) {
+    this.request = request;
+    this.linkIds = linkIds;
+    this.statuses = statuses;
+    chunks = plan.chunks();
+    continued = plan.continued();
+    for (SourceFile file : request.files()) {
+      indexesByFileId.putIfAbsent(request.computeFileId(file), indexesByFileId.size());
     }
-    if (chunks.peekRows() == null) {
-      return;
+  }
+
+  /**
+   * Skips loaded rows at the start of a rerun, and returns the files to send again. Throws
+   * IllegalArgumentException if these could revert a correction.
+   */
+  PendingResends applyToPlan() throws IOException, InterruptedException {
+    if (request.mode() == Mode.RELOAD) {
+      return createResends(listLoadedFiles(), true);
     }
-    List<SourceFile> files = chunks.listPendingFiles();
-    int firstLoadedIndex = -1;
-    List<FilePosition> resent = new ArrayList<>();
-    for (int i = 0; i < files.size(); i++) {
-      FilePosition loaded = fetchPosition(files.get(i));
-      if (loaded != null && loaded.rowCount() > (i == 0 ? chunks.countConsumedFileRows() : 0)) {
-        firstLoadedIndex = resent.isEmpty() ? i : firstLoadedIndex;
+    if (continued != null && continued.position().hasPendingResends()) {
+      List<LoadedFile> remaining = listLoadedFiles();
+      PendingResends resends =
+          createResends(remaining, PendingResends.isReload(continued.position().resendDigest()));
+      if (remaining.isEmpty() || continuesResend(continued, remaining, resends)) {
+        return resends;
+      }
+      if (continued.position().requiresResends()) {
+        throw createInterruptionError(remaining.getFirst().file());
+      }
+    }
+    boolean isNewLoad = chunks.getPosition().rowCount() == 0 && hasOtherRows();
+    if (continued != null || request.mode() == Mode.RESUME) {
+      skipLoadedRows(isNewLoad);
+    }
+    List<LoadedFile> loadedFiles = listLoadedFiles();
+    List<LoadedFile> resent = new ArrayList<>();
+    for (LoadedFile loaded : loadedFiles) {
+      checkRetained(loaded);
+      if (!isNewLoad || !isReplacement(loaded)) {
         resent.add(loaded);
       }
     }
     if (!resent.isEmpty() && !revertsNothing(resent)) {
+      LoadedFile refused = findRefusedFile(resent);
+      boolean isFirst = refused.file().equals(chunks.listPendingFiles().getFirst());
       throw createRefusal(
-          files.get(firstLoadedIndex),
-          firstLoadedIndex == 0 ? "pass --resume to skip them" : "name only the new files");
+          refused, isFirst ? "pass --resume to skip them" : "name only the new files");
     }
+    return createResends(loadedFiles, false);
   }
 
-  private void skipLoadedRows(ChunkSequence chunks) throws IOException, InterruptedException {
+  private LoadedFile findRefusedFile(List<LoadedFile> resent)
+      throws IOException, InterruptedException {
+    for (LoadedFile loaded : resent) {
+      if (!isOfOnlyWriter(loaded.position)) {
+        return loaded;
+      }
+    }
+    return resent.getFirst();
+  }
+
+  /** Returns whether the reason of the interrupted run to send {@code remaining} still holds. */
+  private boolean continuesResend(
+      EarlierLoad interrupted, List<LoadedFile> remaining, PendingResends resends)
+      throws IOException, InterruptedException {
+    long digest = interrupted.position().resendDigest();
+    boolean isReload = PendingResends.isReload(digest);
+    boolean onlyWriter = fetchStatus(interrupted.commandId()).onlyWriter();
+    if (resends.computeDigest() != digest) {
+      return isReload && onlyWriter && interrupted.commandId().equals(request.computeCommandId());
+    }
+    return isReload || onlyWriter || remaining.stream().allMatch(LoadedFile::isRewritten);
+  }
+
+  /** Returns whether a file has new rows, or was rewritten to others than this command last had. */
+  private boolean hasOtherRows() throws IOException, InterruptedException {
+    LoadPosition lastRun = fetchRun(request.computeCommandId());
+    for (SourceFile file : request.files()) {
+      LoadedFile loaded = findLoadedFile(file);
+      if (loaded == null
+          ? chunks.mayHaveRows(file)
+          : loaded.isRewritten() && lastRun != null && lastRun.runId() != loaded.position.runId()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a file of a new load only happens to equal the part that it replaces: it was
+   * written in that part's path, or elsewhere while that part's load is the table's only writer.
+   */
+  private boolean isReplacement(LoadedFile loaded) throws IOException, InterruptedException {
+    return loaded.isRewritten()
+        || (loaded.original != null
+            && loaded.original.modifiedMillis() != loaded.file.modifiedMillis()
+            && request.mode() != Mode.RESUME
+            && isOfOnlyWriter(loaded.position));
+  }
+
+  private boolean isOfOnlyWriter(FilePosition loaded) throws IOException, InterruptedException {
+    LoadPosition run = fetchRun(loaded.commandId());
+    return run != null
+        && run.runId() == loaded.runId()
+        && fetchStatus(loaded.commandId()).onlyWriter();
+  }
+
+  private void skipLoadedRows(boolean isNewLoad) throws IOException, InterruptedException {
+    LoadPosition interruptedRun = null;
     while (chunks.peekRows() != null) {
-      SourceFile file = chunks.listPendingFiles().getFirst();
-      FilePosition loaded = fetchPosition(file);
-      if (loaded != null && loaded.complete() && request.mode() == Mode.RESUME) {
+      LoadedFile next = findLoadedFile(chunks.listPendingFiles().getFirst());
+      if (next == null
+          || (next.original != null && request.mode() != Mode.RESUME)
+          || (isNewLoad && next.isRewritten())) {
+        return;
+      }
+      checkRetained(next);
+      FilePosition loaded = next.position;
+      LoadPosition run = fetchRun(loaded.commandId());
+      if (interruptedRun == null && run != null && run.requiresResends()) {
+        interruptedRun = run;
+      }
+      if (interruptedRun != null && interruptedRun.runId() != loaded.runId()) {
+        throw createInterruptionError(next.file);
+      }
+      if (loaded.complete() && request.mode() == Mode.RESUME) {
         // Other options may give other values, and another number of rows.
         chunks.skipFile();
         continue;
       }
-      if (loaded == null || loaded.rowCount() <= chunks.countConsumedFileRows()) {
+      if (loaded.rowCount() <= chunks.countConsumedFileRows()) {
         return;
       }
       chunks.skipRows(
@@ -65,8 +178,8 @@ final class LoadedFiles {
       LoadPosition skipped = chunks.getFilePosition();
       if (skipped.rowCount() != loaded.rowCount() || skipped.rowsHash() != loaded.rowsHash()) {
         throw new IllegalArgumentException(
-            "an earlier load committed rows of %s, which is unchanged, with other options or columns; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
-                .formatted(file));
+            "an earlier load committed rows of %s, with other options or columns; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
+                .formatted(next.describeFile()));
       }
     }
   }
@@ -75,17 +188,16 @@ final class LoadedFiles {
    * Returns whether the files are of the table's only writer, and either are its last ones in its
    * order, or this command is that writer and replaces its own earlier run.
    */
-  private boolean revertsNothing(List<FilePosition> resent)
-      throws IOException, InterruptedException {
-    String commandId = resent.getFirst().commandId();
-    LoadStatus status = statuses.fetchStatus(commandId);
-    if (!status.onlyWriter() || status.position() == null) {
+  private boolean revertsNothing(List<LoadedFile> resent) throws IOException, InterruptedException {
+    String commandId = resent.getFirst().position.commandId();
+    LoadPosition run = fetchRun(commandId);
+    if (run == null || !fetchStatus(commandId).onlyWriter()) {
       return false;
     }
-    LoadPosition run = LoadPosition.parsePosition(status.position());
     boolean isSameCommand = commandId.equals(request.computeCommandId());
     long endRowCount = run.rowCount();
-    for (FilePosition loaded : resent.reversed()) {
+    for (LoadedFile file : resent.reversed()) {
+      FilePosition loaded = file.position;
       if (loaded.runId() != run.runId()
           || (!isSameCommand && loaded.runRowCount() != endRowCount)) {
         return false;
@@ -95,15 +207,111 @@ final class LoadedFiles {
     return true;
   }
 
-  private @Nullable FilePosition fetchPosition(SourceFile file)
-      throws IOException, InterruptedException {
-    String position = statuses.fetchStatus(request.computeFileId(file)).position();
-    return position == null ? null : FilePosition.parsePosition(position);
+  /** Returns the files that have loaded rows which the plan does not skip. */
+  private List<LoadedFile> listLoadedFiles() throws IOException, InterruptedException {
+    List<SourceFile> files = chunks.peekRows() == null ? List.of() : chunks.listPendingFiles();
+    List<LoadedFile> loadedFiles = new ArrayList<>();
+    for (int i = 0; i < files.size(); i++) {
+      LoadedFile loaded = findLoadedFile(files.get(i));
+      if (loaded != null
+          && loaded.position.rowCount() > (i == 0 ? chunks.countConsumedFileRows() : 0)) {
+        loadedFiles.add(loaded);
+      }
+    }
+    return loadedFiles;
   }
 
-  private static IllegalArgumentException createRefusal(SourceFile file, String remedy) {
+  /** Returns null too for a repeat of an earlier file of the list, which a first run would send. */
+  private @Nullable LoadedFile findLoadedFile(SourceFile file)
+      throws IOException, InterruptedException {
+    String fileId = request.computeFileId(file);
+    FilePosition position = fetchPosition(fileId);
+    if (position != null) {
+      return isNamedAgain(file, position) ? null : new LoadedFile(file, position, null);
+    }
+    String linkId = linkIds.tryComputeId(file);
+    if (linkId == null) {
+      return null;
+    }
+    LoadStatus link = fetchStatus(linkId);
+    if (link.position() == null) {
+      return link.expired() ? new LoadedFile(file, EXPIRED, null) : null;
+    }
+    FileLink original = FileLink.parsePosition(link.position());
+    position = fetchPosition(original.fileId());
+    boolean followsOriginal =
+        indexesByFileId.getOrDefault(original.fileId(), Integer.MAX_VALUE)
+            < indexesByFileId.getOrDefault(fileId, 0);
+    if (position == null || followsOriginal) {
+      return null;
+    }
+    LoadedFile loaded = new LoadedFile(file, position, original);
+    return isAppendedAgain(loaded) ? null : loaded;
+  }
+
+  /** Returns whether the continued run loaded a shortened file that has now regained its rows. */
+  private boolean isAppendedAgain(LoadedFile loaded) {
+    return continued != null
+        && continued.position().rowCount() > 0
+        && loaded.isRewritten()
+        && loaded.file.equals(chunks.getFile())
+        && loaded.position.commandId().equals(continued.commandId())
+        && loaded.position.runId() != continued.position().runId();
+  }
+
+  private boolean isNamedAgain(SourceFile file, FilePosition loaded) {
+    return continued != null
+        && loaded.runId() == continued.position().runId()
+        && loaded.runRowCount() <= continued.position().rowCount()
+        && continued.commandId().equals(request.computeCommandId())
+        && Collections.frequency(request.files(), file) > 1;
+  }
+
+  private @Nullable FilePosition fetchPosition(String fileId)
+      throws IOException, InterruptedException {
+    LoadStatus status = fetchStatus(fileId);
+    if (status.position() == null) {
+      return status.expired() ? EXPIRED : null;
+    }
+    return FilePosition.parsePosition(status.position());
+  }
+
+  private @Nullable LoadPosition fetchRun(String commandId)
+      throws IOException, InterruptedException {
+    String position = fetchStatus(commandId).position();
+    return position == null ? null : LoadPosition.parsePosition(position);
+  }
+
+  private LoadStatus fetchStatus(String loadId) throws IOException, InterruptedException {
+    LoadStatus status = statusesById.get(loadId);
+    if (status == null) {
+      status = statuses.fetchStatus(loadId);
+      statusesById.put(loadId, status);
+    }
+    return status;
+  }
+
+  private static void checkRetained(LoadedFile loaded) {
+    if (loaded.position.equals(EXPIRED)) {
+      throw LoadPlanner.createExpiryError();
+    }
+  }
+
+  private static PendingResends createResends(List<LoadedFile> files, boolean isReload) {
+    PendingResends resends = new PendingResends(isReload);
+    files.forEach(loaded -> resends.addFile(loaded.file, loaded.position));
+    return resends;
+  }
+
+  private static IllegalArgumentException createInterruptionError(SourceFile file) {
     return new IllegalArgumentException(
-        "an earlier load committed rows of %s, which is unchanged, and the table has had later writes; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
-            .formatted(file, remedy));
+        "an interrupted load was sending files again and may have replaced rows of %s, and the table, the files or the command have changed since; pass --reload to send all rows again, which replace later rows of an equal version"
+            .formatted(file));
+  }
+
+  private static IllegalArgumentException createRefusal(LoadedFile loaded, String remedy) {
+    return new IllegalArgumentException(
+        "an earlier load committed rows of %s, and the table has had later writes; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
+            .formatted(loaded.describeFile(), remedy));
   }
 }

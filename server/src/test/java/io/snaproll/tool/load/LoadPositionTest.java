@@ -44,6 +44,18 @@ final class LoadPositionTest {
   }
 
   @Test
+  void fitsAResendDigestAndAFileLinkInto64Characters() {
+    LoadPosition position =
+        new LoadPosition(39_000_000_000L, -1, -1, 1L << 45, (1L << 40) - 1, Integer.MAX_VALUE);
+    assertThat(position.formatPosition()).hasSizeLessThanOrEqualTo(64);
+    assertThat(LoadPosition.parsePosition(position.formatPosition())).isEqualTo(position);
+
+    FileLink link = new FileLink("file." + "f".repeat(32), -1, -1);
+    assertThat(link.formatPosition()).hasSizeLessThanOrEqualTo(64);
+    assertThat(FileLink.parsePosition(link.formatPosition())).isEqualTo(link);
+  }
+
+  @Test
   void keepsTheIdOfACommandAndTheHashOfAFile() {
     Path path = Path.of("/data/a.csv");
     SourceFile file = new SourceFile(path, null, List.of(), 10, 1_000);

@@ -1,0 +1,40 @@
+package io.snaproll.tool.load;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.base.Splitter;
+import io.snaproll.lake.CursorUpdate;
+import java.util.List;
+
+/**
+ * The file that was last loaded with certain bytes. Its text is the position of the cursor that
+ * those bytes name, so it is a stored format.
+ */
+record FileLink(String fileId, long pathHash, long modifiedMillis) {
+  static FileLink createLink(LoadRequest request, SourceFile file) {
+    return new FileLink(request.computeFileId(file), hashPath(file), file.modifiedMillis());
+  }
+
+  static FileLink parsePosition(String text) {
+    List<String> parts = Splitter.on('-').splitToList(text);
+    return new FileLink(
+        CursorUpdate.FILE_ID_PREFIX + parts.get(0),
+        LoadPosition.parseNumber(parts.get(1)),
+        LoadPosition.parseNumber(parts.get(2)));
+  }
+
+  String formatPosition() {
+    return String.join(
+        "-",
+        fileId.substring(CursorUpdate.FILE_ID_PREFIX.length()),
+        LoadPosition.formatNumber(pathHash),
+        LoadPosition.formatNumber(modifiedMillis));
+  }
+
+  boolean hasSamePath(SourceFile file) {
+    return pathHash == hashPath(file);
+  }
+
+  private static long hashPath(SourceFile file) {
+    return Hashing.xxh3_64().hashCharsToLong(file.formatAbsoluteName());
+  }
+}

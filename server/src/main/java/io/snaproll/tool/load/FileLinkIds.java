@@ -1,0 +1,62 @@
+package io.snaproll.tool.load;
+
+import com.dynatrace.hash4j.hashing.HashStream128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.io.ByteStreams;
+import io.snaproll.lake.CursorUpdate;
+import io.snaproll.schema.TableDescription;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the cursor of a {@link FileLink} by a file's bytes, and by the values that its directories
+ * and {@code --set} supply. The ids are a stored format. One thread uses it.
+ */
+final class FileLinkIds {
+  private final TableDescription table;
+  private final LoadOptions options;
+  private final Map<SourceFile, String> idsByFile = new HashMap<>();
+
+  FileLinkIds(TableDescription table, LoadOptions options) {
+    this.table = table;
+    this.options = options;
+  }
+
+  /** Returns null for an invalid file, whose error the load reports in the order of the rows. */
+  @Nullable String tryComputeId(SourceFile file) {
+    try {
+      return computeId(file);
+    } catch (IOException | IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  String computeId(SourceFile file) throws IOException {
+    String id = idsByFile.get(file);
+    if (id == null) {
+      id = CursorUpdate.FILE_ID_PREFIX + "link." + hashFile(file);
+      idsByFile.put(file, id);
+    }
+    return id;
+  }
+
+  private String hashFile(SourceFile file) throws IOException {
+    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
+    for (TargetColumn target : new ColumnMapping(table, options, file.directories()).getTargets()) {
+      if (target.defaultText != null) {
+        hash.putString(target.getField().name()).putString(target.defaultText);
+      }
+    }
+    try (InputStream input = ByteStreams.limit(file.openStream(), file.sizeBytes())) {
+      byte[] buffer = new byte[ChunkReader.BUFFER_BYTES];
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        hash.putBytes(buffer, 0, count);
+      }
+    }
+    return HexFormat.of().formatHex(hash.get().toByteArray());
+  }
+}
