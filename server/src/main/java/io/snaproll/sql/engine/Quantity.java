@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param amounts the units of the amounts of which it is a product or a quotient
  * @param mentions the units whose value it depends on
  * @param value the unit that it is equal to, if it is a unit column or a constant
+ * @param key the unit that it tells as a grouping key: {@code value}, or that of the first operand
+ *     of a COALESCE, which it need not equal where that operand is NULL
  */
-record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
+record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value, @Nullable Unit key) {
   static final Quantity NONE = new Quantity(Set.of(), Set.of(), null);
+
+  private Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
+    this(amounts, mentions, value, value);
+  }
 
   static Quantity ofUnit(Unit unit) {
     return new Quantity(Set.of(), Set.of(unit), unit);
@@ -109,7 +115,8 @@ record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
     return new Quantity(
         amounts.stream().map(mapper).collect(toSet()),
         mentions.stream().map(mapper).collect(toSet()),
-        value == null ? null : mapper.apply(value));
+        value == null ? null : mapper.apply(value),
+        key == null ? null : mapper.apply(key));
   }
 
   Quantity withAmounts(Set<Unit> units) {
@@ -120,8 +127,12 @@ record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
     return new Quantity(amounts, mentions, unit);
   }
 
+  Quantity withKey(@Nullable Unit unit) {
+    return new Quantity(amounts, mentions, value, unit);
+  }
+
   Quantity withMentions(Set<Unit> units) {
-    return new Quantity(amounts, Set.copyOf(Sets.union(mentions, units)), value);
+    return new Quantity(amounts, Set.copyOf(Sets.union(mentions, units)), value, key);
   }
 
   Quantity removeAmounts() {

@@ -28,6 +28,7 @@ final class QueryScopes {
   private final Map<QueryTree, QueryTree> parentsByNode = new HashMap<>();
 
   private final Map<QueryTree, QueryTree> subqueriesByEntry = new HashMap<>();
+  private final Map<QueryTree, QueryTree> commonTablesByEntry = new HashMap<>();
   private final ListMultimap<QueryTree, Relation> readersBySubquery = ArrayListMultimap.create();
 
   QueryScopes(QueryTree statement) {
@@ -91,6 +92,15 @@ final class QueryScopes {
     return readersBySubquery.get(subquery);
   }
 
+  /** Returns the CTEs that {@code expression} reads and does not define. */
+  List<QueryTree> listFreeCommonTables(QueryTree expression) {
+    List<QueryTree> definedTables = expression.findAll("COMMONTABLEEXPR");
+    return expression.findAll("RANGETBLENTRY").stream()
+        .map(commonTablesByEntry::get)
+        .filter(table -> table != null && !definedTables.contains(table))
+        .toList();
+  }
+
   @Nullable QueryTree findParent(QueryTree query) {
     return parentsByNode.get(query);
   }
@@ -116,8 +126,11 @@ final class QueryScopes {
     } else if (entry.has("ctename")) {
       for (QueryTree table :
           getAncestor(relation.query, entry.getInt("ctelevelsup")).getList("cteList")) {
-        if (table.get("ctename").is(entry.get("ctename").tag())
-            && table.get("cterecursive").is("false")) {
+        if (!table.get("ctename").is(entry.get("ctename").tag())) {
+          continue;
+        }
+        commonTablesByEntry.put(entry, table);
+        if (table.get("cterecursive").is("false")) {
           subqueriesByEntry.put(entry, table.get("ctequery"));
           if (isInlined(table)) {
             readersBySubquery.put(table.get("ctequery"), relation);

@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node of the tree that PostgreSQL prints for a statement whose names and types it has resolved:
@@ -197,11 +199,20 @@ public final class QueryTree {
 
   /** Returns equal hashes for expressions that differ only in their position in the SQL. */
   HashCode hashStructure() {
+    return hashStructure(_ -> null);
+  }
+
+  /** {@code override} returns the hash of a node, or null for that of its structure. */
+  HashCode hashStructure(Function<QueryTree, @Nullable HashCode> override) {
+    HashCode hash = override.apply(this);
+    if (hash != null) {
+      return hash;
+    }
     List<QueryTree> locations = LOCATION_FIELDS.stream().filter(this::has).map(this::get).toList();
     Hasher hasher = Hashing.murmur3_128().newHasher().putUnencodedChars(tag);
     children.stream()
         .filter(child -> !locations.contains(child))
-        .forEach(child -> hasher.putBytes(child.hashStructure().asBytes()));
+        .forEach(child -> hasher.putBytes(child.hashStructure(override).asBytes()));
     return hasher.hash();
   }
 

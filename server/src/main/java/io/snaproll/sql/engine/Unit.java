@@ -49,6 +49,11 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
     return new Unit(kind, columnName, identity, otherParent);
   }
 
+  /** Returns a variable that equals this unit or is NULL. */
+  Unit createNullableChild() {
+    return createVariable(columnName).withParent(this);
+  }
+
   Unit withColumnName(String otherName) {
     return new Unit(kind, otherName, identity, parent);
   }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.hash.HashCode;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.View;
 import io.snaproll.sql.error.SqlException;
@@ -59,7 +60,8 @@ public final class UnitChecker {
     this.scans = scans;
     this.singleValueFinder = singleValueFinder;
     this.limits = limits;
-    equalities = new UnitEqualities(catalog, this::findSingleValue, this::evaluate);
+    equalities =
+        new UnitEqualities(catalog, scans.conditions.scopes, this::findSingleValue, this::evaluate);
     namesFloatType =
         statement.findAll("PARAM").stream()
                 .anyMatch(node -> FLOAT_OIDS.contains(node.getInt("paramtype")))
@@ -164,7 +166,9 @@ public final class UnitChecker {
     List<Integer> pattern = new ArrayList<>();
     for (Quantity column : columns) {
       pattern.add(-1 - column.amounts().size());
-      Stream.concat(column.amounts().stream(), Stream.ofNullable(column.value()))
+      Stream.concat(
+              column.amounts().stream(),
+              Stream.of(column.value(), column.key()).filter(Objects::nonNull))
           .map(Unit::getRoot)
           .forEach(
               unit -> {
@@ -243,9 +247,7 @@ public final class UnitChecker {
   private Quantity evaluate(QueryTree node, UnitScope scope) {
     limits.checkActivePeriodically();
     return switch (node.tag()) {
-      case "VAR" ->
-          evaluateColumn(node, scope.getAncestor(node.getInt("varlevelsup")))
-              .mapUnits(scope::resolve);
+      case "VAR" -> evaluateVariable(node, scope);
       case "CONST" -> Quantity.NONE.withValue(UnitEqualities.findLiteralUnit(node));
       case "TARGETENTRY" -> evaluate(node.get("expr"), scope);
       case "RELABELTYPE" -> evaluate(node.get("arg"), scope);
@@ -261,11 +263,7 @@ public final class UnitChecker {
               : evaluateCall(node, evaluateAll(node.getList("args"), scope));
       case "CASEEXPR" -> evaluateCase(node, scope);
       case "NULLIFEXPR" -> evaluateAll(node.getList("args"), scope).getFirst().withValue(null);
-      case "COALESCEEXPR" -> {
-        List<Quantity> operands = evaluateAll(node.getList("args"), scope);
-        yield chooseValue(node, operands, Quantity.combine(operands).mentions())
-            .withValue(UnitEqualities.findCoalescedUnit(operands));
-      }
+      case "COALESCEEXPR" -> evaluateCoalesce(node, scope);
       default -> finishValue(node, Quantity.unite(evaluateAll(node.children(), scope)));
     };
   }
@@ -288,12 +286,29 @@ public final class UnitChecker {
         : finishValue(node, quantity);
   }
 
-  /**
-   * Returns the quantity of one of {@code results}, by a choice that depends on {@code mentions}.
-   */
-  private static Quantity chooseValue(QueryTree node, List<Quantity> results, Set<Unit> mentions) {
-    return Quantity.unite(
-        results.stream().map(result -> convertValue(node, result.withMentions(mentions))).toList());
+  /** The fallback of a converted amount is taken to have the target unit, which needs no rate. */
+  private Quantity evaluateCoalesce(QueryTree node, UnitScope scope) {
+    List<Quantity> operands = evaluateAll(node.getList("args"), scope);
+    List<Quantity> results = new ArrayList<>();
+    Set<Unit> mentions = new HashSet<>();
+    for (Quantity operand : operands) {
+      results.add(convertValue(node, operand.withMentions(mentions)));
+      if (!operand.amounts().isEmpty()) {
+        mentions.addAll(operand.mentions());
+      }
+    }
+    return equalities.assignCoalescedUnit(
+        finishValue(node, Quantity.unite(results)), node.getList("args"), operands);
+  }
+
+  private Quantity evaluateVariable(QueryTree column, UnitScope scope) {
+    UnitScope owner = scope.getAncestor(column.getInt("varlevelsup"));
+    Quantity quantity = evaluateColumn(column, owner).mapUnits(scope::resolve);
+    Unit unit = quantity.value();
+    // The condition that has fixed the unit may be within the nullable side of an outer join.
+    return unit != null && unit.parent() == null && owner.isFixed(unit) && column.isNulledByQuery()
+        ? quantity.withValue(unit.createNullableChild()).withKey(unit)
+        : quantity;
   }
 
   private Quantity evaluateColumn(QueryTree column, UnitScope scope) {
@@ -345,7 +360,12 @@ public final class UnitChecker {
     tests.add(node.get("arg"));
     results.add(node.get("defresult"));
     Set<Unit> mentions = Quantity.combine(evaluateAll(tests, scope)).mentions();
-    return chooseValue(node, evaluateAll(results, scope), mentions);
+    return finishValue(
+        node,
+        Quantity.unite(
+            evaluateAll(results, scope).stream()
+                .map(result -> convertValue(node, result.withMentions(mentions)))
+                .toList()));
   }
 
   private Quantity evaluateCall(QueryTree call, List<Quantity> operands) {
@@ -374,9 +394,9 @@ public final class UnitChecker {
 
   private Quantity applyConstantFactor(QueryTree call, Quantity product) {
     for (QueryTree operand : call.getList("args")) {
-      if (!hasAggregate(operand)
-          && operand.findFreeColumns().keySet().stream().allMatch(this::isConstantColumn)) {
-        Object factor = List.of(catalog.getOperatorName(call), operand.hashStructure());
+      if (isConstantFactor(operand)) {
+        Object factor =
+            List.of(catalog.getOperatorName(call), operand.hashStructure(this::hashReference));
         return product.withAmounts(
             product.amounts().stream().map(unit -> unit.applyFactor(factor)).collect(toSet()));
       }
@@ -384,13 +404,32 @@ public final class UnitChecker {
     return product;
   }
 
-  private boolean isConstantColumn(QueryTree column) {
+  private boolean isConstantFactor(QueryTree operand) {
+    return !hasAggregate(operand)
+        && operand.findFreeColumns().keySet().stream()
+            .allMatch(column -> findConstantDefinition(column) != null);
+  }
+
+  /** Returns the hash of what a part of a factor refers to, or null if it is no reference. */
+  private @Nullable HashCode hashReference(QueryTree node) {
+    limits.checkActivePeriodically();
+    if (node.getInt("subLinkType") == SCALAR_SUBLINK_TYPE) {
+      QueryTree output = QueryScopes.findOutput(node.get("subselect"), 0);
+      return output != null && isConstantFactor(output)
+          ? output.hashStructure(this::hashReference)
+          : null;
+    }
+    QueryTree target = node.has("ctelevelsup") ? node.get("ctename") : findConstantDefinition(node);
+    return target == null ? null : target.hashStructure();
+  }
+
+  private @Nullable QueryTree findConstantDefinition(QueryTree column) {
     QueryScopes scopes = scans.conditions.scopes;
     QueryTree definition =
         column.getInt("varattno") > 0 ? scopes.findDefinition(scopes.getSource(column)) : null;
-    return definition != null
-        && definition.findFreeColumns().isEmpty()
-        && !hasAggregate(definition);
+    return definition != null && definition.findFreeColumns().isEmpty() && !hasAggregate(definition)
+        ? definition
+        : null;
   }
 
   private static boolean hasAggregate(QueryTree node) {
@@ -423,7 +462,7 @@ public final class UnitChecker {
     Set<Integer> keyNumbers = variables.isEmpty() ? Set.of() : listKeyNumbers(call, owner.query);
     for (QueryTree output : owner.query.getList("targetList")) {
       if (keyNumbers.contains(output.getInt("ressortgroupref"))) {
-        Unit key = evaluate(output, owner).value();
+        Unit key = evaluate(output, owner).key();
         variables.removeIf(unit -> unit.streamAncestors().anyMatch(other -> other.isSame(key)));
       }
     }

@@ -2,7 +2,7 @@ package io.snaproll.sql.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
+import com.google.common.hash.HashCode;
 import com.google.common.primitives.Bytes;
 import java.util.List;
 import java.util.Map;
@@ -15,18 +15,27 @@ import org.jspecify.annotations.Nullable;
 final class UnitEqualities {
   private static final Set<Integer> TEXT_OIDS = Set.of(25, 1_042, 1_043);
 
-  /** Whether a FULL JOIN keeps a side's equality with the other, instead of its constant. */
+  /**
+   * Whether a FULL JOIN keeps a side's equality with the other, instead of its constant, and the
+   * first operand of a COALESCE its latest equality.
+   */
   boolean mergesConstants;
 
+  /** The first constant fallbacks of a unit's COALESCE. Two names for NULL would become equal. */
+  private List<HashCode> nullUnitHashes = List.of();
+
   private final EngineCatalog catalog;
+  private final QueryScopes scopes;
   private final Function<QueryTree, @Nullable String> singleValueFinder;
   private final BiFunction<QueryTree, UnitScope, Quantity> evaluator;
 
   UnitEqualities(
       EngineCatalog catalog,
+      QueryScopes scopes,
       Function<QueryTree, @Nullable String> singleValueFinder,
       BiFunction<QueryTree, UnitScope, Quantity> evaluator) {
     this.catalog = catalog;
+    this.scopes = scopes;
     this.singleValueFinder = singleValueFinder;
     this.evaluator = evaluator;
   }
@@ -45,22 +54,68 @@ final class UnitEqualities {
     return Unit.createConstant("", new String(Bytes.toArray(bytes), UTF_8));
   }
 
-  /** The key of a join's USING tells the unit of both its sides, and any other COALESCE one's. */
-  static @Nullable Unit findCoalescedUnit(List<Quantity> operands) {
+  /**
+   * Returns {@code result} with the value and the key of a COALESCE. That of a join's USING tells
+   * the unit of both its sides, and any other COALESCE its first operand's.
+   */
+  Quantity assignCoalescedUnit(Quantity result, List<QueryTree> nodes, List<Quantity> operands) {
     Unit unit = operands.getFirst().value();
-    for (Quantity operand : Iterables.skip(operands, 1)) {
-      Unit other = operand.value();
-      Unit parent = unit == null ? null : unit.parent();
-      if (unit == null || parent == null || other == null || unit.isSame(other)) {
-        break;
-      }
-      if (!parent.isSame(other)
-          && !parent.identity().equals(Set.of(unit.identity(), other.identity()))) {
-        break;
-      }
-      unit = parent;
+    if (unit == null) {
+      return result.withKey(operands.getFirst().key());
     }
-    return unit;
+    for (int i = 1; i < operands.size(); i++) {
+      Unit merged = findMergedUnit(unit, operands.get(i).value());
+      if (merged == null) {
+        boolean isEqual = keepsUnit(unit, nodes.getFirst(), nodes.subList(i, nodes.size()));
+        return result.withValue(isEqual ? unit : findSharedUnit(unit, operands)).withKey(unit);
+      }
+      unit = merged;
+    }
+    return result.withValue(unit);
+  }
+
+  /** Returns the unit that {@code COALESCE(unit, other)} equals in all rows, or null. */
+  private static @Nullable Unit findMergedUnit(Unit unit, @Nullable Unit other) {
+    if (other == null || other.streamAncestors().anyMatch(unit::isSame)) {
+      return other == null ? null : unit;
+    }
+    Unit parent = unit.parent();
+    return parent != null
+            && (parent.isSame(other)
+                || parent.identity().equals(Set.of(unit.identity(), other.identity())))
+        ? parent
+        : null;
+  }
+
+  /**
+   * Returns whether {@code unit} is never NULL, or {@code fallbacks} only names its NULL. The
+   * constant of IS NULL is the empty string.
+   */
+  private boolean keepsUnit(Unit unit, QueryTree first, List<QueryTree> fallbacks) {
+    if (unit.kind() == Unit.Kind.CONSTANT && !unit.identity().equals("")) {
+      return true;
+    }
+    if (unit.parent() != null
+        || first.findFreeColumns().keySet().stream().anyMatch(QueryTree::isNulledByQuery)
+        || !fallbacks.stream().allMatch(this::isConstant)) {
+      return false;
+    }
+    List<HashCode> hashes = fallbacks.stream().map(QueryTree::hashStructure).toList();
+    if (nullUnitHashes.isEmpty()) {
+      nullUnitHashes = hashes;
+    }
+    return nullUnitHashes.equals(hashes);
+  }
+
+  /** Returns null unless each operand equals the root of {@code unit} or is NULL. */
+  private static @Nullable Unit findSharedUnit(Unit unit, List<Quantity> operands) {
+    Unit root = unit.getRoot();
+    if (operands.stream()
+        .map(Quantity::value)
+        .anyMatch(value -> value == null || !root.isSame(value.getRoot()))) {
+      return null;
+    }
+    return root.isUniform() ? unit : root.createNullableChild();
   }
 
   /** {@code join} is the node that has {@code conjuncts} in its ON, WHERE or FILTER. */
@@ -72,7 +127,7 @@ final class UnitEqualities {
           sides.stream().filter(side -> !side.findFreeColumns().isEmpty()).toList();
       String value = columns.size() == 1 ? singleValueFinder.apply(conjunct) : null;
       if (value != null) {
-        Unit unit = findUnit(columns.getFirst(), scope);
+        Unit unit = evaluateOperand(columns.getFirst(), scope).value();
         // IS NULL also admits the rows that an outer join has added.
         if (unit != null && !(conjunct.is("NULLTEST") && unit.parent() != null)) {
           addEquality(unit, Unit.createConstant("", value), join, scope);
@@ -84,22 +139,40 @@ final class UnitEqualities {
   }
 
   private void addComparison(QueryTree left, QueryTree right, QueryTree join, UnitScope scope) {
-    Unit leftUnit = findUnit(left, scope);
-    Unit rightUnit = findUnit(right, scope);
-    if (leftUnit != null && rightUnit == null) {
-      rightUnit = createUnit(right, leftUnit, scope);
-    } else if (leftUnit == null && rightUnit != null) {
-      leftUnit = createUnit(left, rightUnit, scope);
+    Quantity leftQuantity = evaluateOperand(left, scope);
+    Quantity rightQuantity = evaluateOperand(right, scope);
+    Unit leftUnit = leftQuantity.value();
+    Unit rightUnit = rightQuantity.value();
+    if (rightUnit == null && leftQuantity.key() != null) {
+      rightUnit = createUnit(right, leftQuantity.key(), scope);
+    }
+    if (leftUnit == null && rightQuantity.key() != null) {
+      leftUnit = createUnit(left, rightQuantity.key(), scope);
     }
     if (leftUnit != null && rightUnit != null) {
       addEquality(leftUnit, rightUnit, join, scope);
     }
+    addKeyEquality(leftQuantity, rightUnit, join, scope);
+    addKeyEquality(rightQuantity, leftUnit, join, scope);
   }
 
-  private @Nullable Unit findUnit(QueryTree operand, UnitScope scope) {
+  /** If a COALESCE equals {@code other}, so does its first operand, unless that is NULL. */
+  private void addKeyEquality(
+      Quantity operand, @Nullable Unit other, QueryTree join, UnitScope scope) {
+    if (operand.value() != null || operand.key() == null || other == null) {
+      return;
+    }
+    Unit key = scope.resolve(operand.key());
+    int number = scope.findRelationNumber(key);
+    if (number > 0 && join.filtersInput(number) && (key.parent() == null || mergesConstants)) {
+      scope.replaceParent(key, scope.resolve(other));
+    }
+  }
+
+  private Quantity evaluateOperand(QueryTree operand, UnitScope scope) {
     return operand.findAll("QUERY").isEmpty()
-        ? evaluator.apply(ColumnCondition.removeExactCast(operand), scope).value()
-        : null;
+        ? evaluator.apply(ColumnCondition.removeExactCast(operand), scope)
+        : Quantity.NONE;
   }
 
   /** Returns a unit for an expression that is compared with {@code other}, or null. */
@@ -109,8 +182,9 @@ final class UnitEqualities {
     if (catalog.isVolatile(operand) || name.isEmpty()) {
       return null;
     }
-    if (levelsByColumn.isEmpty() && !readsWorkingTable(operand)) {
-      return Unit.createConstant(name, operand.hashStructure());
+    if (isConstant(operand)) {
+      return Unit.createConstant(
+          name, List.of(operand.hashStructure(), scopes.listFreeCommonTables(operand)));
     }
     int level = levelsByColumn.values().stream().min(Integer::compare).orElse(0);
     if (levelsByColumn.size() != 1 || !operand.findAll("QUERY").isEmpty()) {
@@ -130,6 +204,12 @@ final class UnitEqualities {
       columns.set(index, columns.get(index).withValue(unit));
     }
     return unit;
+  }
+
+  private boolean isConstant(QueryTree operand) {
+    return operand.findFreeColumns().isEmpty()
+        && !catalog.isVolatile(operand)
+        && !readsWorkingTable(operand);
   }
 
   /** The working table of a recursive query changes with each iteration. */

@@ -23,7 +23,7 @@ final class UnitScope {
   private final Map<Object, Integer> relationNumbersByIdentity = new HashMap<>();
 
   private Map<Object, Unit> replacementsByIdentity = new HashMap<>();
-  private final Map<Object, Unit> parentsByIdentity = new HashMap<>();
+  private Map<Object, Unit> parentsByIdentity = new HashMap<>();
 
   UnitScope(QueryTree query, @Nullable UnitScope parent) {
     this.query = query;
@@ -120,7 +120,9 @@ final class UnitScope {
     if (leftRoot.isSame(rightRoot)) {
       return;
     }
-    if (findRelationNumber(leftRoot) > 0) {
+    // The key of a FULL JOIN is recognized by the identity of its merged unit.
+    boolean keepsLeft = leftRoot.identity() instanceof Set && findRelationNumber(rightRoot) > 0;
+    if (findRelationNumber(leftRoot) > 0 && !keepsLeft) {
       replacementsByIdentity.put(leftRoot.identity(), rightRoot);
     } else if (findRelationNumber(rightRoot) > 0) {
       replacementsByIdentity.put(rightRoot.identity(), leftRoot);
@@ -131,6 +133,13 @@ final class UnitScope {
   void addParent(Unit unit, Unit other) {
     if (!unit.getRoot().isSame(other.getRoot())) {
       parentsByIdentity.put(unit.getRoot().identity(), other);
+    }
+  }
+
+  /** As {@link #addParent}, but says nothing about the former ancestors of {@code unit}. */
+  void replaceParent(Unit unit, Unit other) {
+    if (!unit.getRoot().isSame(other.getRoot())) {
+      parentsByIdentity.put(unit.identity(), other);
     }
   }
 
@@ -150,7 +159,10 @@ final class UnitScope {
   <T> T evaluateInIsolation(Supplier<T> evaluation) {
     Map<Object, Unit> saved = replacementsByIdentity;
     replacementsByIdentity = new HashMap<>(saved);
+    Map<Object, Unit> savedParents = parentsByIdentity;
+    parentsByIdentity = new HashMap<>(savedParents);
     T result = evaluation.get();
+    parentsByIdentity = savedParents;
     replacementsByIdentity = saved;
     return result;
   }

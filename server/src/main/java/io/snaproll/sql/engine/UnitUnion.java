@@ -70,7 +70,7 @@ final class UnitUnion {
     boolean isLabel = true;
     Map<Object, Unit> unitsByLabel = new HashMap<>();
     for (int i = 0; i < keys.size(); i++) {
-      Unit key = keys.get(i).value();
+      Unit key = keys.get(i).key();
       for (Unit amount : values.get(i).amounts()) {
         holdsUnit &=
             amount.equals(Unit.CONVERTED)

@@ -63,6 +63,22 @@ class SqlUnitsTest {
     SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') / COUNT(*) + SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
     SELECT SUM(COALESCE(r.gross_cents, h.gross_cents)) FROM (SELECT * FROM revenue WHERE currency = 'JPY') r FULL JOIN shipments h USING (currency)
     SELECT SUM(COALESCE(r.gross_cents, h.gross_cents)) FROM revenue r FULL JOIN (SELECT * FROM shipments WHERE 1 = 0) h ON r.currency = h.currency GROUP BY h.currency
+    SELECT SUM(c.gross_cents) FROM (SELECT * FROM revenue WHERE currency = 'USD') a FULL JOIN revenue b USING (currency) JOIN revenue c USING (currency)
+    SELECT SUM(gross_cents) FROM revenue LEFT JOIN (SELECT 1 seller_id, 'USD' c) p USING (seller_id) WHERE currency = COALESCE(c, 'EUR')
+    SELECT SUM(gross_cents) FILTER (WHERE currency = k) FROM (SELECT *, COALESCE(c, 'EUR') k FROM revenue LEFT JOIN (SELECT 1 seller_id, 'USD' c) p USING (seller_id)) t
+    SELECT SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h USING (currency) WHERE COALESCE(h.currency, 'USD') = 'USD'
+    SELECT h.currency, SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h USING (seller_id) WHERE r.currency = COALESCE(h.currency, r.currency) GROUP BY 1
+    SELECT SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h USING (seller_id) WHERE r.currency = COALESCE(h.currency, 'EUR') AND COALESCE(h.currency, 'USD') = 'USD'
+    SELECT SUM(r.gross_cents) FROM revenue r LEFT JOIN (shipments h JOIN (SELECT) x ON h.currency = 'USD') USING (seller_id) WHERE r.currency = COALESCE(h.currency, 'EUR')
+    SELECT SUM(h.gross_cents) FROM revenue r FULL JOIN shipments h USING (currency) GROUP BY COALESCE(COALESCE(r.currency, ''), h.currency)
+    SELECT SUM(gross_cents) FILTER (WHERE COALESCE(currency, note) = 'USD'), SUM(gross_cents) FROM shipments
+    SELECT SUM(COALESCE(cents, gross_cents)) FROM revenue LEFT JOIN (VALUES (9, 'USD', 5)) o(seller_id, currency, cents) USING (seller_id, currency)
+    SELECT SUM(COALESCE(gross_cents, cents) / 100) FROM revenue LEFT JOIN (VALUES ('USD', 5)) o(currency, cents) USING (currency)
+    SELECT SUM(COALESCE(gross_cents, gross_cents * rate)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
+    WITH p AS (SELECT 0.1 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'USD') + (SELECT SUM(gross_cents * f) FROM p, revenue WHERE currency = 'EUR')
+    WITH p AS (SELECT 0.1 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'USD') + (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'EUR') * (SELECT f FROM p)
+    WITH p AS (SELECT COUNT(*) f FROM revenue) SELECT (SELECT SUM(gross_cents) / (SELECT f FROM p) FROM revenue WHERE currency = 'USD') + (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'EUR') / (SELECT f FROM p)
+    SELECT (WITH p(c) AS (SELECT MIN(currency) FROM revenue) SELECT SUM(gross_cents) FROM revenue WHERE currency = (SELECT c FROM p)) + (WITH p(c) AS (SELECT MAX(currency) FROM revenue) SELECT SUM(gross_cents) FROM revenue WHERE currency = (SELECT c FROM p))
     SELECT SUM(round(gross_cents + length(currency))) FROM revenue
     SELECT SUM(gross_cents ORDER BY currency) FROM revenue
     SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
@@ -123,6 +139,18 @@ class SqlUnitsTest {
     WITH p AS (SELECT 1.08 rate) SELECT SUM(gross_cents * rate) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue, p
     SELECT (SELECT 1.08) * SUM(gross_cents) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue
     SELECT currency, SUM(r.gross_cents - h.gross_cents) FROM (SELECT * FROM revenue WHERE currency = 'JPY') r FULL JOIN shipments h USING (currency) GROUP BY 1
+    SELECT currency, SUM(c.gross_cents) FROM (SELECT * FROM revenue WHERE currency = 'USD') a FULL JOIN revenue b USING (currency) JOIN revenue c USING (currency) GROUP BY 1
+    WITH t AS (SELECT * FROM revenue WHERE currency = 'USD') SELECT SUM(c.gross_cents) FROM t a FULL JOIN t b USING (currency) JOIN revenue c USING (currency)
+    WITH t AS (SELECT COALESCE(currency, 'USD') c, gross_cents g FROM revenue) SELECT c, SUM(a.g - b.g) FROM t a FULL JOIN t b USING (c) GROUP BY 1
+    SELECT r.currency, SUM(r.gross_cents - h.gross_cents) FROM revenue r JOIN shipments h ON COALESCE(r.currency, '') = COALESCE(h.currency, '') GROUP BY 1
+    SELECT SUM(gross_cents) FROM revenue WHERE COALESCE(currency, 'USD') = 'USD'
+    SELECT SUM(h.gross_cents) FROM revenue r LEFT JOIN shipments h USING (currency) WHERE COALESCE(h.currency, 'USD') = 'USD'
+    SELECT COALESCE(h.currency, 'none'), SUM(h.gross_cents) FROM revenue r LEFT JOIN shipments h USING (currency) GROUP BY 1
+    SELECT SUM(r.gross_cents * rate) FROM revenue r LEFT JOIN shipments h USING (seller_id) JOIN (VALUES ('EUR', 1.08)) x(code, rate) ON code = COALESCE(r.currency, h.currency)
+    SELECT SUM(a.gross_cents + c.gross_cents) FROM revenue a FULL JOIN revenue b USING (currency, day) FULL JOIN revenue c USING (currency, day) WHERE COALESCE(c.currency, b.currency, a.currency) = 'USD'
+    WITH p AS (SELECT 'USD' c) SELECT SUM(gross_cents) FILTER (WHERE currency = COALESCE(c, currency)) FROM revenue, p
+    SELECT currency, SUM(COALESCE(cents, gross_cents)) FROM revenue LEFT JOIN (VALUES ('USD', 5)) o(currency, cents) USING (currency) GROUP BY 1
+    WITH p AS (SELECT 0.007 f), q AS (SELECT 1.08 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'JPY') + (SELECT SUM(gross_cents * f) FROM revenue, q WHERE currency = 'EUR')
     SELECT refund_cents - lag(refund_cents) OVER (PARTITION BY currency ORDER BY day) FROM revenue
     SELECT json_agg(r), jsonb_object_agg(currency, gross_cents), string_agg(gross_cents || currency, ',') FROM revenue r
     SELECT SUM(CASE WHEN gross_cents > 0 THEN 1 END), SUM((refund_cents > 0)::int), COUNT(gross_cents) FROM revenue
