@@ -82,14 +82,7 @@ final class Catalog {
                   view.name(),
                   // Unlike a view, a table has system columns, such as xmin.
                   IntStream.range(0, relation.columns().size())
-                      .mapToObj(
-                          i ->
-                              "c"
-                                  + i
-                                  + " "
-                                  + (relation.isChar(i)
-                                      ? "bpchar"
-                                      : relation.columns().get(i).type()))
+                      .mapToObj(i -> "c" + i + " " + relation.getTypeName(i))
                       .collect(joining(", ")),
                   PostgresEngine.formatViewPath(view),
                   names.stream().map(name -> '"' + name + '"').collect(joining(", "))));

@@ -25,6 +25,7 @@ import io.snaproll.sql.engine.ScanConditions;
 import io.snaproll.sql.engine.StatementConditions;
 import io.snaproll.sql.engine.UnitChecker;
 import io.snaproll.sql.engine.ViewUsage;
+import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +57,8 @@ final class EngineExecution {
     void handleSnapshot(long snapshotId);
   }
 
-  private record EnginePlan(EngineConnection.Binding binding, List<ViewScan> scans) {}
+  private record EnginePlan(
+      EngineConnection.Binding binding, List<ViewScan> scans, boolean hasFollowedEquality) {}
 
   private final Prepared prepared;
   private final Statement.Read statement;
@@ -76,19 +78,56 @@ final class EngineExecution {
   CompletableFuture<Result> start(EnginePool engines, SqlRequest request, boolean[] isBinary) {
     context.setTimeout(0, request.timer()::checkLimit);
     return engines
-        .submit(context, request.timer(), this::createPlan)
+        .submit(context, request.timer(), engine -> createPlan(engine, true))
         .thenCompose(
             plan ->
                 readViews(plan.scans(), request.options(), request.executor())
-                    .thenCompose(
-                        answer ->
-                            engines.submit(
-                                context,
-                                request.timer(),
-                                engine -> runPlan(engine, plan, answer, isBinary))));
+                    .thenCompose(answer -> submitPlan(engines, request, plan, answer, isBinary)));
   }
 
-  private EnginePlan createPlan(PostgresEngine engine) throws IOException {
+  /**
+   * PostgreSQL may evaluate an expression for a row that a join rejects later. If the join's
+   * equality has restricted the expression's input, that can fail, as in a division by a count.
+   */
+  private CompletableFuture<Result> submitPlan(
+      EnginePool engines, SqlRequest request, EnginePlan plan, Answer answer, boolean[] isBinary) {
+    CompletableFuture<Result> result =
+        engines.submit(context, request.timer(), engine -> runPlan(engine, plan, answer, isBinary));
+    return result.exceptionallyCompose(
+        failure ->
+            plan.hasFollowedEquality() && isExpressionError(failure)
+                ? repeatWithoutEqualities(engines, request, answer, isBinary)
+                    .exceptionallyCompose(
+                        other ->
+                            isTextError(other) ? result : CompletableFuture.failedFuture(other))
+                : result);
+  }
+
+  private CompletableFuture<Result> repeatWithoutEqualities(
+      EnginePool engines, SqlRequest request, Answer answer, boolean[] isBinary) {
+    inputs.clear();
+    return engines
+        .submit(context, request.timer(), engine -> createPlan(engine, false))
+        .thenCompose(
+            plan ->
+                readAtSnapshot(plan.scans(), completedFuture(answer), request.executor())
+                    .thenCompose(_ -> submitPlan(engines, request, plan, answer, isBinary)));
+  }
+
+  private static boolean isExpressionError(Throwable failure) {
+    return failure.getCause() instanceof SqlException error
+        && error.isDataException()
+        && !isTextError(failure);
+  }
+
+  /** Returns whether a view has text that the engine cannot read. */
+  private static boolean isTextError(Throwable failure) {
+    return failure.getCause() instanceof SqlException error
+        && error.state() == SqlState.CHARACTER_NOT_IN_REPERTOIRE;
+  }
+
+  private EnginePlan createPlan(PostgresEngine engine, boolean followsEqualities)
+      throws IOException {
     Catalog catalog = reader.getCatalog();
     EngineConnection connection = engine.connect(catalog.getEngineSql(statement.query()));
     try (RequestContext planning = context.createChild()) {
@@ -114,6 +153,7 @@ final class EngineExecution {
           new ScanConditions(
               StatementConditions.evaluate(connection, binding, tree, objects, planning),
               objects,
+              followsEqualities,
               planning);
       List<ViewScan> scans = new ArrayList<>();
       for (ViewUsage usage : ViewUsage.analyze(tree, objects, conditions)) {
@@ -121,8 +161,11 @@ final class EngineExecution {
       }
       // The newest view chooses the snapshot, since it may not exist at one that the others have.
       scans.sort(Comparator.comparingInt(scan -> -scan.view().id()));
-      UnitChecker.check(
-          tree, objects, conditions, condition -> findSingleValue(condition, planning), planning);
+      // The first plan has checked the units of a statement that is repeated.
+      if (followsEqualities) {
+        UnitChecker.check(
+            tree, objects, conditions, condition -> findSingleValue(condition, planning), planning);
+      }
       return new EnginePlan(
           prepared.isCopy()
               ? new EngineConnection.Binding(
@@ -131,7 +174,8 @@ final class EngineExecution {
                   List.of(),
                   List.of())
               : binding,
-          scans);
+          scans,
+          conditions.hasFollowedEquality());
     }
   }
 
@@ -175,7 +219,14 @@ final class EngineExecution {
                   return first;
                 },
                 executor);
-    for (ViewScan scan : Iterables.skip(scans, 1)) {
+    return readAtSnapshot(Iterables.skip(scans, 1), result, executor);
+  }
+
+  /** Returns {@code answer} once {@code scans} have been read at its snapshot. */
+  private CompletableFuture<Answer> readAtSnapshot(
+      Iterable<ViewScan> scans, CompletableFuture<Answer> answer, Executor executor) {
+    CompletableFuture<Answer> result = answer;
+    for (ViewScan scan : scans) {
       result =
           result.thenComposeAsync(
               first ->

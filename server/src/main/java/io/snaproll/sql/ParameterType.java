@@ -11,6 +11,7 @@ public record ParameterType(SqlType type, boolean isArray, int oid) {
   public static final ParameterType UNKNOWN = new ParameterType(SqlType.UNKNOWN, false, 0);
 
   static final ParameterType CHAR = new ParameterType(SqlType.TEXT, false, 1_042);
+  static final ParameterType VARCHAR = new ParameterType(SqlType.TEXT, false, 1_043);
   static final ParameterType CHAR_ARRAY = new ParameterType(SqlType.TEXT, true, 1_014);
 
   private static final Set<Integer> VARCHAR_OIDS = Set.of(1_043, 1_015);

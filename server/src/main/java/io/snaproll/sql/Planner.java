@@ -70,7 +70,9 @@ final class Planner {
       columns.add(
           output instanceof Slot(int index)
               ? new ResultColumn(type, sourceColumns.get(index).field().withName(name))
-              : new ResultColumn(name, type));
+              : planner.isVarchar(output, sourceColumns)
+                  ? ResultColumn.ofVarchar(name)
+                  : new ResultColumn(name, type));
     }
     return new Plan(
         columns,
@@ -78,6 +80,17 @@ final class Planner {
         projection,
         planner.compileCount(statement.offset()),
         planner.compileCount(statement.limit()));
+  }
+
+  /** Among text types, the first operand of COALESCE that has a type decides. */
+  private boolean isVarchar(Expression expression, List<ResultColumn> columns) {
+    if (expression instanceof Call call && call.operator() == Operator.COALESCE) {
+      return call.operands().stream()
+          .filter(operand -> !compiler.isUntyped(operand))
+          .limit(1)
+          .anyMatch(operand -> isVarchar(operand, columns));
+    }
+    return expression instanceof Slot(int index) && columns.get(index).isVarchar();
   }
 
   private static boolean comparesChar(Expression node, ViewRelation view) {

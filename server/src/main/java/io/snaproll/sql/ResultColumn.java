@@ -18,6 +18,15 @@ public record ResultColumn(SqlType type, EngineConnection.Field field) {
         field);
   }
 
+  static ResultColumn ofVarchar(String name) {
+    return new ResultColumn(
+        SqlType.TEXT, new EngineConnection.Field(name, ParameterType.VARCHAR.oid(), -1, -1));
+  }
+
+  boolean isVarchar() {
+    return field.typeOid() == ParameterType.VARCHAR.oid();
+  }
+
   public String name() {
     return field.name();
   }

@@ -41,6 +41,9 @@ final class ViewRelation {
   private static ResultColumn describeDimension(View view, int index) {
     Column dimension = view.dimensions().get(index);
     TextType type = view.getTextType(index);
+    if (type.kind() == TextType.Kind.VARCHAR) {
+      return ResultColumn.ofVarchar(dimension.name());
+    }
     // The modifier of a CHAR(n) includes the header of a value.
     int modifier = type.length() == 0 ? -1 : type.length() + Integer.BYTES;
     return type.isChar()
@@ -68,6 +71,12 @@ final class ViewRelation {
 
   boolean isChar(int column) {
     return column < dimensionCount && view.getTextType(column).isChar();
+  }
+
+  String getTypeName(int column) {
+    return isChar(column)
+        ? "bpchar"
+        : columns.get(column).isVarchar() ? "varchar" : types[column].toString();
   }
 
   boolean isNullable(int column) {

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public record ColumnCondition(
     QueryTree column, Operator operator, int typeOid, @Nullable String value, boolean isPartial) {
   static final int CHAR_OID = 1_042;
-  private static final int TEXT_OID = 25;
+  static final int TEXT_OID = 25;
+  static final int VARCHAR_OID = 1_043;
   private static final int CHAR_ARRAY_OID = 1_014;
   private static final int TEXT_ARRAY_OID = 1_009;
   private static final int CHAR_TO_TEXT_FUNCTION_OID = 401;

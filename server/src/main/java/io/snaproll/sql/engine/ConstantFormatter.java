@@ -101,6 +101,7 @@ final class ConstantFormatter {
     String type = TYPE_NAMES_BY_OID.get(node.getTypeOid());
     String sql =
         switch (node.tag()) {
+          case "RELABELTYPE" -> tryFormatPartially(node.get("arg"));
           case "COALESCEEXPR" -> tryFormat(node.getList("args").getFirst());
           case "CASEEXPR" ->
               tryFormatCase(node, result -> requireNonNullElse(tryFormat(result), "NULL"));

@@ -103,7 +103,16 @@ public final class QueryTree {
         fields.put(token, child);
       }
     }
-    return new QueryTree(tag, Map.copyOf(fields), List.copyOf(children));
+    return new QueryTree(tag, Map.copyOf(fields), List.copyOf(children)).removeTextCast();
+  }
+
+  /** Every operator casts a varchar column to text, which changes no value. */
+  private QueryTree removeTextCast() {
+    return is("RELABELTYPE")
+            && getTypeOid() == ColumnCondition.TEXT_OID
+            && get("arg").getInt("vartype") == ColumnCondition.VARCHAR_OID
+        ? get("arg")
+        : this;
   }
 
   /** Refuses anything but a SELECT that neither writes nor locks. */

@@ -31,18 +31,32 @@ public final class ScanConditions {
 
   static final int ANY_SUBLINK_TYPE = 2;
   private static final int EXCEPT_OPERATION = 3;
+  private static final Set<Integer> UNPADDED_TEXT_OIDS =
+      Set.of(ColumnCondition.TEXT_OID, ColumnCondition.VARCHAR_OID);
 
   final StatementConditions conditions;
   private final QueryScopes scopes;
   private final EngineCatalog catalog;
   private final WorkLimits limits;
   private final Map<Source, Restriction> directRestrictionsByColumn = new HashMap<>();
+  private final boolean followsEqualities;
+  private boolean hasFollowedEquality;
 
-  public ScanConditions(StatementConditions conditions, EngineCatalog catalog, WorkLimits limits) {
+  public ScanConditions(
+      StatementConditions conditions,
+      EngineCatalog catalog,
+      boolean followsEqualities,
+      WorkLimits limits) {
+    this.followsEqualities = followsEqualities;
     this.conditions = conditions;
     this.catalog = catalog;
     this.limits = limits;
     scopes = conditions.scopes;
+  }
+
+  /** Returns whether a restriction so far has passed from one column to an equal one. */
+  public boolean hasFollowedEquality() {
+    return hasFollowedEquality;
   }
 
   Restriction getRestriction(Source column) {
@@ -52,7 +66,10 @@ public final class ScanConditions {
   private Restriction getRestriction(Source column, int depth) {
     Restriction direct = getDirectRestriction(column, depth);
     ColumnCondition equality =
-        direct.findEquality() == null ? findJoinedEquality(column, depth) : null;
+        followsEqualities && direct.findEquality() == null
+            ? findJoinedEquality(column, depth)
+            : null;
+    hasFollowedEquality |= equality != null;
     return equality == null ? direct : Restriction.of(equality).intersect(direct);
   }
 
@@ -140,9 +157,10 @@ public final class ScanConditions {
     if (!restrictions.isEmpty()) {
       return Restriction.unite(restrictions);
     }
-    Source tested = index == 0 ? findTestedColumn(query) : null;
+    Source tested = followsEqualities && index == 0 ? findTestedColumn(query) : null;
     ColumnCondition equality =
         tested == null ? null : getRestriction(tested, depth + 1).findEquality();
+    hasFollowedEquality |= equality != null;
     return equality == null ? Restriction.ALL_VALUES : Restriction.of(equality);
   }
 
@@ -182,12 +200,16 @@ public final class ScanConditions {
   private static boolean commutesWithSetOperations(Source column) {
     QueryTree branch = column.relation().getEntry().get("subquery");
     int typeOid = branch.getList("targetList").get(column.index()).get("expr").getTypeOid();
+    Set<Integer> typeOids =
+        UNPADDED_TEXT_OIDS.contains(typeOid) ? UNPADDED_TEXT_OIDS : Set.of(typeOid);
     // The first element names the kind of the list.
     return column.relation().query().get("setOperations").findAll("SETOPERATIONSTMT").stream()
         .allMatch(
             operation ->
                 operation.getInt("op") != EXCEPT_OPERATION
-                    && operation.getList("colTypes").get(column.index() + 1).is("" + typeOid));
+                    && typeOids.contains(
+                        Integer.valueOf(
+                            operation.getList("colTypes").get(column.index() + 1).tag())));
   }
 
   /** Follows the equalities that filter {@code start}, until a column has one value. */

@@ -73,7 +73,7 @@ class PostgresStructureTest {
         lines.toString());
     query(
         reference,
-        "CREATE TABLE inventory AS SELECT code, label::text, slot, label_count::numeric, note_count::numeric, units FROM (%s)"
+        "CREATE TABLE inventory AS SELECT code, label, slot, label_count::numeric, note_count::numeric, units FROM (%s)"
             .formatted(RandomStatement.PADDED_SELECT));
   }
 

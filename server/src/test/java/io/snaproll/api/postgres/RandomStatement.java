@@ -151,6 +151,7 @@ final class RandomStatement {
               SELECT SUM(label_count) FROM inventory WHERE <code_filter> AND <code_filter> <having>
               SELECT SUM(label_count) FROM inventory WHERE slot >= '<code_text>'::text HAVING true
               SELECT SUM(units) FROM inventory WHERE code = <code> <having>
+              SELECT COALESCE(label, 'a'), COALESCE(NULL, label, 'a'::text), COALESCE(label::text, label), NULLIF(label, 'a'), COALESCE(NULLIF(label, 'a'), label), COALESCE(COALESCE(label), 'a') FROM inventory WHERE <code_filter>
               SELECT COALESCE(code, 'a ')::text, NULLIF(slot, 'b ')::text FROM inventory WHERE <code_filter>
               SELECT a.code::text, b.label, COUNT(*) FROM inventory a <join> inventory b ON a.code = b.label AND a.code = <code> GROUP BY 1, 2
               SELECT code::text, SUM(units) FROM inventory JOIN (VALUES ('a'), ('b ')) c(code) USING (code) GROUP BY code

@@ -67,9 +67,7 @@ final class ReferencePostgres {
 
   /** Creates a table for each view of {@code node}, from its sales. */
   static void copyViews(SqlNode node, Connection reference) throws SQLException {
-    query(
-        reference,
-        "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS.replace("VARCHAR", "TEXT")));
+    query(reference, "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS));
     query(
         reference,
         "INSERT INTO sales SELECT * FROM json_populate_recordset(NULL::sales, ?::json)",

@@ -252,7 +252,9 @@ class SqlLanguageTest {
                   """,
                   "revenue"))
           .containsExactly(
-              "day|date|NO|dimension", "currency|text|NO|unit", "sale_count|numeric|NO|measure");
+              "day|date|NO|dimension",
+              "currency|character varying|NO|unit",
+              "sale_count|numeric|NO|measure");
     }
   }
 

@@ -61,6 +61,10 @@ class SqlPushdownTest {
     WITH p AS (SELECT upper('usd') AS code) SELECT MAX(note), SUM(gross_cents) FROM shipments, p WHERE currency = code
     SELECT MAX(note), SUM(gross_cents) FROM shipments WHERE 1 = 0
     SELECT COUNT(*) FROM (SELECT MAX(note), SUM(gross_cents) FROM shipments UNION SELECT 'a', 1 LIMIT 5) t WHERE 1 = 0
+    SELECT MAX(note) FROM (SELECT currency, note FROM shipments UNION SELECT 'a'::text, 'b') t WHERE currency IN ('USD', 'EUR')
+    SELECT MAX(note) FROM (SELECT currency::text, note FROM shipments GROUP BY 1, 2) t WHERE currency = 'USD'
+    SELECT MAX(note) FROM (VALUES ('USD'), ('CHF')) c(currency) LEFT JOIN shipments USING (currency) WHERE currency = 'USD'
+    SELECT MAX(note) FROM shipments JOIN (VALUES ('USD'), ('CHF')) c(currency) USING (currency) WHERE currency = 'USD'
     SELECT MAX(note) FROM shipments WHERE note = E'a\\\\b'
     """
         .lines();
@@ -109,6 +113,21 @@ class SqlPushdownTest {
                 UNION ALL SELECT 7 FROM p WHERE mode = 'count'
                 """))
         .containsExactly("7");
+  }
+
+  /** PostgreSQL evaluates the quotient for seller 3 too, before the join that rejects it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 2", "SELECT DISTINCT seller_id FROM revenue WHERE seller_id = 2"})
+  void keepsTheInputOfACorrelatedAggregate(String definition) throws SQLException {
+    String sql =
+        """
+        WITH p(id) AS (%s) SELECT (SELECT id FROM p) FROM (VALUES (2), (3)) v(seller_id), p
+        WHERE 100 / (SELECT COUNT(*) FROM shipments WHERE seller_id = v.seller_id) > 0
+        AND seller_id = p.id
+        """
+            .formatted(definition);
+    assertThat(query(connection, sql)).containsExactly("2");
+    assertRefused(connection, sql.replace("(3)", "(77)"), "22012", "division by zero");
   }
 
   @Test
