@@ -70,6 +70,26 @@ final class ConnectWorker implements AutoCloseable {
     Launcher.killProcessTree(process);
   }
 
+  void pauseProcess() {
+    Launcher.sendSignal(process, "STOP");
+  }
+
+  void resumeProcess() {
+    Launcher.sendSignal(process, "CONT");
+  }
+
+  /** Until then, a restarted connector would take a new snapshot, which stops its partitions. */
+  void waitForStreamingOffset(String name) {
+    waitUntil(
+        "connector %s commits an offset after its snapshot".formatted(name),
+        () -> {
+          Response response = client.getPath("/connectors/" + name + "/offsets");
+          return response.status() == 200
+              && response.body().contains("\"offset\"")
+              && !response.body().contains("\"snapshot\"");
+        });
+  }
+
   /** Creates or updates a connector from {@code examples/debezium/<exampleName>.json}. */
   void putConnector(String name, String exampleName, Map<String, String> overrides) {
     ObjectNode config =

@@ -51,6 +51,7 @@ class DebeziumDifferentialTest {
   private static final long SEED = Long.getLong("debezium.seed", 1);
   private static final int PAGE_ID_COUNT = 1_000;
   private static final int COMMITS_AROUND_FAULT = 150;
+  private static final int LOST_RESPONSE_COUNT = 30;
 
   private enum Fault {
     CONNECTOR_CRASH,
@@ -66,6 +67,7 @@ class DebeziumDifferentialTest {
   private final SplittableRandom random = new SplittableRandom(SEED);
   private final AtomicLong commitCount = new AtomicLong();
   private final Map<String, String> connectorOverrides = new HashMap<>();
+  private List<String> lakeTables = TABLES;
   @TempDir private Path directory;
   @AutoClose private SourceDatabase database;
   @AutoClose private Cluster cluster;
@@ -76,7 +78,7 @@ class DebeziumDifferentialTest {
         SourceDatabase.isInstalled("initdb", "(PostgreSQL) 18")
             && SourceDatabase.isInstalled("mysqld", "Ver 9"),
         "PostgreSQL 18 and MySQL 9 must be on the PATH");
-    broker = new KafkaBroker();
+    broker = new KafkaBroker(null, true);
     worker = new ConnectWorker(broker);
   }
 
@@ -96,6 +98,60 @@ class DebeziumDifferentialTest {
   void lakeEqualsMySql() throws IOException {
     database = new MySqlSource();
     replicateThroughFaults(1);
+  }
+
+  /**
+   * Without idempotence, as in release 2's example, each lost response repeats its records. These
+   * faults may rightly stop a compacted or rekeyed topic, so the lake has only the third.
+   */
+  @Test
+  void lakeEqualsMySqlAfterLostResponsesAndAPausedWorker() throws IOException {
+    String name = "resent";
+    database = new MySqlSource();
+    lakeTables = List.of("payments");
+    try (ProduceProxy proxy = broker.startProxy()) {
+      connectorOverrides.put("producer.override.bootstrap.servers", proxy.getAddress());
+      connectorOverrides.put("producer.override.security.protocol", "PLAINTEXT");
+      connectorOverrides.put("producer.override.enable.idempotence", "false");
+      connectorOverrides.put("schema.history.internal.kafka.topic", name + "-schema-history");
+      startReplication(name, 1);
+      worker.waitForStreamingOffset(name);
+
+      try (SourceWorkload _ = new SourceWorkload(database, random, commitCount)) {
+        requestSnapshot("incremental");
+        proxy.dropResponses(LOST_RESPONSE_COUNT);
+      }
+      assertLakeEqualsSource("lost Produce responses");
+
+      sendStaleReads(proxy);
+      try (SourceWorkload workload = new SourceWorkload(database, random, commitCount)) {
+        workload.waitForCommits(COMMITS_AROUND_FAULT);
+      }
+      assertLakeEqualsSource("a paused worker's reads");
+      worker.deleteConnectors();
+    }
+  }
+
+  /** The proxy keeps a request of the paused worker, so that at least its reads arrive late. */
+  private void sendStaleReads(ProduceProxy proxy) throws IOException {
+    proxy.holdRequests("\"snapshot\":\"incremental\"");
+    requestSnapshot("incremental");
+    proxy.waitForHeldRequest();
+    worker.pauseProcess();
+    try (ConnectWorker _ = new ConnectWorker(broker)) {
+      proxy.stopHoldingRequests();
+      database.executeSql("UPDATE shop.payments SET fee_cents = 7");
+      assertLakeEqualsSource("the worker's replacement");
+      worker.resumeProcess();
+      proxy.sendHeldRequests();
+      try (SourceWorkload workload = new SourceWorkload(database, random, commitCount)) {
+        workload.waitForCommits(COMMITS_AROUND_FAULT);
+      }
+    } finally {
+      // Two tasks with one database.server.id may disconnect each other and fail.
+      worker.killProcess();
+      worker.startProcess();
+    }
   }
 
   @Test
@@ -169,8 +225,7 @@ class DebeziumDifferentialTest {
     database.executeSql("UPDATE shop.computed SET id = 2");
   }
 
-  private void replicateThroughFaults(int rekeyedPartitionCount) throws IOException {
-    String name = database.getName();
+  private void startReplication(String name, int rekeyedPartitionCount) throws IOException {
     database.startServers();
     if (SEED % 2 == 0) {
       connectorOverrides.putAll(database.enableCompactEncoding());
@@ -199,12 +254,15 @@ class DebeziumDifferentialTest {
     try (SourceWorkload workload = new SourceWorkload(database, random, commitCount)) {
       workload.waitForCommits(COMMITS_AROUND_FAULT);
       putConnector(name);
-      startCluster(name, TABLES, ddl);
+      startCluster(name, lakeTables, ddl);
       waitUntil("the snapshot begins", () -> readEventCount() > 0);
       workload.waitForCommits(COMMITS_AROUND_FAULT);
     }
     assertLakeEqualsSource("the initial snapshot");
+  }
 
+  private void replicateThroughFaults(int rekeyedPartitionCount) throws IOException {
+    startReplication(database.getName(), rekeyedPartitionCount);
     List<Fault> faults = new ArrayList<>();
     for (Fault fault : Fault.values()) {
       faults.addAll(Collections.nCopies(fault == Fault.FAILOVER ? 1 : ROUND_COUNT, fault));
@@ -241,7 +299,7 @@ class DebeziumDifferentialTest {
   }
 
   private void requestSnapshot(String type) {
-    String tables = TABLES.stream().map(table -> "\"shop." + table + '"').collect(joining(","));
+    String tables = lakeTables.stream().map(table -> "\"shop." + table + '"').collect(joining(","));
     database.executeSql(
         "INSERT INTO shop.signals VALUES ('%s', 'execute-snapshot', '%s')"
             .formatted(
@@ -318,7 +376,7 @@ class DebeziumDifferentialTest {
 
   private Set<String> readSourceRows() {
     Set<String> rows = new TreeSet<>();
-    for (String table : TABLES) {
+    for (String table : lakeTables) {
       try (Connection connection = database.openConnection();
           Statement statement = connection.createStatement();
           ResultSet result = statement.executeQuery("SELECT * FROM shop." + table)) {
@@ -345,7 +403,7 @@ class DebeziumDifferentialTest {
   private Set<String> readLakeRows() {
     ApiClient client = cluster.getClient(0);
     Set<String> rows = new TreeSet<>();
-    for (String table : TABLES) {
+    for (String table : lakeTables) {
       for (long id = 0;
           id < SourceWorkload.computeIdLimit(commitCount.get());
           id += PAGE_ID_COUNT) {

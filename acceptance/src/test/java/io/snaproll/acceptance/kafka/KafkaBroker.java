@@ -8,6 +8,7 @@ import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,6 +45,11 @@ final class KafkaBroker implements AutoCloseable {
 
   /** {@code archive} is a zip file with a broker's data directory in {@code kafka/}. */
   KafkaBroker(@Nullable Path archive) throws IOException {
+    this(archive, false);
+  }
+
+  /** With {@code proxied}, a second listener advertises the port of {@link #startProxy}. */
+  KafkaBroker(@Nullable Path archive, boolean proxied) throws IOException {
     if (archive != null) {
       Directories.extractArchive(archive, directory);
     }
@@ -73,6 +79,21 @@ final class KafkaBroker implements AutoCloseable {
         transaction.state.log.replication.factor=1
         """
             .formatted(ports.getHttpPort(0), ports.getHttpPort(1), dataDirectory, LOGIN));
+    if (proxied) {
+      Files.writeString(
+          configFile,
+          """
+          listeners=SASL_PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d,PROXIED://127.0.0.1:%3$d
+          advertised.listeners=SASL_PLAINTEXT://127.0.0.1:%1$d,PROXIED://127.0.0.1:%4$d
+          listener.security.protocol.map=SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT,PROXIED:PLAINTEXT
+          """
+              .formatted(
+                  ports.getHttpPort(0),
+                  ports.getHttpPort(1),
+                  ports.getHttpPort(2),
+                  ports.getHttpPort(3)),
+          StandardOpenOption.APPEND);
+    }
     if (archive == null) {
       formatStorage();
     }
@@ -107,6 +128,10 @@ final class KafkaBroker implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(directory.resolve("broker.log").toFile()))
             .start();
+  }
+
+  ProduceProxy startProxy() throws IOException {
+    return new ProduceProxy(ports.getHttpPort(3), ports.getHttpPort(2));
   }
 
   void terminateProcess() {
