@@ -130,6 +130,7 @@ final class DebeziumDecoder {
 
   /** Updates {@code state} for a skipped or invalid record, whose tombstone must have no effect. */
   void passRecord(ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
+    state.knownKeys.disableCheck();
     SourcePosition position = observeRecord(record, state, output);
     if (position != null) {
       state.sequencer.recordPassed(position);
@@ -393,8 +394,16 @@ final class DebeziumDecoder {
       DebeziumState state,
       Output output) {
     RowSequencer sequencer = state.sequencer;
-    SourceRow row = output.createRow(table, DebeziumRows.convertAfterImage(table, message, state));
     Change read = findChange(record, message.payload());
+    if (record.offset() == 0
+        && read != null
+        && read.position().database() == SourcePosition.Database.POSTGRESQL
+        && !isIncremental(message)
+        && !continuesStream(message.payload().path("source"), read.position())
+        && !mayChangePartition(keyEncoding)) {
+      state.knownKeys.recordInitialSnapshot(read.position(), message.payload());
+    }
+    SourceRow row = output.createRow(table, DebeziumRows.convertAfterImage(table, message, state));
     boolean mayBeResent = state.mayBeResent(record);
     if (mayChangePartition(keyEncoding)) {
       state.oldKeyVersions.recordRead(hashLayout(readKey(record.key())));
@@ -486,6 +495,10 @@ final class DebeziumDecoder {
       sequencer.checkFollowsSnapshot(change.position());
       crossPartitionOrder.checkLayout(change.position(), keyEncoding, partitionCount, state);
       state.ambiguousValues.checkOldRow(table, change.operation(), message);
+      if (change.operation().equals("u") && envelope.path("after").isObject()) {
+        state.knownKeys.checkUpdate(
+            table, change.position(), envelope, () -> deleteRetention.get().isPresent());
+      }
       boolean updatesRow =
           change.operation().equals("u")
               && envelope.has("before")

@@ -34,6 +34,7 @@ final class DebeziumState {
   KeyMoves keyMoves = new KeyMoves();
   KeyMoves repeatedKeyMoves = new KeyMoves();
   OldKeyVersions oldKeyVersions = new OldKeyVersions();
+  KnownKeys knownKeys = new KnownKeys();
   AmbiguousValues ambiguousValues = new AmbiguousValues();
 
   /** The last truncates that an operator has skipped; see {@link SourcePosition#formatEventId}. */
@@ -109,6 +110,7 @@ final class DebeziumState {
   void recordLayout(int layout, int newPartitionCount) {
     if (hasOtherLayout(newPartitionCount)) {
       sequencer.recordLayoutChange();
+      knownKeys.disableCheck();
     }
     sequencer.versions.recordPartitionCount(newPartitionCount);
     keyLayout = layout;
@@ -196,6 +198,7 @@ final class DebeziumState {
   /** Compaction may have removed a create and a later delete of the key of the last delete. */
   void recordGap() {
     sequencer.recordGap();
+    knownKeys.recordGap();
     if (sequencer.order.isReplaying()) {
       deletedKeyHash = null;
     }

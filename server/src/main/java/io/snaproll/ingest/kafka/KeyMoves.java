@@ -31,7 +31,7 @@ final class KeyMoves {
 
   private static final int MAX_SORT_KEY_LENGTH = 100;
 
-  private record Range(String min, String max) {}
+  record Range(String min, String max) {}
 
   /** The hash of each arrived row's other columns, by the hash of its key. */
   private Map<Long, Long> valueHashes = new LinkedHashMap<>();
@@ -127,15 +127,7 @@ final class KeyMoves {
     if (matched) {
       matchedKeyHashes.add(keyHash);
     }
-    for (int i = 0; i < table.keyColumnIndexes().size(); i++) {
-      String sortKey = formatSortKey(table, i, after);
-      if (i == keyRanges.size()) {
-        keyRanges.add(new Range(sortKey, sortKey));
-      }
-      Range range = keyRanges.get(i);
-      keyRanges.set(
-          i, new Range(Comparators.min(range.min, sortKey), Comparators.max(range.max, sortKey)));
-    }
+    extendKeyRanges(keyRanges, table, after);
     if (valueHashes.size() > MAX_MOVE_COUNT) {
       removeArrival(valueHashes.keySet().iterator().next());
       forgottenMoveCount++;
@@ -157,7 +149,7 @@ final class KeyMoves {
           && deleted
           && hasMoves
           && forgottenMoveCount > 0
-          && isInKeyRanges(table, before)
+          && isInKeyRanges(keyRanges, table, before)
           && (!matchedKeyHashes.isEmpty()
               || DebeziumRows.classifyOldRow(table, message) != OldRow.KEY_ONLY)) {
         throw createOverflowStop(table);
@@ -197,7 +189,19 @@ final class KeyMoves {
         accepted -> accepted.keyMoves.forgottenMoveCount = Long.MIN_VALUE);
   }
 
-  private boolean isInKeyRanges(Table table, JsonNode image) {
+  static void extendKeyRanges(List<Range> keyRanges, Table table, JsonNode after) {
+    for (int i = 0; i < table.keyColumnIndexes().size(); i++) {
+      String sortKey = formatSortKey(table, i, after);
+      if (i == keyRanges.size()) {
+        keyRanges.add(new Range(sortKey, sortKey));
+      }
+      Range range = keyRanges.get(i);
+      keyRanges.set(
+          i, new Range(Comparators.min(range.min, sortKey), Comparators.max(range.max, sortKey)));
+    }
+  }
+
+  static boolean isInKeyRanges(List<Range> keyRanges, Table table, JsonNode image) {
     return IntStream.range(0, keyRanges.size())
         .allMatch(
             i -> {

@@ -236,6 +236,7 @@ final class PartitionReader {
     updateState(
         state -> {
           state.sequencer.recordLoss();
+          state.knownKeys.disableCheck();
           state.recordGap();
         });
   }

@@ -2,6 +2,7 @@ package io.snaproll.ingest.kafka;
 
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.testing.ExpectedFailure;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,37 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     assertStopAndSkip("REPLICA IDENTITY", () -> readChange("u", 2, 10, "'lsn':200"));
     readChange("u", 2, 11, "'lsn':300");
     assertRows("1=10 2=11");
+  }
+
+  /** Under REPLICA IDENTITY USING INDEX, SET id = 9 is one update without an old row. */
+  @Test
+  void stopsAtAnUpdateOfAKeyOutsideAllSinceTheSnapshot() {
+    readChange("r", 1, 10, formatWal(1, 0, 100));
+    readChange("c", 2, 20, formatWal(2, 150, 200));
+    readChange("u", 1, 11, formatWal(3, 250, 300));
+    gapOffsetCount = 1;
+    readChange("u", 2, 21, formatWal(4, 350, 400));
+    assertStopAndSkip("REPLICA IDENTITY", () -> readChange("u", 9, 21, formatWal(5, 450, 500)));
+    readChange("u", 10, 11, formatWal(6, 550, 600));
+    assertRows("1=11 2=21 9=21 10=11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"retention", "compaction", "skip", "partitions", "early", "table"})
+  void appliesAnUpdateOfAKeyWhoseEarlierRecordsMayBeMissing(String cause) {
+    gapOffsetCount = cause.equals("retention") ? 1 : 0;
+    readChange("r", 1, 10, formatWal(cause.equals("early") ? 9 : 1, 0, 100));
+    if (cause.equals("compaction")) {
+      deleteRetention = Duration.ofDays(1);
+      gapOffsetCount = 1;
+    } else if (cause.equals("skip")) {
+      assertStopAndSkip("invalid Debezium JSON", () -> readRecord(9, "{"));
+    } else if (cause.equals("partitions")) {
+      partitionCount = 2;
+    }
+    readChange("u", 9, 90, formatWal(5, 450, 500) + (cause.equals("table") ? ",'table':'b'" : ""));
+    recordIdle();
+    assertRows("1=10 9=90");
   }
 
   /** With skipped.operations=t, nothing is sent for a TRUNCATE between the two inserts. */
