@@ -25,6 +25,7 @@ A second tester found regressions of that fix, all with ordinary keys:
 
 - A row that moves to a key and on, or is deleted there, gives a create and a delete with equal values. So does a row that displaces an equal row, or passes through an occupied key.
   Only the key's earlier state tells them apart, and the consumer has no state by key. Stopping would halt the common exchange through a temporary key.
+  A later tester lost two rows that way on real PostgreSQL; `DebeziumKeyTest` has the expected failure.
 - Under `REPLICA IDENTITY USING INDEX`, an update of the primary key alone is one `u` with the new key and no old row, like any other update.
   Only [the partition's earlier keys](debezium-key-update-outside-identity.md) can reveal it.
   `replica.identity.autoset.values` would prevent it, but [can break the source's writes](debezium-settings.md).
