@@ -16,6 +16,7 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.upgrade.Release2Lake;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -256,6 +257,22 @@ class LoadRerunTest {
     assertSellerTotal(3, 191);
     assertLoaded("--reload", moved);
     assertSellerTotal(3, 111);
+  }
+
+  @Test
+  @ExpectedFailure("the load of the converted file")
+  void needsAnOptionForAConvertedFileOfADirectory() throws IOException {
+    writeOrder("in/1.csv", "a", 1);
+    Path file = writeOrder("in/2.csv", "b", 10);
+    assertLoaded(file.getParent());
+    correctOrder("b", 90);
+
+    Path converted =
+        Files.writeString(
+            directory.resolve("converted.csv"), Files.readString(file).replace("\n", "\r\n"));
+    assertThat(runLoad(converted).getOutput())
+        .as("the load of the converted file")
+        .contains("pass --resume");
   }
 
   @Test

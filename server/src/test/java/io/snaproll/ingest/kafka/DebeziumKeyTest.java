@@ -258,6 +258,20 @@ final class DebeziumKeyTest extends DebeziumFixture {
     assertThat(formatRows()).startsWith("1=0 3=6").endsWith("1002=4");
   }
 
+  @Test
+  @ExpectedFailure("the exchanged rows")
+  void exchangesPrimaryKeysAroundMoreUpsertsThanItRemembers() {
+    partitionCount = 2;
+    readMovableChange(false, 0, 5, 51, formatWal(1, 90_000, 100));
+    readMovableChange(false, 0, 7, 70, formatWal(1, 90_000, 200));
+    readMovableChange(false, 7, 5, 70, formatWal(2, 91_000, 300));
+    for (int id = 10; id < 110; id++) {
+      readMovableChange(false, 0, id, 201 + 2 * id, formatWal(2, 91_000, 100L * id));
+    }
+    readMovableChange(false, 5, 7, 51, formatWal(2, 91_000, 20_000));
+    assertThat(formatRows()).as("the exchanged rows").startsWith("5=70 7=51");
+  }
+
   /** The same two records follow an insert at a free key, which the delete must remove. */
   @Test
   @ExpectedFailure("1=10")
