@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,6 +196,13 @@ public final class BoundStore implements ObjectStore {
       checkIdentity();
     }
     return exists;
+  }
+
+  @Override
+  public List<String> list(String prefix, Predicate<String> filter) throws IOException {
+    List<String> keys = store.list(prefix, filter);
+    checkIdentity();
+    return keys;
   }
 
   @Override

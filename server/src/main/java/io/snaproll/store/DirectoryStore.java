@@ -135,8 +135,13 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public List<String> list(String prefix) throws IOException {
+    return list(prefix, _ -> true);
+  }
+
+  @Override
+  public List<String> list(String prefix, Predicate<String> filter) throws IOException {
     List<String> keys = new ArrayList<>();
-    collectKeys(prefix, keys);
+    collectKeys(prefix, filter, keys);
     keys.sort(null);
     return keys;
   }
@@ -286,7 +291,8 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   @SuppressWarnings("StreamResourceLeak") // readIfExists returns the stream to the try statement.
-  private void collectKeys(String prefix, List<String> keys) throws IOException {
+  private void collectKeys(String prefix, Predicate<String> filter, List<String> keys)
+      throws IOException {
     try (DirectoryStream<Path> children = readIfExists(prefix, Files::newDirectoryStream)) {
       if (children == null) {
         return;
@@ -294,8 +300,8 @@ public final class DirectoryStore implements ObjectStore {
       for (Path child : children) {
         String key = prefix + child.getFileName();
         if (isDirectory(root.resolve(key))) {
-          collectKeys(key + "/", keys);
-        } else {
+          collectKeys(key + "/", filter, keys);
+        } else if (filter.test(key)) {
           keys.add(key);
         }
       }

@@ -76,6 +76,12 @@ public record InterceptedStore(ObjectStore delegate, Interceptor interceptor)
   }
 
   @Override
+  public List<String> list(String prefix, Predicate<String> filter) throws IOException {
+    interceptor.intercept("list", prefix);
+    return delegate.list(prefix, filter);
+  }
+
+  @Override
   public List<String> list(String prefix) throws IOException {
     interceptor.intercept("list", prefix);
     return delegate.list(prefix);

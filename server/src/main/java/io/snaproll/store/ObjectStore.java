@@ -100,6 +100,11 @@ public interface ObjectStore {
   /** Returns all keys below {@code prefix}, which ends with a slash, in ascending order. */
   List<String> list(String prefix) throws IOException;
 
+  /** Like {@link #list(String)}, and only the keys that pass {@code filter} must fit in memory. */
+  default List<String> list(String prefix, Predicate<String> filter) throws IOException {
+    return list(prefix).stream().filter(filter).toList();
+  }
+
   /**
    * Returns a key that starts with {@code name} as a whole path and passes {@code filter}, or null.
    * An empty {@code name} is the whole store. A symbolic link counts as a key, and is not followed.

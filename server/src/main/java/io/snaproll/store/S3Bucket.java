@@ -5,6 +5,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -76,7 +77,7 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
   }
 
   /** Sends a request for each 1,000 keys. */
-  List<String> listKeys(String prefix) throws IOException {
+  List<String> listKeys(String prefix, Predicate<String> filter) throws IOException {
     var pages =
         traffic
             .getClient()
@@ -89,6 +90,7 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
             pages.stream()
                 .flatMap(page -> checkListing(page).contents().stream())
                 .map(object -> location.toKey(object.key()))
+                .filter(filter)
                 .toList());
   }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -145,10 +146,15 @@ final class S3Store implements ObjectStore {
     return transfers.download(key, target);
   }
 
-  /** Sorts the keys, because a directory bucket lists them in no order. */
   @Override
   public List<String> list(String prefix) throws IOException {
-    return bucket.listKeys(prefix).stream().sorted().toList();
+    return list(prefix, _ -> true);
+  }
+
+  /** Sorts the keys, because a directory bucket lists them in no order. */
+  @Override
+  public List<String> list(String prefix, Predicate<String> filter) throws IOException {
+    return bucket.listKeys(prefix, filter).stream().sorted().toList();
   }
 
   @Override

@@ -121,6 +121,7 @@ abstract class ObjectStoreContract {
     store.delete("a/z");
 
     assertThat(store.list("a/")).containsExactly("a/b-1", "a/b/1", "a/b/2");
+    assertThat(store.list("a/", key -> key.endsWith("1"))).containsExactly("a/b-1", "a/b/1");
     assertThat(store.list("missing/")).isEmpty();
     assertThat(store.get("a/z")).isNull();
   }

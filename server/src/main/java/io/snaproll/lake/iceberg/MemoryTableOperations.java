@@ -3,9 +3,12 @@ package io.snaproll.lake.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
@@ -17,6 +20,7 @@ import org.apache.iceberg.io.OutputFile;
 /** Lets Iceberg commit to a table whose metadata stays in memory. One thread commits. */
 final class MemoryTableOperations implements TableOperations, FileIO {
   private final Map<String, InMemoryOutputFile> filesByLocation = new ConcurrentHashMap<>();
+  private final Set<String> drainedLocations = new HashSet<>();
   private final String locationPrefix;
   private TableMetadata metadata;
   private long nextSnapshotId;
@@ -31,8 +35,22 @@ final class MemoryTableOperations implements TableOperations, FileIO {
     nextSnapshotId = snapshotId;
   }
 
-  Map<String, byte[]> getContentsByLocation() {
-    return Maps.transformValues(filesByLocation, InMemoryOutputFile::toByteArray);
+  /**
+   * Returns the contents, by location, of the files written since the last call. Then keeps only
+   * the files of the current snapshot, which the next commit reads.
+   */
+  Map<String, byte[]> drainNewFiles() {
+    Map<String, byte[]> contents =
+        Map.copyOf(
+            Maps.transformValues(
+                Maps.filterKeys(filesByLocation, location -> !drainedLocations.contains(location)),
+                InMemoryOutputFile::toByteArray));
+    Snapshot snapshot = metadata.currentSnapshot();
+    drainedLocations.clear();
+    drainedLocations.add(snapshot.manifestListLocation());
+    snapshot.allManifests(this).forEach(manifest -> drainedLocations.add(manifest.path()));
+    filesByLocation.keySet().retainAll(drainedLocations);
+    return contents;
   }
 
   @Override
