@@ -99,7 +99,7 @@ class PackMemoryTest {
             .addNode("ingest", "-Xmx6g")
             .addNode("merge,serve", "-Xmx512m")
             .startCluster()) {
-      assertThat(postWideRows(cluster.getClient(0), 3, 900).requireStatus(400).body())
+      assertThat(postWideRows(cluster.getClient(0), 3, 900).requireStatus(413).body())
           .contains("an event has at most 8388608 bytes");
       long snapshotId = postWideRows(cluster.getClient(0), rowCount, 127).getSnapshotId();
       assertRows(

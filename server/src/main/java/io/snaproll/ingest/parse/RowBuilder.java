@@ -1,10 +1,11 @@
 package io.snaproll.ingest.parse;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Utf8;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
@@ -254,11 +255,12 @@ final class RowBuilder {
     }
     validator.validate(batch, rowIndex);
     long rowBytes = batch.estimateSizeBytes(rowIndex, rowIndex + 1);
-    checkArgument(
-        rowBytes <= MAX_ROW_BYTES,
-        "an event has at most %s bytes, not %s",
-        MAX_ROW_BYTES,
-        rowBytes);
+    if (rowBytes > MAX_ROW_BYTES) {
+      throw new RequestException(
+          ErrorCode.TOO_LARGE,
+          "an event has at most %d bytes, but event %d of table %s has %d"
+              .formatted(MAX_ROW_BYTES, rowIndex + 1, batch.table(), rowBytes));
+    }
     sizeBytes += rowBytes;
     if (sizeBytes - reservedSizeBytes >= RESERVATION_STEP_BYTES) {
       // The next row may double the batch's arrays.
