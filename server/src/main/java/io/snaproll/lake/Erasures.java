@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import io.snaproll.schema.View;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -57,6 +58,12 @@ public record Erasures(
     return phase == Phase.REPLACED_FILES
         && (files.replaceSnapshotId() <= rewriteSnapshotId
             || (files.isSmall() && files.minBaseSnapshotId() < cutoffSnapshotId));
+  }
+
+  /** Returns whether {@code view} reads a column of an erasure past {@link Phase#KEY_INDEX}. */
+  public boolean hasColumnOf(View view) {
+    return columnIndexesByTableId.getOrDefault(view.table().id(), List.of()).stream()
+        .anyMatch(view::readsColumn);
   }
 
   Erasures start(Erasure erasure, long entryId) {

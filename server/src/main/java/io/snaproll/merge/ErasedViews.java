@@ -4,7 +4,6 @@ import io.snaproll.lake.Erasures;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.View;
-import java.util.List;
 
 /**
  * The dropped views that read an erased column. A replay of their snapshots sees other values than
@@ -24,11 +23,9 @@ record ErasedViews(Erasures erasures, SchemaCatalog catalog) {
 
   /** Returns whether {@code view} of {@code schema} may see erased values. */
   boolean contains(Schema schema, View view) {
-    List<Integer> columnIndexes =
-        erasures.columnIndexesByTableId().getOrDefault(view.table().id(), List.of());
     return precedesErasure(schema)
         && findErasureSchema().findView(view.id()).isEmpty()
-        && (erasures.last().isReadBy(view) || columnIndexes.stream().anyMatch(view::readsColumn));
+        && (erasures.last().isReadBy(view) || erasures.hasColumnOf(view));
   }
 
   /** While the events are being rewritten, the changes of such a view would depend on timing. */

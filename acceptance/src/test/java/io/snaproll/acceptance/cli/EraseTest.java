@@ -13,6 +13,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.base.Stopwatch;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
@@ -224,6 +225,70 @@ class EraseTest {
       assertTotal(querySellerTotal(client, 1, "tag=t" + index), index + 2, 101 + index);
     }
     Waiting.waitUntil("the local segments are deleted", () -> listFilesWithEmail().isEmpty());
+  }
+
+  @Test
+  void secondErasureWaitsForTheRollupsOfTheFirst() {
+    changeSchema(
+        client,
+        "ALTER TABLE orders ADD COLUMN email VARCHAR; ALTER TABLE orders ADD COLUMN phone VARCHAR");
+    commitOrders(client, formatBuyer("old", 1, EMAIL));
+    changeSchema(
+        client,
+        "CREATE MATERIALIZED VIEW buyers AS SELECT email, COUNT(*) AS n FROM orders GROUP BY 1");
+    Path segments = cluster.getLakeDirectory().resolve("rollups");
+    commitUntil(() -> listFilesWithEmail().stream().anyMatch(file -> file.startsWith(segments)));
+    // Without a serving node, no checkpoint replaces those that have the view.
+    restartNodes("ingest,merge");
+    changeSchema(client, "DROP MATERIALIZED VIEW buyers");
+    commitUntil(() -> startErasure("email").status() == 200);
+    commitUntil(() -> fetchPhase().equals("replaced_files"));
+
+    startErasure("phone").requireStatus(200);
+    commitUntil(() -> List.of("replaced_files", "complete").contains(fetchPhase()));
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    commitUntil(() -> stopwatch.elapsed().toSeconds() >= 20 || fetchPhase().equals("complete"));
+    assertThat(fetchPhase()).isEqualTo("replaced_files");
+
+    restartNodes(Cluster.ALL_ROLES);
+    commitUntil(() -> fetchPhase().equals("complete"));
+    assertThat(listFilesWithEmail()).noneMatch(file -> file.startsWith(segments));
+  }
+
+  @Test
+  void laterErasureKeepsATaggedViewOfAnEarlierErasuresColumn() {
+    changeSchema(
+        client,
+        "ALTER TABLE orders ADD COLUMN email VARCHAR; ALTER TABLE orders ADD COLUMN phone VARCHAR");
+    commitOrders(client, formatBuyer("old", 1, EMAIL));
+    startErasure("email").requireStatus(200);
+    Waiting.waitUntil("the erasure is complete", () -> fetchPhase().equals("complete"));
+    changeSchema(
+        client,
+        "CREATE MATERIALIZED VIEW buyers AS SELECT email, COUNT(*) AS n FROM orders GROUP BY 1");
+    Waiting.waitUntil("the view is ready", () -> client.queryRollup("buyers").status() == 200);
+    commitOrders(client, formatBuyer("new", 1, EMAIL));
+    client.sendWithRetries("PUT", "/v1/tags/close", "{}").requireStatus(201);
+    Path segments = cluster.getLakeDirectory().resolve("rollups");
+    commitUntil(() -> listFilesWithEmail().stream().anyMatch(file -> file.startsWith(segments)));
+    changeSchema(client, "DROP MATERIALIZED VIEW buyers");
+
+    startErasure("phone").requireStatus(200);
+    commitUntil(() -> fetchPhase().equals("complete"));
+
+    assertThat(client.queryRollup("buyers?tag=close").getRows()).contains(EMAIL);
+  }
+
+  private Response startErasure(String column) {
+    String erasure =
+        "{\"table\":\"orders\",\"columns\":[\"%s\"],\"keys\":[[\"old\"]]}".formatted(column);
+    return client.sendWithRetries("POST", "/v1/erasure", erasure);
+  }
+
+  private void restartNodes(String roles) {
+    cluster.killAllNodes();
+    cluster.getNodes().forEach(node -> node.setRoles(roles));
+    cluster.startAllNodes();
   }
 
   @Test

@@ -53,7 +53,7 @@ final class CheckpointGarbage {
             .collect(Collectors.groupingBy(SegmentKey::shardId));
     long[] heldIds = retention.listHeldSnapshotIds();
     List<String> keys = new ArrayList<>();
-    ErasedRollups erasedRollups = new ErasedRollups(lake);
+    ErasedRollups erasedRollups = new ErasedRollups(lake, retention);
     long replayFloorId = Long.MAX_VALUE;
     for (int shardId = 0; shardId < lake.config().shardCount(); shardId++) {
       List<SegmentKey> segments = segmentsByShard.getOrDefault(shardId, List.of());

@@ -232,7 +232,7 @@ final class CheckpointWriter {
    * delete is separated at any cost.
    */
   void separateHolds(int shardId, Retention retention) throws IOException {
-    ErasedRollups erasedRollups = new ErasedRollups(lake);
+    ErasedRollups erasedRollups = new ErasedRollups(lake, retention);
     long[] heldIds = retention.listHeldSnapshotIds();
     for (int from = 0, to = 0; from < heldIds.length; from = to) {
       Long sharedId = checkpoints.getIds(shardId).ceiling(heldIds[from]);

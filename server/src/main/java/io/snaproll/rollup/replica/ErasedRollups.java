@@ -2,23 +2,28 @@ package io.snaproll.rollup.replica;
 
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Lake;
+import io.snaproll.lake.Retention;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.merge.ChangeLog;
 import io.snaproll.rollup.ShardEncoder;
 import io.snaproll.rollup.segment.SegmentReference;
 import io.snaproll.schema.View;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Finds the data of the dropped views that read a column of the running erasure. */
+/**
+ * Finds the data of the dropped views that read a column of the running erasure, or of an earlier
+ * one whose last phase it may have taken over.
+ */
 public final class ErasedRollups {
   private final Lake lake;
   private final long startSnapshotId;
   private final List<Integer> viewIds;
 
-  public ErasedRollups(Lake lake) {
+  public ErasedRollups(Lake lake, Retention retention) {
     this.lake = lake;
     Erasures erasures = lake.catalog().getErasures();
     SchemaCatalog.Versions versions = lake.catalog().getVersions();
@@ -28,10 +33,20 @@ public final class ErasedRollups {
         versions.schemas().stream()
             .limit(!isRunning ? 0 : versions.history().findVersion(startSnapshotId))
             .flatMap(schema -> schema.views().stream())
-            .filter(erasures.last()::isReadBy)
+            .filter(
+                view ->
+                    erasures.last().isReadBy(view)
+                        || (erasures.hasColumnOf(view) && !isHeld(view, versions, retention)))
             .map(View::id)
+            .filter(id -> versions.findSchema(startSnapshotId).findView(id).isEmpty())
             .distinct()
             .toList();
+  }
+
+  /** A pinned or tagged view of an erased column was created after that erasure. */
+  private static boolean isHeld(View view, SchemaCatalog.Versions versions, Retention retention) {
+    return Arrays.stream(retention.listHeldSnapshotIds())
+        .anyMatch(id -> versions.findSchema(id).findView(view.id()).isPresent());
   }
 
   boolean existIn(ShardCheckpoints checkpoints, int shardId, long checkpointId) throws IOException {
