@@ -304,7 +304,10 @@ final class Http1Connection extends HttpConnection
 
     @Override
     void writeInterimResponse(HttpResponseStatus status) {
-      var _ = context.writeAndFlush(ResponseBuffers.frameInterimResponse(status));
+      // HTTP/1.0 has neither chunks nor interim responses.
+      if (supportsChunks()) {
+        var _ = context.writeAndFlush(ResponseBuffers.frameInterimResponse(status));
+      }
     }
 
     @Override

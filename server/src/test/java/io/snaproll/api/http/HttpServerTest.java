@@ -213,6 +213,20 @@ class HttpServerTest {
         .contains("format=csv needs HTTP/1.1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP/1.0", "HTTP/1.1"})
+  void sendsNoInterimResponseToHttp10(String version) throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    // The node waits 3 s for this position.
+    String headers =
+        "\r\nPrefer: processing\r\nLoad-Id: a\r\nLoad-Previous-Position: 1\r\nLoad-Position: 2";
+
+    RawHttpClient client =
+        send(formatPost(EVENTS, node.formatRows(1, 1)).replace("HTTP/1.1", version + headers));
+
+    assertThat(client.readHead().status()).isEqualTo(version.equals("HTTP/1.1") ? 100 : 409);
+  }
+
   @Test
   void bodyOfARefusedEventRequestIsDiscardedAndItsConnectionStaysOpen() throws Exception {
     startServer(LONG_STALL_TIMEOUT);
