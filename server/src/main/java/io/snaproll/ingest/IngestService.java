@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * also completes the results.
  */
 public final class IngestService {
+  /** Any number of views allows this many rows, and such a chunk of a load is not delayed. */
+  public static final int MAX_SMALL_CHUNK_ROW_COUNT = 40_000;
+
   private static final long TIMEOUT_MILLIS = 15_000;
   private static final long HOLD_TIMEOUT_MILLIS = 3_000;
   private static final long TICK_MILLIS = 50;
@@ -275,19 +278,26 @@ public final class IngestService {
     startTrigger.fire();
   }
 
-  /** A source with cursors is not delayed, because it sends more only after an acknowledgement. */
+  /**
+   * Kafka and small chunks are not delayed, because more are sent only after an acknowledgement.
+   */
   private void answerCommitted(IngestRequest request, long snapshotId) {
     if (snapshotId == Outcome.EventsCommitted.KEY_CONFLICT) {
       fail(
           request,
           ErrorCode.UNPROCESSABLE,
           "Idempotency-Key '" + request.idempotencyKey() + "' was used with a different body");
-    } else if (request.cursorUpdates().isEmpty()) {
+    } else if (request.cursorUpdates().isEmpty() || isLargeLoadChunk(request)) {
       acknowledgements.addResult(
           request.result(), snapshotId, lag.getWindow().getAcknowledgementDelayMillis());
     } else {
       request.result().complete(snapshotId);
     }
+  }
+
+  private static boolean isLargeLoadChunk(IngestRequest request) {
+    return request.rowCount() > MAX_SMALL_CHUNK_ROW_COUNT
+        && request.cursorUpdates().getFirst().name().startsWith(CursorUpdate.LOAD_PREFIX);
   }
 
   private void scheduleTick() {

@@ -6,7 +6,6 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
-import io.snaproll.lake.Command.KeyedRequest;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.lake.LoadStatus;
 import io.snaproll.lake.Outcome;
@@ -34,9 +33,6 @@ public final class IngestPath {
    */
   private static final long MAX_EVALUATION_COUNT = 40_000_000;
 
-  /** Any number of views allows this many rows. */
-  private static final int MIN_ROW_LIMIT = 40_000;
-
   private IngestPath() {}
 
   /** Commits {@code batches} atomically and returns the id of their snapshot. */
@@ -53,7 +49,7 @@ public final class IngestPath {
           "Idempotency-Key has %d characters; expected 1 to %d"
               .formatted(idempotencyKey.length(), MAX_IDEMPOTENCY_KEY_LENGTH));
     }
-    String scopedKey = idempotencyKey == null ? null : caller.getPrincipal() + "/" + idempotencyKey;
+    String scopedKey = idempotencyKey == null ? null : RequestKeys.scopeKey(caller, idempotencyKey);
     IngestService ingest = node.getIngest();
     Cluster cluster = node.getCluster();
     RequestException refusal = findCostRefusal(cluster.lake().schema(), batches);
@@ -66,10 +62,7 @@ public final class IngestPath {
         .syncOrFail()
         .thenCompose(
             _ ->
-                scopedKey != null
-                        && cluster
-                            .state()
-                            .hasIdempotencyKey(KeyedRequest.create(0, scopedKey, bodyDigest))
+                RequestKeys.isKeyCommitted(node, caller, idempotencyKey)
                     ? ingest.submit(batches, scopedKey, bodyDigest)
                     : CompletableFuture.failedFuture(refusal));
   }
@@ -81,7 +74,8 @@ public final class IngestPath {
       rowCount += batch.rowCount();
       evaluationCount += (long) batch.rowCount() * schema.viewsOf(batch.table()).size();
     }
-    return evaluationCount > MAX_EVALUATION_COUNT && rowCount > MIN_ROW_LIMIT
+    return evaluationCount > MAX_EVALUATION_COUNT
+            && rowCount > IngestService.MAX_SMALL_CHUNK_ROW_COUNT
         ? new RequestException(
             ErrorCode.TOO_LARGE,
             "the request's rows times their tables' views are %d, and the limit is %d; split it"
@@ -114,6 +108,11 @@ public final class IngestPath {
     if (fileId != null) {
       updates.addAll(parseFileCursors(caller, fileId, filePosition));
     }
+    Cluster cluster = node.getCluster();
+    RequestException costRefusal = findCostRefusal(cluster.lake().schema(), batches);
+    if (costRefusal != null) {
+      return confirmConflict(cluster, updates, costRefusal);
+    }
     return node.getIngest()
         .submit(batches, updates)
         .exceptionallyCompose(
@@ -122,7 +121,11 @@ public final class IngestPath {
               if (refusal.code() != ErrorCode.CONFLICT) {
                 throw refusal;
               }
-              return confirmConflict(node.getCluster(), updates);
+              return confirmConflict(
+                  cluster,
+                  updates,
+                  RequestException.unavailable(
+                      "the load reached Load-Previous-Position too late; retry"));
             });
   }
 
@@ -146,9 +149,9 @@ public final class IngestPath {
     return updates;
   }
 
-  /** The ingest role finds a conflict in this node's state, which may be outdated. */
+  /** Fails with the conflict at the end of the log, or without one with {@code otherRefusal}. */
   private static CompletableFuture<Long> confirmConflict(
-      Cluster cluster, List<CursorUpdate> updates) {
+      Cluster cluster, List<CursorUpdate> updates, RequestException otherRefusal) {
     return cluster
         .log()
         .syncOrFail()
@@ -156,8 +159,7 @@ public final class IngestPath {
             _ -> {
               Outcome.Refused conflict = cluster.state().findCursorConflict(updates);
               throw conflict == null
-                  ? RequestException.unavailable(
-                      "the load reached Load-Previous-Position too late; retry")
+                  ? otherRefusal
                   : new RequestException(conflict.code(), conflict.detail());
             });
   }

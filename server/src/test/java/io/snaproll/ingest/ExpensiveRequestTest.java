@@ -80,6 +80,33 @@ class ExpensiveRequestTest {
     assertThat(submit(parseRows(200_001), "key")).isEqualTo(snapshotId);
   }
 
+  @Test
+  void largeChunkOfALoadIsAcknowledgedOnlyOnceItIsVisible() throws Exception {
+    long snapshotId = submitChunk(parseRows(40_001));
+
+    assertThat(ServeService.getVisibleSnapshotId(node.getNode().getCluster()))
+        .isGreaterThanOrEqualTo(snapshotId);
+  }
+
+  @Test
+  void chunkOfALoadIsRefusedUnlessItsPositionHasPassed() throws Exception {
+    List<RowBatch> batches = parseRows(200_001);
+    assertThatThrownBy(() -> submitChunk(batches)).hasMessageContaining("views");
+
+    submitChunk(parseRows(1));
+
+    assertThatThrownBy(() -> submitChunk(batches))
+        .cause()
+        .isInstanceOfSatisfying(
+            RequestException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT));
+  }
+
+  private long submitChunk(List<RowBatch> batches) {
+    return IngestPath.submitLoadChunk(
+            node.getNode(), Caller.LOCAL, batches, "load", null, "1", null, "")
+        .join();
+  }
+
   private List<RowBatch> parseRows(int rowCount) throws IOException {
     Schema schema = node.getNode().getCluster().lake().schema();
     InputStream body = new ByteArrayInputStream(node.formatRows(rowCount, 1).getBytes(UTF_8));
