@@ -8,3 +8,5 @@
 An older lake with megabytes of other expressions in its current views still needs the heap that it needed before.
 
 **Test.** `StateHeapTest.holdsManyViewsWithLongListsOfIntegers` and `LargeDdlTest.refusesViewsThatAreTooLargeTogether`.
+
+**The same in tables.** An independent model tester of the core then ended a node of 512 MiB with 70 tables whose `CHECK` listed 65,000 decimals. All `CHECK`s now have at most 200,000 tokens (`LargeDdlTest.refusesChecksThatAreTooLargeTogether`).

@@ -6,6 +6,7 @@ import io.snaproll.schema.syntax.Token;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Bounds the stack, time and memory that new DDL costs every node and DuckDB. It counts tokens
@@ -28,6 +29,8 @@ public final class DdlLimits {
 
   /** Every node compiles the current views, at up to about 150 bytes of heap for a token. */
   private static final int MAX_VIEW_TOKEN_COUNT = 400_000;
+
+  private static final int MAX_CHECK_TOKEN_COUNT = 200_000;
 
   private static final long MAX_HISTORY_LENGTH = 16 << 20;
 
@@ -138,9 +141,30 @@ public final class DdlLimits {
     }
   }
 
+  /** Like {@link #checkViewSizes}, for the CHECK constraints. */
+  public static void checkConstraintSizes(List<Table> previousTables, Schema schema) {
+    long tokenCount = countCheckTokens(schema.tables());
+    if (tokenCount > countCheckTokens(previousTables)) {
+      requireAtMost(
+          tokenCount, MAX_CHECK_TOKEN_COUNT, "tokens in all CHECKs of a lake; shorten their lists");
+    }
+  }
+
+  private static long countCheckTokens(List<Table> tables) {
+    return countSqlTokens(
+        tables.stream()
+            .flatMap(table -> table.constraints().checks().stream())
+            .map(check -> check.source().sql().toString())
+            .filter(sql -> sql.startsWith("CHECK (")));
+  }
+
   private static long countTokens(List<View> views) {
-    return views.stream()
-        .flatMap(view -> Lexer.split(view.selectSql()).stream())
+    return countSqlTokens(views.stream().map(View::selectSql));
+  }
+
+  private static long countSqlTokens(Stream<String> texts) {
+    return texts
+        .flatMap(sql -> Lexer.split(sql).stream())
         .mapToLong(statement -> statement.tokens().size())
         .sum();
   }

@@ -88,6 +88,24 @@ class LargeDdlTest {
     }
   }
 
+  @Test
+  void refusesChecksThatAreTooLargeTogether() {
+    try (Cluster cluster = Cluster.builder("large-checks").addNodes(1).startCluster()) {
+      ApiClient client = cluster.getClient(0);
+      String tableDdl =
+          "CREATE TABLE NAME (id BIGINT PRIMARY KEY, version BIGINT NOT NULL, CHECK (id IN (%s1))) WITH (version_column = \\u0027version\\u0027);"
+              .formatted("1,".repeat(40_000));
+      for (int i = 0; i < 2; i++) {
+        Fixtures.changeSchema(client, tableDdl.replace("NAME", "t" + i));
+      }
+      String body =
+          "{\"base_version\":%d,\"ddl\":\"%s\"}"
+              .formatted(Fixtures.fetchSchemaVersion(client), tableDdl.replace("NAME", "t2"));
+
+      assertProblem(client.sendWithRetries("POST", "/v1/schema", body), 400, "200000 tokens");
+    }
+  }
+
   private static String formatDisjunction(int termCount) {
     return IntStream.rangeClosed(1, termCount)
         .mapToObj(cents -> "amount_cents = " + cents)

@@ -105,6 +105,7 @@ final class SchemaEndpoints {
       DdlLimits.checkViewCount(
           schemas.get(baseVersion).views().size(), changed, cluster.lake().config().shardCount());
       DdlLimits.checkViewSizes(schemas.get(baseVersion).views(), changed);
+      DdlLimits.checkConstraintSizes(schemas.get(baseVersion).tables(), changed);
       checkSpaceForDuckDb();
       warnings = Recompute.checkViews(changed);
       isDuckDbLoaded = true;

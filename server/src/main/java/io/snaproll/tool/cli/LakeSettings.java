@@ -107,6 +107,7 @@ final class LakeSettings {
     Schema schema = config.schema().compile();
     DdlLimits.checkViewCount(0, schema, config.shardCount());
     DdlLimits.checkViewSizes(List.of(), schema);
+    DdlLimits.checkConstraintSizes(List.of(), schema);
     Recompute.checkViews(schema).forEach(warning -> log.println("warning: " + warning));
     ObjectStore store = ObjectStores.create(uri);
     store.checkConditionalWrites();
