@@ -157,6 +157,7 @@ class SqlTransactionTest {
       }
       client.queryText("ROLLBACK");
 
+      assertThat(transaction.queryText(select)).isEqualTo(before);
       assertThat(
               client.queryText(
                   "BEGIN; SET LOCAL snaproll.tag = 'before'; %s; COMMIT; %s"
