@@ -76,6 +76,10 @@ final class DimensionColumn {
     return count;
   }
 
+  int getSeriesIndex(int list, int position) {
+    return lists[list + HEADER_LENGTH + position];
+  }
+
   void copySeries(int list, int count, int[] target, int offset) {
     System.arraycopy(lists, list + HEADER_LENGTH, target, offset, count);
   }
@@ -129,11 +133,14 @@ final class DimensionColumn {
   }
 
   long estimateSizeBytes() {
+    return estimateArrayBytes() + (long) listCount * VALUE_SIZE_BYTES + textBytes;
+  }
+
+  /** Leaves out the values, which a copy of the column shares. */
+  long estimateArrayBytes() {
     return ArrayFootprint.estimateBytes(values.length, Long.BYTES)
         + ArrayFootprint.estimateBytes(buckets.length, Long.BYTES)
-        + ArrayFootprint.estimateBytes(lists.length, Integer.BYTES)
-        + (long) listCount * VALUE_SIZE_BYTES
-        + textBytes;
+        + ArrayFootprint.estimateBytes(lists.length, Integer.BYTES);
   }
 
   /** Text and NULL have the number 0, so any other number identifies its value. */

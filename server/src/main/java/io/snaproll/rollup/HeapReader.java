@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ final class HeapReader extends TableReader {
   private final List<Slice> slices;
   private final List<Slice> excessSlices;
   private long uncheckedBlockCount;
+
+  /** Null unless a scan with limits owns the reader. */
+  private @Nullable ScanMemory memory;
 
   HeapReader(
       Shard shard, Table table, long snapshotId, long newestSnapshotId, TimeRanges timeRanges) {
@@ -61,6 +65,18 @@ final class HeapReader extends TableReader {
     int[] series =
         Objects.requireNonNull(catalog.findSeries(dimension, shardValue, Integer.MAX_VALUE));
     return catalog.retainMatches(series, filter.filters(), dimension);
+  }
+
+  @Override
+  public void forEachSeriesBatch(SeriesFilter filter, Consumer<int[]> action) {
+    SeriesBatcher batcher =
+        new SeriesBatcher(
+            batch -> {
+              recordExaminedSeries(batch.length);
+              action.accept(retainMatches(batch, filter));
+            });
+    catalog.visitIndexedSeries(filter, batcher::addSeries);
+    batcher.flushBatch();
   }
 
   @Override
@@ -117,6 +133,58 @@ final class HeapReader extends TableReader {
     return catalog.retainMatches(series, filter.filters(), filter.indexedDimension());
   }
 
+  @Override
+  HeapReader getHeapReader() {
+    return this;
+  }
+
+  void setMemory(ScanMemory memory) {
+    this.memory = memory;
+  }
+
+  /**
+   * Accounts for a buffer that is about to be allocated, until {@link ScanMemory#releaseBuffers}.
+   */
+  void reserveBuffer(long byteCount) {
+    if (memory != null) {
+      memory.reserveBuffer(byteCount);
+    }
+  }
+
+  /** Every loop over the series of a table calls this, so that the scan notices an eviction. */
+  void recordExaminedSeries(int seriesCount) {
+    if (memory != null) {
+      memory.recordExaminedSeries(seriesCount);
+    }
+  }
+
+  /** Estimates the heap that this reader keeps reachable and the shard no longer accounts for. */
+  @SuppressWarnings("ReferenceEquality") // The shard accounts only for its current instances.
+  long estimateRetainedBytes() {
+    long sizeBytes =
+        catalog.estimateReplacedBytes(table.dictionary().catalog())
+            + estimateReplacedBytes(initialUndoLog, slices, table.cells())
+            + estimateReplacedBytes(initialExcessUndoLog, excessSlices, table.excess());
+    return shard.findTable(layout().view(), layout().totals()) == table
+        ? sizeBytes
+        : sizeBytes + table.estimateSizeBytes();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A page that had room is modified in place.
+  private static long estimateReplacedBytes(UndoLog undoLog, List<Slice> slices, Cells current) {
+    long sizeBytes =
+        undoLog == current.undoLog()
+            ? 0
+            : Math.max(0, undoLog.estimateSizeBytes() - current.undoLog().estimateSizeBytes());
+    return sizeBytes
+        + slices.stream()
+            .map(Slice::page)
+            .filter(page -> page != current.pages().find(page.startTime()))
+            .distinct()
+            .mapToLong(Page::estimateSizeBytes)
+            .sum();
+  }
+
   /** Returns whether the snapshot is pinned or tagged, and so will probably be read again. */
   boolean isHeld() {
     return Arrays.binarySearch(initialUndoLog.segments().heldSnapshotIds(), snapshotId) >= 0;
@@ -161,27 +229,23 @@ final class HeapReader extends TableReader {
 
   /**
    * Throws SnapshotUnavailableException if a long scan alone keeps too much heap reachable: pages
-   * that have since grown or been evicted, and released undo records, are in no account.
+   * that have since grown or been evicted, and released undo records, are in no account. A reader
+   * with a {@link ScanMemory} reserves them instead.
    */
-  @SuppressWarnings("ReferenceEquality") // A page that had room is modified in place.
   void recordScannedBlocks(int blockCount) {
     uncheckedBlockCount += blockCount;
     if (uncheckedBlockCount < BLOCKS_PER_RETENTION_CHECK + (long) slices.size()) {
       return;
     }
     uncheckedBlockCount = 0;
+    if (memory != null) {
+      memory.reserveRetainedBytes();
+      return;
+    }
     Cells current =
         Objects.requireNonNullElse(shard.findTable(layout().view(), layout().totals()), table)
             .cells();
-    long retainedBytes =
-        Math.max(0, initialUndoLog.estimateSizeBytes() - current.undoLog().estimateSizeBytes())
-            + slices.stream()
-                .map(Slice::page)
-                .filter(page -> page != current.pages().find(page.startTime()))
-                .distinct()
-                .mapToLong(Page::estimateSizeBytes)
-                .sum();
-    if (retainedBytes > MAX_RETAINED_BYTES) {
+    if (estimateReplacedBytes(initialUndoLog, slices, current) > MAX_RETAINED_BYTES) {
       throw new SnapshotUnavailableException(shard.shardId(), snapshotId, shard.snapshotId());
     }
   }

@@ -31,6 +31,11 @@ final class LayeredRanking {
 
   private static final int SHARE_COUNT = 256;
 
+  /** An entry of the map of margins while it is rehashed. */
+  private static final long BYTES_PER_MARGIN = 48;
+
+  private static final int MARGINS_PER_RESERVATION = 1_024;
+
   private final LayeredReader reader;
   private final SeriesFilter filter;
   private final List<RankedTerms> sources = new ArrayList<>();
@@ -171,6 +176,11 @@ final class LayeredRanking {
                     layer < base.layers().size()
                         ? base.unifyIndex(layer, seriesIndex)
                         : base.unifyOverlayIndex(reader.overlay(), seriesIndex);
+                if ((margins.size() + 1) % MARGINS_PER_RESERVATION == 0
+                    && !margins.containsKey(index)) {
+                  reader.overlay().reserveBuffer(MARGINS_PER_RESERVATION * BYTES_PER_MARGIN);
+                }
+                reader.overlay().recordExaminedSeries(1);
                 margins.put(index, saturatedAdd(margins.get(index), term - origin));
               });
     }

@@ -6,7 +6,6 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.segment.ByteRange;
 import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.rollup.segment.SegmentTable;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -17,7 +16,10 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +41,7 @@ final class LayeredReader extends TableReader {
   private final int layerCount;
 
   /** By unified index, the overlay's index of each series that has been selected. */
-  private final Int2IntMap overlayIndexes = new Int2IntOpenHashMap(4);
+  private final Int2IntOpenHashMap overlayIndexes = new Int2IntOpenHashMap(4);
 
   /** By unified index, the series of a point query, whose keys are read only once. */
   private final Int2ObjectMap<ResolvedSeries> resolvedSeries = new Int2ObjectOpenHashMap<>(4);
@@ -57,22 +59,63 @@ final class LayeredReader extends TableReader {
   @Override
   public int[] selectSeries(SeriesFilter filter) {
     IntArrayList selected = new IntArrayList();
-    if (filter.listsShardValues()) {
-      for (DimensionValue value : filter.values()) {
-        addBaseSeries(value, Integer.MAX_VALUE, selected);
-      }
-    } else {
-      addBaseSeries(null, Integer.MAX_VALUE, selected);
-    }
+    visitBaseSeries(filter, selected::add);
     return retainMatches(addOverlaySeries(overlay.selectSeries(filter), selected), filter);
   }
 
   @Override
   public int[] selectSeries(SeriesFilter filter, DimensionValue shardValue) {
     IntArrayList selected = new IntArrayList();
-    addBaseSeries(shardValue, Integer.MAX_VALUE, selected);
+    addBaseSeries(shardValue, Integer.MAX_VALUE, selected::add);
     return retainMatches(
         addOverlaySeries(overlay.selectSeries(filter, shardValue), selected), filter);
+  }
+
+  @Override
+  public void forEachSeriesBatch(SeriesFilter filter, Consumer<int[]> action) {
+    SeriesBatcher batcher = new SeriesBatcher(batch -> action.accept(retainMatches(batch, filter)));
+    if (overlay.catalog().countIndexedSeries(filter) <= SERIES_BATCH_SIZE) {
+      int[] newSeries = addOverlaySeries(overlay.selectSeries(filter), new IntArrayList());
+      visitBaseSeries(filter, batcher::addSeries);
+      Arrays.stream(newSeries).forEach(batcher::addSeries);
+    } else {
+      BitSet visitedSeries = visitOverlayBatches(filter, action);
+      visitBaseSeries(
+          filter,
+          index -> {
+            if (!visitedSeries.get(index)) {
+              batcher.addSeries(index);
+            }
+          });
+    }
+    batcher.flushBatch();
+  }
+
+  /** Passes the matching series of the overlay, and returns those that the base has too. */
+  private BitSet visitOverlayBatches(SeriesFilter filter, Consumer<int[]> action) {
+    int baseSeriesCount = base.getFirstIndex(layerCount);
+    // A BitSet doubles its capacity when it grows.
+    overlay.reserveBuffer(2L * baseSeriesCount / Byte.SIZE);
+    BitSet visitedSeries = new BitSet();
+    overlay.forEachSeriesBatch(
+        filter,
+        batch -> {
+          for (int position = 0; position < batch.length; position++) {
+            batch[position] = registerOverlaySeries(batch[position]);
+            if (batch[position] < baseSeriesCount) {
+              visitedSeries.set(batch[position]);
+            }
+          }
+          action.accept(batch);
+          overlayIndexes.clear();
+        });
+    return visitedSeries;
+  }
+
+  @Override
+  public void clearSelection() {
+    overlayIndexes.clear();
+    overlayIndexes.trim();
   }
 
   @Override
@@ -133,7 +176,7 @@ final class LayeredReader extends TableReader {
     IntArrayList selected = new IntArrayList();
     boolean resolved = leading && value != null && tryResolveSeries(value, selected);
     if (overlaySeries == null
-        || (!resolved && !addBaseSeries(leading ? value : null, maxCount, selected))) {
+        || (!resolved && !addBaseSeries(leading ? value : null, maxCount, selected::add))) {
       return null;
     }
     if (value != null && !leading) {
@@ -157,13 +200,18 @@ final class LayeredReader extends TableReader {
   @Override
   int[] listSeries() {
     IntArrayList selected = new IntArrayList();
-    addBaseSeries(null, Integer.MAX_VALUE, selected);
+    addBaseSeries(null, Integer.MAX_VALUE, selected::add);
     return addOverlaySeries(overlay.listSeries(), selected);
   }
 
   @Override
   byte[] encodeKey(int seriesIndex) {
     return StoredKeys.toDictionaryKey(layout(), getStoredKey(seriesIndex));
+  }
+
+  @Override
+  HeapReader getHeapReader() {
+    return overlay;
   }
 
   TableBase base() {
@@ -225,7 +273,10 @@ final class LayeredReader extends TableReader {
     }
     DimensionValue shardValue = decodeValues(seriesIndex)[layout().view().shardDimensionIndex()];
     for (int overlayIndex : overlay.selectSeries(filter, shardValue)) {
-      var _ = registerOverlaySeries(overlayIndex);
+      if (base.unifyOverlayIndex(overlay, overlayIndex) == seriesIndex) {
+        overlayIndexes.put(seriesIndex, overlayIndex);
+        break;
+      }
     }
     return true;
   }
@@ -262,11 +313,14 @@ final class LayeredReader extends TableReader {
           loadRanges(TableBase.listPageRanges(layer, filter), maxBytes);
         }
         if (selective) {
-          int[] series = selectSeries(filter);
-          for (int index : series) {
-            var _ = getStoredKey(index);
-          }
-          scan(series, true, (_, _, _, _, _) -> {});
+          forEachSeriesBatch(
+              filter,
+              series -> {
+                for (int index : series) {
+                  var _ = getStoredKey(index);
+                }
+                scan(series, true, (_, _, _, _, _) -> {});
+              });
         }
         return;
       } catch (MissingExtentException e) {
@@ -333,12 +387,23 @@ final class LayeredReader extends TableReader {
     return found.getLast();
   }
 
+  /** Passes the series of the base that have one of the filter's shard values, if it lists any. */
+  private void visitBaseSeries(SeriesFilter filter, IntConsumer visitor) {
+    if (filter.listsShardValues()) {
+      for (DimensionValue value : filter.values()) {
+        addBaseSeries(value, Integer.MAX_VALUE, visitor);
+      }
+    } else {
+      addBaseSeries(null, Integer.MAX_VALUE, visitor);
+    }
+  }
+
   /**
    * Adds the series that have {@code leadingValue}, or all if it is null. Returns false instead of
    * examining more than {@code maxCount} of one layer.
    */
   private boolean addBaseSeries(
-      @Nullable DimensionValue leadingValue, int maxCount, IntArrayList selected) {
+      @Nullable DimensionValue leadingValue, int maxCount, IntConsumer selected) {
     byte[] prefix = leadingValue == null ? null : StoredKeys.encodePrefix(leadingValue);
     for (int layer = 0; layer < layerCount; layer++) {
       SegmentTable table = base.layers().get(layer);
@@ -349,8 +414,9 @@ final class LayeredReader extends TableReader {
       }
       for (int i = from; i < to; i++) {
         int index = base.unifyIndex(layer, i);
+        overlay.recordExaminedSeries(1);
         if (index >= base.getFirstIndex(layer)) {
-          selected.add(index);
+          selected.accept(index);
         }
       }
     }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * SnapshotColumns}, or else from two running totals of each block. One thread owns it.
  */
 final class LayeredTotals {
+  /** An element of {@code totals}, and one of the queue while it grows. */
+  private static final long BYTES_PER_SERIES = 18;
+
   private final LayeredReader reader;
   private final TableBase base;
   private final SeriesFilter filter;
@@ -38,6 +41,11 @@ final class LayeredTotals {
     this.accumulatorIndex = accumulatorIndex;
     base = reader.base();
     baseSeriesCount = base.getFirstIndex(base.layers().size());
+    reader
+        .overlay()
+        .reserveBuffer(
+            reader.estimateSeriesCount() * BYTES_PER_SERIES
+                + reader.overlay().estimateSeriesCount() * SeriesPruner.BYTES_PER_CANDIDATE);
     overlaySeries = reader.overlay().selectSeries(filter);
     totals = new long[reader.estimateSeriesCount()];
     maxError = sumBase();
@@ -66,6 +74,7 @@ final class LayeredTotals {
     IntHeapPriorityQueue highestFirst =
         new IntHeapPriorityQueue((left, right) -> Long.compare(totals[right], totals[left]));
     for (int index = 0; index < totals.length; index++) {
+      reader.overlay().recordExaminedSeries(1);
       if (totals[index] >= minTotal && totals[index] <= max && isUnified(index)) {
         highestFirst.enqueue(index);
       }
@@ -73,6 +82,7 @@ final class LayeredTotals {
     IntArrayList selected = new IntArrayList();
     while (!highestFirst.isEmpty() && totals[highestFirst.firstInt()] >= minTotal) {
       int index = highestFirst.dequeueInt();
+      reader.overlay().recordExaminedSeries(1);
       if (reader.registerIfMatching(index, filter)) {
         selected.add(index);
         // Only a total above 0 shows that the series has rows.

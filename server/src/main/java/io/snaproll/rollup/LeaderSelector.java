@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the series whose total of one accumulator can reach a threshold from below, by their {@link
@@ -80,8 +81,11 @@ public final class LeaderSelector {
     };
   }
 
-  /** Returns all matching series that can reach {@code threshold}, and possibly others. */
-  public int[] findCandidates(TableReader reader, long threshold) {
+  /**
+   * Returns all matching series that can reach {@code threshold}, and possibly others; null stands
+   * for all.
+   */
+  public int @Nullable [] findCandidates(TableReader reader, long threshold) {
     if (reader instanceof LayeredReader layered
         && filter.allowsRankingIndexes(reader)
         && layeredFailureExcess < MAX_LAYERED_FAILURE_EXCESS) {

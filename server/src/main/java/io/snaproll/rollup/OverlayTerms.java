@@ -5,6 +5,7 @@ import static com.google.common.math.LongMath.saturatedAdd;
 import io.snaproll.rollup.LeaderSelector.Leaders;
 import io.snaproll.rollup.segment.RankedTerms;
 import io.snaproll.rollup.segment.SegmentPage;
+import java.util.Objects;
 
 /** The terms of an overlay, which is ranked like any table on the heap. They may be too high. */
 record OverlayTerms(
@@ -33,7 +34,7 @@ record OverlayTerms(
     int[] series =
         leaders.otherBound() <= cutoff
             ? leaders.series()
-            : pruner.findCandidates(overlay, threshold);
+            : Objects.requireNonNull(pruner.findCandidates(overlay, threshold));
     long[] terms = new long[series.length];
     overlay.scan(
         series,

@@ -4,6 +4,7 @@ import io.snaproll.change.DimensionValue;
 import io.snaproll.common.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,40 @@ final class SeriesCatalog {
     return retainMatches(series, filter.filters(), dimension);
   }
 
+  /** Counts the series that {@link #visitIndexedSeries} passes. */
+  int countIndexedSeries(SeriesFilter filter) {
+    if (filter.indexedDimension() < 0) {
+      return seriesCount;
+    }
+    DimensionColumn column = columns[filter.indexedDimension()];
+    int count = 0;
+    for (DimensionValue value : findIndexedValues(filter)) {
+      int list = column.findList(value);
+      count += list == DimensionColumn.NO_LIST ? 0 : column.countSeries(list, seriesCount);
+    }
+    return count;
+  }
+
+  /** Passes the series that match in the filter's indexed dimension, or all if it has none. */
+  void visitIndexedSeries(SeriesFilter filter, IntConsumer visitor) {
+    int initialSeriesCount = seriesCount;
+    if (filter.indexedDimension() < 0) {
+      for (int index = 0; index < initialSeriesCount; index++) {
+        visitor.accept(index);
+      }
+      return;
+    }
+    DimensionColumn column = columns[filter.indexedDimension()];
+    for (DimensionValue value : findIndexedValues(filter)) {
+      int list = column.findList(value);
+      int count =
+          list == DimensionColumn.NO_LIST ? 0 : column.countSeries(list, initialSeriesCount);
+      for (int position = 0; position < count; position++) {
+        visitor.accept(column.getSeriesIndex(list, position));
+      }
+    }
+  }
+
   /** Returns those of {@code series} that match; it may reuse the array. */
   int[] retainMatches(int[] series, @Nullable DimensionFilter[] filters, int skippedDimension) {
     int count = series.length;
@@ -134,13 +169,28 @@ final class SeriesCatalog {
     return Arrays.stream(columns).mapToLong(DimensionColumn::estimateSizeBytes).sum();
   }
 
+  /**
+   * Estimates the columns that {@code current}, a later catalog of the dictionary, has replaced.
+   */
+  @SuppressWarnings("ReferenceEquality") // A column that had room is modified in place.
+  long estimateReplacedBytes(SeriesCatalog current) {
+    long sizeBytes = 0;
+    for (int i = 0; i < columns.length; i++) {
+      sizeBytes += columns[i] == current.columns[i] ? 0 : columns[i].estimateArrayBytes();
+    }
+    return sizeBytes;
+  }
+
   /** A shard has one range of hashes, which spares it the lookups of other shards' values. */
+  private DimensionValue[] findIndexedValues(SeriesFilter filter) {
+    return filter.listsShardValues()
+        ? filter.findValues(minHashPrefix, maxHashPrefix)
+        : filter.values();
+  }
+
   private int[] readLists(SeriesFilter filter) {
     DimensionColumn column = columns[filter.indexedDimension()];
-    DimensionValue[] values =
-        filter.listsShardValues()
-            ? filter.findValues(minHashPrefix, maxHashPrefix)
-            : filter.values();
+    DimensionValue[] values = findIndexedValues(filter);
     int[] series = IntArrays.EMPTY_ARRAY;
     int length = 0;
     for (DimensionValue value : values) {

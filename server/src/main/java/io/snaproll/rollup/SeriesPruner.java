@@ -16,6 +16,9 @@ public final class SeriesPruner {
   /** A held snapshot gets columns of its own after a change for every 16th series. */
   private static final int HELD_CHANGE_DIVISOR = 16;
 
+  /** A series' elements in the lists of candidates and in the arrays of their totals. */
+  public static final long BYTES_PER_CANDIDATE = 24;
+
   private final SeriesFilter filter;
   private final int accumulatorIndex;
   private final boolean descending;
@@ -34,9 +37,15 @@ public final class SeriesPruner {
 
   /**
    * Returns the matching series that can reach {@code threshold}. It reads the blocks of them all
-   * unless every page has {@link CoarseColumns}, which it then requests for later queries.
+   * unless every page has {@link CoarseColumns}, which it then requests for later queries. Returns
+   * null if {@code reader} has a base and no series can be ruled out.
    */
-  public int[] findCandidates(TableReader reader, long threshold) {
+  public int @Nullable [] findCandidates(TableReader reader, long threshold) {
+    HeapReader heapReader = reader.getHeapReader();
+    if (reader.isOnHeap()) {
+      heapReader.reserveBuffer(
+          heapReader.catalog().countIndexedSeries(filter) * BYTES_PER_CANDIDATE);
+    }
     int[] series = null;
     if (filter.allowsRankingIndexes(reader)) {
       long min = descending ? threshold : Long.MIN_VALUE;
@@ -46,6 +55,9 @@ public final class SeriesPruner {
             case HeapReader heap -> selectByColumns(heap, min, max);
             case LayeredReader layered -> selectByTotals(layered, min, max);
           };
+    }
+    if (series == null && !reader.isOnHeap()) {
+      return null;
     }
     return pruneSeries(reader, series == null ? reader.selectSeries(filter) : series, threshold);
   }
@@ -64,6 +76,7 @@ public final class SeriesPruner {
         selected.add(series[position]);
       }
     }
+    totals.clearTotals();
     return selected.toIntArray();
   }
 
@@ -99,6 +112,8 @@ public final class SeriesPruner {
                   startTime, visitor -> visitCells(reader, startTime, visitor));
       coarseTotals.addSlice(columns, slice.getSlotMask());
     }
+    // The coarse totals, and the candidates before they are filtered.
+    reader.reserveBuffer(2L * seriesCount * Integer.BYTES);
     if (!coarseTotals.trySumSlices(seriesCount)) {
       return null;
     }

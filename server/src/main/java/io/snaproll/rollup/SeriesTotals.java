@@ -49,6 +49,7 @@ final class SeriesTotals {
 
   /** Sums {@code series}, which are distinct. The reader {@link TableReader#hasOneTermPerCell}. */
   void sumSeries(HeapReader reader, int[] series) {
+    reader.recordExaminedSeries(series.length);
     totals = new long[series.length];
     flags = new byte[series.length];
     positions = IntArrays.EMPTY_ARRAY;
@@ -69,6 +70,13 @@ final class SeriesTotals {
   boolean mayBeWithin(int position, long min, long max) {
     return flags[position] >= UNKNOWN
         || (flags[position] != 0 && totals[position] >= min && totals[position] <= max);
+  }
+
+  /** Drops the result of {@link #sumSeries}. */
+  void clearTotals() {
+    totals = LongArrays.EMPTY_ARRAY;
+    flags = ByteArrays.EMPTY_ARRAY;
+    positions = IntArrays.EMPTY_ARRAY;
   }
 
   private void traverseDirectory(HeapReader reader, Slice slice, int[] series) {
@@ -180,6 +188,7 @@ final class SeriesTotals {
           int sliceIndex = findSlice(slices, layout.computeStartTime(time), slot);
           if (sliceIndex >= 0) {
             if (undoneSlots[sliceIndex] == null) {
+              reader.reserveBuffer((long) series.length * Integer.BYTES);
               undoneSlots[sliceIndex] = new int[series.length];
             }
             int position = positions[seriesIndex + 1] - 1;
@@ -225,6 +234,7 @@ final class SeriesTotals {
 
   private void indexPositions(HeapReader reader, int[] series) {
     if (positions.length == 0) {
+      reader.reserveBuffer((long) reader.catalog().seriesCount() * Integer.BYTES);
       positions = new int[reader.catalog().seriesCount() + 2];
       for (int position = 0; position < series.length; position++) {
         positions[series[position] + 1] = position + 1;

@@ -79,6 +79,7 @@ final class TableBase {
   }
 
   int unifyOverlayIndex(HeapReader overlay, int seriesIndex) {
+    overlay.recordExaminedSeries(1);
     int cached = findCachedIndex(layers.size(), seriesIndex);
     return cached != ABSENT
         ? cached

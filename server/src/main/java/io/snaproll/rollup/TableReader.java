@@ -3,6 +3,7 @@ package io.snaproll.rollup;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.segment.MissingExtentException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * MissingExtentException}, but never waits for the store. One thread owns it.
  */
 public abstract sealed class TableReader permits HeapReader, LayeredReader {
+  /** The series that a scan reads between two checks of its limits. */
+  public static final int SERIES_BATCH_SIZE = 1_024;
+
   private static final DimensionValue[] NO_VALUES = {};
 
   @SuppressWarnings("UnusedVariable") // The store keeps the compiler from removing the loads.
@@ -41,8 +45,17 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
   /** Returns the indexes of the matching series. A series may have no cell at this snapshot. */
   public abstract int[] selectSeries(SeriesFilter filter);
 
+  /**
+   * Passes the series of {@link #selectSeries(SeriesFilter)} in any order, without listing them
+   * all. A batch may be empty, and can be scanned only until {@code action} returns.
+   */
+  public abstract void forEachSeriesBatch(SeriesFilter filter, Consumer<int[]> action);
+
   /** Returns the matching series that have {@code shardValue} in the shard dimension. */
   public abstract int[] selectSeries(SeriesFilter filter, DimensionValue shardValue);
+
+  /** Frees the state of the series selected so far, which must be selected again before a scan. */
+  public void clearSelection() {}
 
   /** Counts the time buckets within the time ranges for which the table has a page. */
   public abstract long countTimeBuckets();
@@ -73,6 +86,9 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
   }
 
   abstract TableLayout layout();
+
+  /** Returns the reader of the part of the table that is on the heap. */
+  abstract HeapReader getHeapReader();
 
   /**
    * Returns the series that have {@code value} in the filter's indexed dimension, or all if it has

@@ -1,27 +1,32 @@
 package io.snaproll.query.execute;
 
 import io.snaproll.change.DimensionValue;
+import io.snaproll.common.ErrorCode;
+import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.RowOrder;
 import io.snaproll.rollup.LeaderSelector;
+import io.snaproll.rollup.ScanMemory;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.SeriesPruner;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
 import io.snaproll.rollup.TableReader;
 import io.snaproll.runtime.WorkLimits;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one query on local shards, in the calling thread and without blocking. */
 final class QueryExecutor {
   private static final long MIN_STREAMED_CELL_COUNT = 250_000;
 
-  /** The series that are read between two checks of the limits. */
-  private static final int SERIES_BATCH_SIZE = 1_024;
+  private static final int SERIES_BATCH_SIZE = TableReader.SERIES_BATCH_SIZE;
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   /** Removed rows may leave this much memory reserved, beyond a multiple of what remains. */
   private static final long MAX_UNUSED_BYTES = 256 * 1024;
@@ -32,8 +37,14 @@ final class QueryExecutor {
   private static final int MAX_CHEAP_RANKING_BUCKET_COUNT = 128;
   private static final int MAX_CHEAP_RANKING_SERIES_COUNT = 8_192;
 
+  /** Passes series of one reader, at most {@link #SERIES_BATCH_SIZE} at a time. */
+  private interface SeriesSource {
+    void forEachBatch(Consumer<int[]> action);
+  }
+
   private final Query query;
   private final WorkLimits limits;
+  private final ScanMemory memory;
   private final SeriesFilter filter;
   private final Rows rows;
   private final boolean seriesLocal;
@@ -45,6 +56,12 @@ final class QueryExecutor {
   private long remainingSeriesCount = Long.MAX_VALUE;
 
   QueryExecutor(Query query, SeriesFilter filter, Rows rows, WorkLimits limits) {
+    this(query, filter, rows, limits, new ScanMemory(limits));
+  }
+
+  private QueryExecutor(
+      Query query, SeriesFilter filter, Rows rows, WorkLimits limits, ScanMemory memory) {
+    this.memory = memory;
     this.limits = limits;
     this.query = query;
     this.filter = filter;
@@ -65,21 +82,55 @@ final class QueryExecutor {
   /** An export of at least {@code minStreamedCount} cells becomes a {@link RowStream} if it can. */
   static PartialResult execute(
       Query query, List<Shard> shards, long snapshotId, WorkLimits limits, long minStreamedCount) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      Rows rows = new Rows(query, limits);
+      ScanMemory memory = new ScanMemory(limits);
+      try (memory) {
+        return executeAttempt(query, shards, snapshotId, limits, minStreamedCount, rows, memory);
+      } catch (RequestException e) {
+        if (!isMemoryRefusal(e) || memory.getRetainedBytes() <= rows.sizeBytes()) {
+          throw e;
+        }
+        // Most of the memory was for replaced tables, which new readers do not retain.
+        rows.releaseMemory();
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw RequestException.unavailable(
+              "the scan has no memory for %d bytes of rollups that were replaced while it ran; retry"
+                  .formatted(memory.getRetainedBytes()));
+        }
+      }
+    }
+  }
+
+  private static boolean isMemoryRefusal(RequestException refusal) {
+    return refusal.code() == ErrorCode.OVERLOADED || refusal.code() == ErrorCode.UNPROCESSABLE;
+  }
+
+  private static PartialResult executeAttempt(
+      Query query,
+      List<Shard> shards,
+      long snapshotId,
+      WorkLimits limits,
+      long minStreamedCount,
+      Rows rows,
+      ScanMemory memory) {
     limits.checkActive();
     SeriesFilter filter = query.createSeriesFilter();
     TableReader[] readers = TableReader.openAll(shards, filter, snapshotId);
+    memory.addReaders(readers);
     if (RowStream.canStream(query)
         && !filter.listsShardValues()
         && Math.min(
                 query.limit(),
                 Arrays.stream(readers).mapToLong(TableReader::estimateCellCount).sum())
             >= minStreamedCount) {
-      RowStream stream = RowStream.tryOpen(query, filter, shards, snapshotId, readers, limits);
+      RowStream stream =
+          RowStream.tryOpen(query, filter, shards, snapshotId, readers, memory, limits);
       if (stream != null) {
         return new PartialResult(stream);
       }
     }
-    QueryExecutor executor = new QueryExecutor(query, filter, new Rows(query, limits), limits);
+    QueryExecutor executor = new QueryExecutor(query, filter, rows, limits, memory);
     executor.readShards(readers);
     return new PartialResult(executor.rows);
   }
@@ -123,7 +174,7 @@ final class QueryExecutor {
   private void readShards(TableReader[] readers) {
     RowOrder.Key measure = query.order().findLeadingMeasure();
     if (!query.hasShardLocalRows() && readers.length == 1) {
-      addRows(readers[0], readers[0].selectSeries(filter));
+      addRows(readers[0], streamSeries(readers[0]));
     } else if (!query.hasShardLocalRows()) {
       sumShards(readers);
     } else if (measure != null
@@ -141,20 +192,29 @@ final class QueryExecutor {
 
   private void sumShards(TableReader[] readers) {
     Aggregator aggregator = new Aggregator(rows, false);
-    for (TableReader reader : readers) {
-      aggregateSeries(reader, reader.selectSeries(filter), aggregator);
+    for (int i = 0; i < readers.length; i++) {
+      aggregateSeries(readers[i], streamSeries(readers[i]), aggregator);
+      dropReader(readers, i);
     }
     rows.retainRows(0, rows::hasLiveRows);
   }
 
   /** A row is complete once its shard is read, so the limit can be applied on the way. */
   private void readEachShard(TableReader[] readers) {
-    for (TableReader reader : readers) {
-      addCompleteRows(reader, reader.selectSeries(filter));
+    for (int i = 0; i < readers.length; i++) {
+      addCompleteRows(readers[i], streamSeries(readers[i]));
+      dropReader(readers, i);
       if (OrderedRows.exceedsJsonLimit(query, rows.size())) {
         return; // These rows are enough for the merge to refuse the query.
       }
     }
+  }
+
+  /** Makes a finished reader unreachable, so that it does not retain its table. */
+  private void dropReader(TableReader[] readers, int index) {
+    memory.removeReader(readers[index]);
+    memory.releaseBuffers();
+    readers[index] = null;
   }
 
   /** Reads the first rows by a measure, where each row is a series. */
@@ -166,8 +226,11 @@ final class QueryExecutor {
     if (measure.descending() && readers.length > 0) {
       rankByLeaders(readers, measure, pruner);
     } else {
-      for (TableReader reader : readers) {
-        addCompleteRows(reader, pruner.findCandidates(reader, getThreshold(measure)));
+      for (int i = 0; i < readers.length; i++) {
+        TableReader reader = readers[i];
+        addCandidateRows(
+            reader, () -> pruner.findCandidates(reader, getThreshold(measure)), IntSet.of());
+        dropReader(readers, i);
       }
     }
   }
@@ -193,15 +256,48 @@ final class QueryExecutor {
         }
         addCompleteRows(
             shard.reader(), pruner.pruneSeries(shard.reader(), leaders, getThreshold(measure)));
+        memory.releaseBuffers();
       }
     }
     for (RankedShard shard : shards) {
       long threshold = getThreshold(measure);
       if (shard.mayHaveOtherCandidates(threshold)
           && tryExamineSeries(shard.reader().estimateSeriesCount())) {
-        addCompleteRows(shard.reader(), shard.takeOtherCandidates(threshold));
+        addCandidateRows(
+            shard.reader(), () -> shard.findCandidates(threshold), shard.getTakenSeries());
       }
     }
+  }
+
+  /**
+   * Adds the rows of a ranking's candidates, except {@code excludedSeries}. If {@code search}
+   * returns null or gets no memory for its buffers, all series are streamed instead.
+   */
+  private void addCandidateRows(
+      TableReader reader, Supplier<int @Nullable []> search, IntSet excludedSeries) {
+    int[] candidates = null;
+    try {
+      int[] found = search.get();
+      memory.releaseBuffers();
+      memory.reserveBuffer(found == null ? 0 : found.length * SeriesPruner.BYTES_PER_CANDIDATE);
+      candidates = found;
+    } catch (RequestException e) {
+      if (!isMemoryRefusal(e)) {
+        throw e;
+      }
+    }
+    if (candidates == null) {
+      reader.clearSelection();
+      memory.releaseBuffers();
+    }
+    SeriesSource source = candidates == null ? streamSeries(reader) : splitSeries(candidates);
+    source.forEachBatch(
+        batch ->
+            addCompleteRows(
+                reader,
+                Arrays.stream(batch).filter(index -> !excludedSeries.contains(index)).toArray()));
+    reader.clearSelection();
+    memory.releaseBuffers();
   }
 
   /** Returns the cutoff row's measure, or else a value that every sum reaches. */
@@ -218,9 +314,12 @@ final class QueryExecutor {
   /** Adds the rows that {@code series} alone make up, and drops rows that are beyond the limit. */
   private void addCompleteRows(TableReader reader, int[] series) {
     limits.checkActive();
-    if (series.length == 0) {
-      return;
+    if (series.length > 0) {
+      addCompleteRows(reader, splitSeries(series));
     }
+  }
+
+  private void addCompleteRows(TableReader reader, SeriesSource series) {
     int firstRow = rows.size();
     addRows(reader, series);
     if (cutoffRow >= 0) {
@@ -229,6 +328,8 @@ final class QueryExecutor {
     }
     if (rows.size() - rows.size() / 4 > query.limit()) {
       applyLimit();
+    } else if (cutoffRow >= 0) {
+      compactSparseRows();
     }
   }
 
@@ -240,6 +341,10 @@ final class QueryExecutor {
     }
     rows.retainRows(0, keptRows::get);
     cutoffRow = order.length == 0 ? -1 : keptRows.get(0, order[order.length - 1]).cardinality();
+    compactSparseRows();
+  }
+
+  private void compactSparseRows() {
     if (rows.sizeBytes() > MAX_UNUSED_BYTES + rows.size() * MAX_BYTES_PER_KEPT_ROW) {
       rows.compact();
     }
@@ -247,6 +352,10 @@ final class QueryExecutor {
 
   /** Adds the rows of {@code series} that exist, apart from the rows that are already there. */
   void addRows(TableReader reader, int[] series) {
+    addRows(reader, splitSeries(series));
+  }
+
+  private void addRows(TableReader reader, SeriesSource series) {
     int firstRow = rows.size();
     if (seriesLocal && !query.isByTime()) {
       forEachBatch(reader, series, batch -> addTotalRows(reader, batch));
@@ -260,16 +369,28 @@ final class QueryExecutor {
   }
 
   /** Passes those of {@code series} that are in the query's partition. */
-  private void forEachBatch(TableReader reader, int[] series, Consumer<int[]> action) {
-    for (int start = 0; start < series.length; start += SERIES_BATCH_SIZE) {
-      limits.checkActive();
-      int[] batch =
-          Arrays.copyOfRange(series, start, Math.min(series.length, start + SERIES_BATCH_SIZE));
-      action.accept(
-          query.partition().isWhole()
-              ? batch
-              : query.partition().filterSeries(reader, batch, query.keyDimensions()));
-    }
+  private void forEachBatch(TableReader reader, SeriesSource series, Consumer<int[]> action) {
+    series.forEachBatch(
+        batch -> {
+          limits.checkActive();
+          action.accept(
+              query.partition().isWhole()
+                  ? batch
+                  : query.partition().filterSeries(reader, batch, query.keyDimensions()));
+        });
+  }
+
+  private SeriesSource streamSeries(TableReader reader) {
+    return action -> reader.forEachSeriesBatch(filter, action);
+  }
+
+  private static SeriesSource splitSeries(int[] series) {
+    return action -> {
+      for (int start = 0; start < series.length; start += SERIES_BATCH_SIZE) {
+        action.accept(
+            Arrays.copyOfRange(series, start, Math.min(series.length, start + SERIES_BATCH_SIZE)));
+      }
+    };
   }
 
   /** Adds one row for each series. */
@@ -300,7 +421,7 @@ final class QueryExecutor {
             rows.addRows(firstKeyIndex + position, startTime, slotMask, addends));
   }
 
-  private void aggregateSeries(TableReader reader, int[] series, Aggregator aggregator) {
+  private void aggregateSeries(TableReader reader, SeriesSource series, Aggregator aggregator) {
     forEachBatch(reader, series, batch -> aggregateBatch(reader, batch, aggregator));
   }
 

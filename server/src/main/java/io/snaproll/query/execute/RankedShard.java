@@ -6,8 +6,10 @@ import io.snaproll.rollup.TableReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
 
-/** Hands out the candidates that a shard has for a descending ranking, each at most once. */
+/** Finds the candidates that a shard has for a descending ranking; each leader is taken once. */
 final class RankedShard {
   private final TableReader reader;
   private final LeaderSelector selector;
@@ -49,8 +51,13 @@ final class RankedShard {
     return threshold <= maxBound && (threshold <= otherBound || threshold < leaderThreshold);
   }
 
-  int[] takeOtherCandidates(long threshold) {
-    return takeSeries(selector.findCandidates(reader, threshold));
+  /** The result may have leaders that were taken; null stands for all series. */
+  int @Nullable [] findCandidates(long threshold) {
+    return selector.findCandidates(reader, threshold);
+  }
+
+  IntSet getTakenSeries() {
+    return new IntOpenHashSet(takenSeries);
   }
 
   private int[] takeSeries(int[] series) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.snaproll.change.DimensionValue;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
+import io.snaproll.rollup.ScanMemory;
 import io.snaproll.rollup.SeriesFilter;
 import io.snaproll.rollup.Shard;
 import io.snaproll.rollup.SnapshotUnavailableException;
@@ -53,28 +54,37 @@ final class RowStream implements RowSource {
       List<Shard> shards,
       long snapshotId,
       TableReader[] readers,
+      ScanMemory memory,
       WorkLimits limits) {
     List<Part> parts = new ArrayList<>();
     for (int i = 0; i < readers.length; i++) {
       TableReader reader = readers[i];
       WeakReference<Shard> shard = new WeakReference<>(shards.get(i));
       limits.checkActive();
-      int[] series = reader.selectSeries(filter);
-      limits.reserve((long) series.length * PART_BYTES);
-      DimensionValue[] values = new DimensionValue[series.length];
-      reader.copyValues(query.view().shardDimensionIndex(), series, values, 0, 1);
       long maxSeriesCount =
           Math.min(
               MAX_PART_SERIES_COUNT, MAX_PART_ROW_COUNT / Math.max(1, reader.countTimeBuckets()));
-      Multiset<DimensionValue> counts = HashMultiset.create(Arrays.asList(values));
-      limits.release((long) (series.length - counts.elementSet().size()) * PART_BYTES);
+      Multiset<DimensionValue> counts = HashMultiset.create();
+      reader.forEachSeriesBatch(
+          filter,
+          series -> {
+            limits.checkActive();
+            DimensionValue[] values = new DimensionValue[series.length];
+            reader.copyValues(query.view().shardDimensionIndex(), series, values, 0, 1);
+            int previousCount = counts.elementSet().size();
+            counts.addAll(Arrays.asList(values));
+            memory.reserveBuffer((long) (counts.elementSet().size() - previousCount) * PART_BYTES);
+          });
       for (DimensionValue value : counts.elementSet()) {
         if (counts.count(value) > maxSeriesCount) {
+          memory.releaseBuffers();
           return null;
         }
         parts.add(new Part(value, shard));
       }
     }
+    memory.releaseBuffers();
+    limits.reserve((long) parts.size() * PART_BYTES);
     parts.sort(Comparator.comparing(Part::value));
     return new RowStream(query, filter, snapshotId, parts.toArray(Part[]::new));
   }
