@@ -17,3 +17,5 @@ and CTEs are compared by their definitions. `COALESCE(currency, 'USD')` still na
 **Tests.** `SqlUnitsTest`: 15 new statements that mix units were answered before, and one with two different rates was refused.
 
 **Limit.** The check does not judge a conversion. A `CASE` that depends on the unit passes, and so do two parameters as factors, whatever their values.
+
+Another model tester then read the factor through a second CTE. A column that only repeats a constant column now counts as that constant.

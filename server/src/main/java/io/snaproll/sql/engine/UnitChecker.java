@@ -427,6 +427,9 @@ public final class UnitChecker {
     QueryScopes scopes = scans.conditions.scopes;
     QueryTree definition =
         column.getInt("varattno") > 0 ? scopes.findDefinition(scopes.getSource(column)) : null;
+    if (definition != null && definition.is("VAR")) {
+      return findConstantDefinition(definition);
+    }
     return definition != null && definition.findFreeColumns().isEmpty() && !hasAggregate(definition)
         ? definition
         : null;

@@ -73,6 +73,7 @@ class SqlUnitsTest {
     SELECT SUM(h.gross_cents) FROM revenue r FULL JOIN shipments h USING (currency) GROUP BY COALESCE(COALESCE(r.currency, ''), h.currency)
     SELECT SUM(gross_cents) FILTER (WHERE COALESCE(currency, note) = 'USD'), SUM(gross_cents) FROM shipments
     SELECT SUM(COALESCE(cents, gross_cents)) FROM revenue LEFT JOIN (VALUES (9, 'USD', 5)) o(seller_id, currency, cents) USING (seller_id, currency)
+    WITH p AS (SELECT 0.1 f), q AS (SELECT f FROM p) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'USD') + (SELECT SUM(gross_cents * f) FROM revenue, q WHERE currency = 'EUR')
     SELECT SUM(COALESCE(gross_cents, cents) / 100) FROM revenue LEFT JOIN (VALUES ('USD', 5)) o(currency, cents) USING (currency)
     SELECT SUM(COALESCE(gross_cents, gross_cents * rate)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
     WITH p AS (SELECT 0.1 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'USD') + (SELECT SUM(gross_cents * f) FROM p, revenue WHERE currency = 'EUR')
