@@ -17,7 +17,12 @@ def check_sqlalchemy(driver: str) -> None:
     assert "public" in inspector.get_schema_names()
     assert sorted(inspector.get_view_names()) == ["revenue", "shipments"]
     revenue = sqlalchemy.Table("revenue", sqlalchemy.MetaData(), autoload_with=engine)
-    assert [str(column.type) for column in revenue.c][:4] == ["BIGINT", "DATE", "VARCHAR", "NUMERIC"]
+    assert [str(column.type) for column in revenue.c][:4] == [
+        "BIGINT",
+        "DATE",
+        "VARCHAR",
+        "NUMERIC",
+    ]
     assert pandas.read_sql("SELECT * FROM revenue", engine).sale_count.sum() == 3000
     assert pandas.read_sql("revenue", engine).sale_count.sum() == 3000
     query = sqlalchemy.select(revenue).where(revenue.c.sale_count > 0.5)
