@@ -497,7 +497,7 @@ final class DebeziumDecoder {
       state.ambiguousValues.checkOldRow(table, change.operation(), message);
       if (change.operation().equals("u") && envelope.path("after").isObject()) {
         state.knownKeys.checkUpdate(
-            table, change.position(), envelope, () -> deleteRetention.get().isPresent());
+            table, change.position(), message, () -> deleteRetention.get().isPresent());
       }
       boolean updatesRow =
           change.operation().equals("u")

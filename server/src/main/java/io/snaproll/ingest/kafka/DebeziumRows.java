@@ -54,7 +54,7 @@ final class DebeziumRows {
       }
     }
     state.zeroKeyColumns.addAll(listZeroKeyColumns(table, after, message));
-    state.knownKeys.recordRow(table, after);
+    state.knownKeys.recordRow(table, row);
     checkColumns(table, after, state);
     checkDefaults(after, message, state);
     checkUnknownDefaults(table, after, message, state);

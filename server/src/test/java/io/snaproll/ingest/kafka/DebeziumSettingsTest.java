@@ -100,6 +100,17 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     assertRows("1=10 9=90");
   }
 
+  /** ALTER id TYPE bigint, from numeric: Base64 of 5 at the scales 0 and 2, and text. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{'scale':0,'value':'BQ=='}", "{'scale':2,'value':'AfQ='}", "'5'"})
+  void comparesKeysByValueAfterAChangeOfTheirType(String id) {
+    readRecord(5, formatChange("r", 5, 10, formatWal(1, 0, 100)).replace("'id':5", "'id':" + id));
+    readChange("u", 5, 11, formatWal(2, 150, 200));
+    readRecord(5, formatChange("u", 5, 12, formatWal(3, 250, 300)).replace("'id':5", "'id':" + id));
+    assertRows("5=12");
+    assertStop("REPLICA IDENTITY", () -> readChange("u", 9, 12, formatWal(4, 350, 400)));
+  }
+
   /** With skipped.operations=t, nothing is sent for a TRUNCATE between the two inserts. */
   @Test
   @ExpectedFailure("1=10 2=20")
