@@ -79,6 +79,10 @@ final class ChangeOrder {
     return gapAfterLatest;
   }
 
+  boolean hasUnknownChange() {
+    return hasUnknownChange;
+  }
+
   @Nullable Change findLatest() {
     return latest;
   }
@@ -199,26 +203,34 @@ final class ChangeOrder {
             || (position.offset() == last.offset() && (index < 0 || !change.runId.isEmpty())))) {
       return Relation.NEW;
     }
-    if (change.fingerprint == latest.fingerprint && index == fingerprints.size() - 1) {
-      return Relation.LATEST;
-    }
     // Without run ids, only the file shows a failover: no transaction spans two.
     boolean sameRun = change.runId.equals(latest.runId) && sameFile;
+    // Another run may resume after the latest change, with equal changes or at another server's
+    // offsets. Rows are ordered within an offset only if the transaction is not compressed.
+    boolean repeatsSameLog =
+        !sameRun
+            && sameFile
+            && !hasUnknownChange
+            && (change.runId.equals(sameLogRunId) || isTransactionStart(change))
+            && position.offset() >= transactionStartOffset
+            && last.offset() > transactionStartOffset
+            && position.isBefore(last);
+    if (change.fingerprint == latest.fingerprint
+        && index == fingerprints.size() - 1
+        && !repeatsSameLog) {
+      return Relation.LATEST;
+    }
     if (index >= 0 && sameRun) {
       return Relation.EARLIER;
     }
     if (index < 0 && !gapInTransaction && fingerprints.size() < MAX_FINGERPRINT_COUNT) {
       return Relation.NEW;
     }
+    if (!sameRun) {
+      return repeatsSameLog ? Relation.PROBABLY_EARLIER : Relation.UNKNOWN;
+    }
     boolean inRange =
         position.offset() >= transactionStartOffset && position.offset() < last.offset();
-    if (!sameRun) {
-      // It may resume after the latest change, with equal changes or at another server's offsets.
-      boolean sameLog = change.runId.equals(sameLogRunId) || isTransactionStart(change);
-      return sameLog && sameFile && inRange && !hasUnknownChange
-          ? Relation.PROBABLY_EARLIER
-          : Relation.UNKNOWN;
-    }
     return (isReplaying() && !gapAfterLatest) || inRange
         ? Relation.PROBABLY_EARLIER
         : Relation.UNKNOWN;

@@ -575,7 +575,7 @@ final class DebeziumDecoder {
           case NEW ->
               sequencer.versions.computeLead(position) > 0
                   || (mayHaveMoved && !position.hasDistinctFineVersion());
-          case LATEST -> false;
+          case LATEST -> sequencer.mayHaveReplacedLatest();
           case EARLIER -> sequencer.mayBeUnread(position);
           default -> true;
         };

@@ -64,6 +64,9 @@ final class RowSequencer {
   /** An operator has accepted that the current replay is applied in order. */
   private boolean replayAccepted;
 
+  /** Whether a deferred row may have replaced a row of the latest change in the lake. */
+  private boolean mayHaveReplacedLatest;
+
   /** A snapshot of movable rows, which would lose to the changes that are still to be streamed. */
   private @Nullable SourcePosition unorderedSnapshot;
 
@@ -168,6 +171,10 @@ final class RowSequencer {
     return !gapBeforeLatest && !order.hasGapAfterLatest();
   }
 
+  boolean mayHaveReplacedLatest() {
+    return mayHaveReplacedLatest;
+  }
+
   boolean mayBeUnread(SourcePosition position) {
     return gapBeforeLatest
         || (lostVersion > 0 && versions.findVersionBefore(position) < lostVersion);
@@ -238,6 +245,7 @@ final class RowSequencer {
     replayStart = null;
     replayAccepted = false;
     limitDeferredRows(0, output);
+    mayHaveReplacedLatest = false;
   }
 
   /** After a failover, the snapshot's position is in another server's log. */
@@ -288,7 +296,7 @@ final class RowSequencer {
         switch (relation) {
           case UNKNOWN -> Kind.PROBABLY_NEW;
           case PROBABLY_EARLIER -> mayBeUnread ? Kind.REPEATED : Kind.PROBABLY_APPLIED;
-          case LATEST -> null;
+          case LATEST -> mayHaveReplacedLatest ? Kind.PROBABLY_NEW : null;
           default -> mayBeUnread && !mayBeCorrection ? Kind.REPEATED : null;
         };
     if (kind == null && !mayBeLate && !deferred.hasRows()) {
@@ -302,8 +310,7 @@ final class RowSequencer {
     long versionAfter =
         mayBeStale || relation != Relation.EARLIER ? 0 : versions.findVersionAfter(position);
     for (SourceRow row : rows.get()) {
-      if (kind == null
-          && (isGapless() || relation == Relation.LATEST)
+      if ((relation == Relation.LATEST || (kind == null && isGapless()))
           && deferred.hasNewChange(row)) {
         continue;
       }
@@ -318,7 +325,10 @@ final class RowSequencer {
         output.accept(row, lateVersion);
       }
     }
-    limitDeferredRows(mayBeStale ? 0 : versions.findVersionBefore(position), output);
+    // Such a change may follow the deferred rows of its own transaction, which no replay corrects.
+    boolean mayEndReplay = relation == Relation.UNKNOWN || relation == Relation.LATEST;
+    limitDeferredRows(
+        mayBeStale || mayEndReplay ? 0 : versions.findVersionBefore(position), output);
   }
 
   /**
@@ -488,7 +498,15 @@ final class RowSequencer {
                 && kind != Kind.BEFORE_TOMBSTONE
                 && (caughtUp || kind != Kind.REPEATED),
         versions,
-        output);
+        (row, version) -> {
+          recordDeferredWrite();
+          output.accept(row, version);
+        });
+  }
+
+  /** Records that a deferred row was written before a new change had passed it. */
+  private void recordDeferredWrite() {
+    mayHaveReplacedLatest |= replayAccepted || order.hasUnknownChange();
   }
 
   private void limitDeferredRows(long replayVersion, ObjLongConsumer<SourceRow> output) {
@@ -502,6 +520,7 @@ final class RowSequencer {
         (row, version) -> {
           // A replay may still have to correct the row.
           gapBeforeLatest = true;
+          recordDeferredWrite();
           output.accept(row, version);
         };
     if (!deferred.limitSize(
