@@ -101,6 +101,61 @@ class LoadRerunTest {
   }
 
   @Test
+  void sendsAFileThatIsRemovedAndWrittenAgain() throws IOException {
+    Path input = loadWithoutLastFile();
+    writeOrder("in/2.csv", "a", 99);
+    assertLoaded(input);
+    assertSellerTotal(1, 99);
+  }
+
+  @Test
+  void sendsAFileThatIsRemovedAndRestored() throws IOException {
+    Path input = loadWithoutLastFile();
+    Files.move(directory.resolve("2.csv"), input.resolve("2.csv"));
+    assertLoaded(input);
+    assertSellerTotal(1, 99);
+  }
+
+  @Test
+  void refusesACorrectedFileThatIsRemovedAndRestored() throws IOException {
+    Path input = writeOrder("in/1.csv", "a", 1).getParent();
+    Path last = writeOrder("in/2.csv", "b", 10);
+    assertLoaded(input);
+    correctOrder("b", 90);
+    Path moved = Files.move(last, directory.resolve("2.csv"));
+    writeOrder("in/1.csv", "a", 2);
+    assertLoaded(input);
+
+    Files.move(moved, last);
+    assertRefused("a later run without that file", input);
+    assertLoaded("--resume", input);
+    assertSellerTotal(2, 92);
+  }
+
+  @Test
+  void resumeSendsNoRewrittenFileBesideANewOne() throws IOException {
+    writeOrder("1.csv", "a", 1);
+    writeOrder("2.csv", "b", 10);
+    assertLoaded(directory);
+    correctOrder("b", 90);
+
+    Path rewritten = writeOrder("2.csv", "b", 10);
+    Path added = writeOrder("3.csv", "c", 100);
+    assertRefused("name only the new files", "--resume", added, rewritten);
+    assertLoaded("--resume", rewritten, added);
+    assertSellerTotal(3, 191);
+  }
+
+  @Test
+  void resumeLoadsAFileThatReturnsToAnEarlierContent() throws IOException {
+    for (int cents : List.of(10, 99, 10)) {
+      assertLoaded("--resume", writeOrder("stock.csv", "a", cents));
+      assertSellerTotal(1, cents);
+      correctOrder("a", 5);
+    }
+  }
+
+  @Test
   void skipsARerunAfterAColumnIsAdded() throws IOException {
     String rows = HEADER.strip() + ",origin\n" + formatRow("a", 10).strip() + ",web\n";
     Path file = Files.writeString(directory.resolve("a.csv"), rows);
@@ -177,6 +232,24 @@ class LoadRerunTest {
 
     correctOrder("a", 50);
     assertThat(assertLoaded(directory)).startsWith("an earlier run");
+  }
+
+  @Test
+  void continuesAnInterruptedResendWhoseInvalidFileIsRestored() throws IOException {
+    writeOrder("1.csv", "a", 10);
+    writeOrder("2.csv", "b", 200);
+    writeOrder("3.csv", "a", 99);
+    assertLoaded(directory);
+    writeInvalidFile("2.csv");
+    writeOrder("1.csv", "a", 20);
+    writeOrder("0.csv", "c", 1_000);
+    writeOrder("00.csv", "c", 1_000);
+    assertRefused("continues from there", directory);
+    assertSellerTotal(3, 1_220);
+
+    writeOrder("2.csv", "b", 200);
+    assertLoaded(directory);
+    assertSellerTotal(3, 1_299);
   }
 
   @Test
@@ -360,6 +433,17 @@ class LoadRerunTest {
       assertThat(assertLoaded(Files.setLastModifiedTime(file, BEFORE_UPGRADE)))
           .startsWith("an earlier run");
     }
+  }
+
+  /** A second run sends 1.csv again after 2.csv, which corrects its row, has moved out. */
+  private Path loadWithoutLastFile() throws IOException {
+    Path input = writeOrder("in/1.csv", "a", 10).getParent();
+    Path last = writeOrder("in/2.csv", "a", 99);
+    assertLoaded(input);
+    Files.move(last, directory.resolve("2.csv"));
+    assertLoaded(input);
+    assertSellerTotal(1, 10);
+    return input;
   }
 
   /** A second run sends 1.csv again, and stops before 3.csv, which corrects its row. */

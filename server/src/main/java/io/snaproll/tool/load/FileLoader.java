@@ -2,10 +2,12 @@ package io.snaproll.tool.load;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.net.UrlEscapers;
+import io.snaproll.lake.LoadStatus;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.load.LoadPlanner.EarlierLoad;
 import io.snaproll.tool.load.LoadPlanner.Plan;
+import io.snaproll.tool.load.LoadRequest.Mode;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.LongConsumer;
@@ -79,8 +81,17 @@ public final class FileLoader {
         createSender(continued.commandId(), continued.position().formatPosition())
             .moveCursor(continued.position().withRunId(runId).formatPosition());
       }
-      sender = createSender(commandId, LoadPlanner.fetchStatus(client, commandId).position());
-      sender.moveCursor(chunks.getPosition().withResendDigest(startDigest).formatPosition());
+      LoadStatus status = LoadPlanner.fetchStatus(client, commandId);
+      sender = createSender(commandId, status.position());
+      if (status.position() != null
+          && status.onlyWriter()
+          && chunks.getPosition().rowCount() == 0
+          && request.mode() != Mode.RELOAD) {
+        // A start position would discard the lake's record that the last run had no other writer.
+        runId = LoadPosition.parsePosition(status.position()).deriveRunId(runId);
+      } else {
+        sender.moveCursor(chunks.getPosition().withResendDigest(startDigest).formatPosition());
+      }
     }
     createSender(contentId, LoadPlanner.fetchStatus(client, contentId).position())
         .moveCursor(request.formatContentPosition());

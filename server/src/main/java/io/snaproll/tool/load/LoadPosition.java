@@ -12,7 +12,9 @@ import java.util.concurrent.ThreadLocalRandom;
  *
  * @param filesHash of the path, size and modification time of each file that had those rows
  * @param modifiedMillis the latest of those modification times
- * @param runId random, so that a request of an earlier start cannot commit in this one
+ * @param runId random, so that a request of an earlier start cannot commit in this one. Its upper
+ *     bits identify a series: runs of one command with no start position between them, so that the
+ *     lake's record of the only writer covers all of them
  * @param resendDigest of the run's {@link PendingResends}
  */
 record LoadPosition(
@@ -24,6 +26,7 @@ record LoadPosition(
     long resendDigest) {
   private static final int RADIX = Character.MAX_RADIX;
   private static final long RUN_ID_LIMIT = 1L << 40;
+  private static final long SERIES_MASK = -1L << 20;
 
   static LoadPosition createStart() {
     return new LoadPosition(
@@ -68,6 +71,15 @@ record LoadPosition(
 
   LoadPosition withRunId(long newRunId) {
     return new LoadPosition(rowCount, rowsHash, filesHash, modifiedMillis, newRunId, resendDigest);
+  }
+
+  /** Returns {@code randomRunId} with the series of this run. */
+  long deriveRunId(long randomRunId) {
+    return (runId & SERIES_MASK) | (randomRunId & ~SERIES_MASK);
+  }
+
+  boolean hasSameSeries(long otherRunId) {
+    return (runId & SERIES_MASK) == (otherRunId & SERIES_MASK);
   }
 
   LoadPosition withResendDigest(long digest) {

@@ -86,7 +86,10 @@ final class LoadedFiles {
       LoadedFile refused = findRefusedFile(resent);
       boolean isFirst = refused.file().equals(chunks.listPendingFiles().getFirst());
       throw createRefusal(
-          refused, isFirst ? "pass --resume to skip them" : "name only the new files");
+          refused,
+          isFirst && request.mode() != Mode.RESUME
+              ? "pass --resume to skip them"
+              : "name only the new files");
     }
     return createResends(loadedFiles, false);
   }
@@ -109,7 +112,8 @@ final class LoadedFiles {
     boolean isReload = PendingResends.isReload(digest);
     boolean onlyWriter = fetchStatus(interrupted.commandId()).onlyWriter();
     if (resends.computeDigest() != digest) {
-      return isReload && onlyWriter && interrupted.commandId().equals(request.computeCommandId());
+      return interrupted.commandId().equals(request.computeCommandId())
+          && ((isReload && onlyWriter) || hasOnlyOwnWritesSince(remaining));
     }
     return isReload || onlyWriter || remaining.stream().allMatch(LoadedFile::isRewritten);
   }
@@ -131,12 +135,16 @@ final class LoadedFiles {
   /**
    * Returns whether a file of a new load only happens to equal the part that it replaces: it was
    * written in that part's path, or elsewhere while that part's load is the table's only writer.
+   * With {@code --resume} it must be the only file, which then differs from this command's last
+   * run.
    */
   private boolean isReplacement(LoadedFile loaded) throws IOException, InterruptedException {
+    if (request.mode() == Mode.RESUME) {
+      return loaded.isRewritten() && request.files().size() == 1;
+    }
     return loaded.isRewritten()
         || (loaded.original != null
             && loaded.original.modifiedMillis() != loaded.file.modifiedMillis()
-            && request.mode() != Mode.RESUME
             && isOfOnlyWriter(loaded.position));
   }
 
@@ -147,17 +155,57 @@ final class LoadedFiles {
         && fetchStatus(loaded.commandId()).onlyWriter();
   }
 
+  /** Returns whether this command loaded all {@code files} and has been the only writer since. */
+  private boolean hasOnlyOwnWritesSince(List<LoadedFile> files)
+      throws IOException, InterruptedException {
+    String commandId = request.computeCommandId();
+    LoadPosition run = fetchRun(commandId);
+    return run != null
+        && fetchStatus(commandId).onlyWriter()
+        && files.stream()
+            .map(LoadedFile::position)
+            .allMatch(
+                loaded ->
+                    loaded.commandId().equals(commandId) && run.hasSameSeries(loaded.runId()));
+  }
+
+  /** Returns whether the continued command loaded a pending file, and then sent rows without it. */
+  private boolean isSuperseded(FilePosition loaded) {
+    return continued != null
+        && continued.position().rowCount() > 0
+        && loaded.commandId().equals(continued.commandId())
+        && (loaded.runId() != continued.position().runId()
+            || loaded.runRowCount() < continued.position().rowCount());
+  }
+
+  /** Returns whether the last run of this command, or of the file's, did not send the file. */
+  private boolean hasOtherLastRun(FilePosition loaded) throws IOException, InterruptedException {
+    for (String commandId : List.of(request.computeCommandId(), loaded.commandId())) {
+      LoadPosition run = fetchRun(commandId);
+      if (run != null && run.runId() != loaded.runId()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void skipLoadedRows(boolean isNewLoad) throws IOException, InterruptedException {
     LoadPosition interruptedRun = null;
     while (chunks.peekRows() != null) {
       LoadedFile next = findLoadedFile(chunks.listPendingFiles().getFirst());
-      if (next == null
-          || (next.original != null && request.mode() != Mode.RESUME)
-          || (isNewLoad && next.isRewritten())) {
+      if (next == null || (next.original != null && request.mode() != Mode.RESUME)) {
         return;
       }
       checkRetained(next);
       FilePosition loaded = next.position;
+      boolean canResend = hasOnlyOwnWritesSince(List.of(next));
+      if (isNewLoad && next.isRewritten() && (canResend || hasOtherLastRun(loaded))) {
+        // Another last run may have loaded other rows from this path.
+        return;
+      }
+      if (isSuperseded(loaded) && (request.mode() != Mode.RESUME || canResend)) {
+        return;
+      }
       LoadPosition run = fetchRun(loaded.commandId());
       if (interruptedRun == null && run != null && run.requiresResends()) {
         interruptedRun = run;
@@ -186,20 +234,21 @@ final class LoadedFiles {
 
   /**
    * Returns whether the files are of the table's only writer, and either are its last ones in its
-   * order, or this command is that writer and replaces its own earlier run.
+   * order, or this command is that writer and replaces its own earlier runs.
    */
   private boolean revertsNothing(List<LoadedFile> resent) throws IOException, InterruptedException {
+    if (hasOnlyOwnWritesSince(resent)) {
+      return true;
+    }
     String commandId = resent.getFirst().position.commandId();
     LoadPosition run = fetchRun(commandId);
     if (run == null || !fetchStatus(commandId).onlyWriter()) {
       return false;
     }
-    boolean isSameCommand = commandId.equals(request.computeCommandId());
     long endRowCount = run.rowCount();
     for (LoadedFile file : resent.reversed()) {
       FilePosition loaded = file.position;
-      if (loaded.runId() != run.runId()
-          || (!isSameCommand && loaded.runRowCount() != endRowCount)) {
+      if (loaded.runId() != run.runId() || loaded.runRowCount() != endRowCount) {
         return false;
       }
       endRowCount -= loaded.rowCount();
@@ -309,9 +358,13 @@ final class LoadedFiles {
             .formatted(file));
   }
 
-  private static IllegalArgumentException createRefusal(LoadedFile loaded, String remedy) {
+  private IllegalArgumentException createRefusal(LoadedFile loaded, String remedy) {
+    String cause =
+        isSuperseded(loaded.position)
+            ? "a later run without that file or another writer may have replaced them"
+            : "the table has had later writes";
     return new IllegalArgumentException(
-        "an earlier load committed rows of %s, and the table has had later writes; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
-            .formatted(loaded.describeFile(), remedy));
+        "an earlier load committed rows of %s, and %s; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
+            .formatted(loaded.describeFile(), cause, remedy));
   }
 }
