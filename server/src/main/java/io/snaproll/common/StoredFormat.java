@@ -2,6 +2,7 @@ package io.snaproll.common;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.regex.Matcher;
@@ -43,6 +44,11 @@ public record StoredFormat(String name, int version) {
 
   /** Returns the payload of {@code object}; {@code key} names the object in an error. */
   public byte[] unwrap(String key, byte[] object) throws CorruptDataException {
+    return openPayload(key, object).readAllBytes();
+  }
+
+  /** Like {@link #unwrap}, without a copy. */
+  public ByteArrayInputStream openPayload(String key, byte[] object) throws CorruptDataException {
     int end = verifyChecksum(key, object);
     byte[] header = encodeHeader();
     if (end < header.length || !Arrays.equals(header, 0, header.length, object, 0, header.length)) {
@@ -50,7 +56,7 @@ public record StoredFormat(String name, int version) {
           "%s is not in format %s version %d; a later release may have written it"
               .formatted(key, name, version));
     }
-    return Arrays.copyOfRange(object, header.length, end);
+    return new ByteArrayInputStream(object, header.length, end - header.length);
   }
 
   /** Returns the offset of the checksum. */

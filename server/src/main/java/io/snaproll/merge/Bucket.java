@@ -163,7 +163,13 @@ sealed class Bucket permits ChangeRegenerator.ScratchBucket {
         context.restoreExecutor(),
         context.coordinator(),
         () -> {
-          boolean isMissing = new ChangeLog(cluster.lake(), bucketId).read(position) == null;
+          boolean isMissing =
+              new ChangeLog(
+                          cluster.lake(),
+                          bucketId,
+                          BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes())
+                      .read(position)
+                  == null;
           return () -> {
             checkingGap = false;
             if (isMissing && !checked.isStopped()) {

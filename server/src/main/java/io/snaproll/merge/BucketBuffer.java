@@ -41,7 +41,11 @@ final class BucketBuffer {
     this.bucketId = bucketId;
     this.lakeReadListener = lakeReadListener;
     cluster = context.cluster();
-    changeLog = new ChangeLog(cluster.lake(), bucketId);
+    changeLog =
+        new ChangeLog(
+            cluster.lake(),
+            bucketId,
+            BufferLimits.of(cluster.environment(), cluster.lake()).replicaBytes());
     maxSizeBytes = BufferLimits.of(cluster.environment(), cluster.lake()).subscriptionBytes();
     end = ChangePosition.startOf(firstSnapshotId);
     takenEnd = end;

@@ -34,8 +34,11 @@ final class BucketEraser {
     }
   }
 
-  /** Sets up the codecs for the events of {@code snapshotId}. */
-  void prepareCodecs(List<RowCodec> codecsByTableId, long snapshotId) {
+  /**
+   * Sets up the codecs for the events of {@code snapshotId}. It pins those of erased tables: the
+   * compaction deletes dictionaries whose codes may be in values that were read before it.
+   */
+  void prepareCodecs(RowCodecCache codecs, long snapshotId) throws IOException {
     Erasures current = catalog.getErasures();
     if (current.count() == 0) {
       return;
@@ -45,14 +48,16 @@ final class BucketEraser {
     }
     boolean isAfterCutoff =
         current.countRequired() >= maskNumber && snapshotId > current.cutoffSnapshotId();
-    for (int tableId = 0; tableId < codecsByTableId.size(); tableId++) {
-      RowCodec codec = codecsByTableId.get(tableId);
-      codec.disableDictionaries(initial.columnIndexesByTableId().getOrDefault(tableId, List.of()));
-      if (mask != null && mask.erasure().tableId() == tableId) {
-        codec.disableDictionaries(mask.erasure().columnIndexes());
+    for (int tableId = 0; tableId < codecs.countTables(); tableId++) {
+      List<Integer> erasedIndexes = initial.columnIndexesByTableId().get(tableId);
+      if (erasedIndexes != null) {
+        codecs.pinCodec(tableId).disableDictionaries(erasedIndexes);
       }
-      codec.setMask(isAfterCutoff ? null : mask);
+      if (mask != null && mask.erasure().tableId() == tableId) {
+        codecs.pinCodec(tableId).disableDictionaries(mask.erasure().columnIndexes());
+      }
     }
+    codecs.getPinnedCodecs().forEach(codec -> codec.setMask(isAfterCutoff ? null : mask));
   }
 
   /** Returns what applies the last erasure to the entries that {@code index} has now. */
@@ -61,7 +66,7 @@ final class BucketEraser {
     List<Integer> columnIndexes = erasures.last().columnIndexes();
     List<byte[]> dictionaryKeys =
         columnIndexes.stream().map(i -> TextDictionary.encodeKey(table.id(), i)).toList();
-    RowCodec codec = new RowCodec(table, index);
+    RowCodec codec = new RowCodec(table, index::get);
     codec.disableDictionaries(
         erasures.columnIndexesByTableId().getOrDefault(table.id(), List.of()));
     codec.disableDictionaries(columnIndexes);

@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class BucketMerger {
   private static final int MAX_EXPECTED_GROUP_COUNT = 4096;
+  private static final long MAX_CODEC_BYTES_OF_ALL_BUCKETS = Runtime.getRuntime().maxMemory() / 32;
 
   private final int bucketId;
   private final Lake lake;
   private final int shardCount;
-  private final KeyIndex index;
   private final BucketEntries entries;
   private final LongAdder staleEventCount;
   private final SchemaCatalog catalog;
@@ -38,7 +38,7 @@ final class BucketMerger {
   /** A later erasure replaces the replica before it rewrites events that are not merged yet. */
   private final ErasedViews erasedViews;
 
-  private final List<RowCodec> codecsByTableId = new ArrayList<>();
+  private final RowCodecCache codecs;
   private int codecSchemaVersion = -1;
   private @Nullable ViewProjector projector;
 
@@ -63,7 +63,7 @@ final class BucketMerger {
               bucketId,
               snapshots.getFirst().snapshotId(),
               new ChangeWriter(shardCount, groupCount)),
-          codecsByTableId,
+          codecs,
           staleEventCount);
     }
 
@@ -78,7 +78,7 @@ final class BucketMerger {
           KeyRange keys = getKeyRange(snapshot);
           ViewProjector views =
               prepareProjector(catalog.getVersions(), snapshot.snapshotId(), keys);
-          eraser.prepareCodecs(codecsByTableId, snapshot.snapshotId());
+          eraser.prepareCodecs(codecs, snapshot.snapshotId());
           context
               .chunks()
               .beginSnapshot(
@@ -101,9 +101,12 @@ final class BucketMerger {
 
   BucketMerger(Lake lake, int bucketId, KeyIndex index, LongAdder staleEventCount) {
     this.bucketId = bucketId;
-    this.index = index;
     this.staleEventCount = staleEventCount;
     entries = new BucketEntries(index);
+    codecs =
+        new RowCodecCache(
+            key -> entries.get(key, 0),
+            MAX_CODEC_BYTES_OF_ALL_BUCKETS / lake.getBucketLayout().countBuckets());
     this.lake = lake;
     shardCount = lake.config().shardCount();
     catalog = lake.catalog();
@@ -150,13 +153,15 @@ final class BucketMerger {
       return null;
     }
     prepareCodecs(schema);
+    // Loaded before the value is read, because an erasure may delete a dictionary in between.
+    RowCodec codec = codecs.getCodec(tableId);
     List<@Nullable String> texts = new ArrayList<>();
     byte[] value = entries.get(KeyBatch.of(key), 0);
     if (value != null && !RowCodec.isTombstone(value)) {
       Table table = schema.tables().get(tableId);
       RowBatch keyRows = new RowBatch(table, 1);
       var _ = new KeyEncoder(table).tryDecode(key, keyRows, keyRows.addRow());
-      RowBatch row = codecsByTableId.get(tableId).decode(value, keyRows, 0);
+      RowBatch row = codec.decode(value, keyRows, 0);
       for (int i = 0; i < table.columns().size(); i++) {
         texts.add(RowText.formatValue(row, i, 0));
       }
@@ -178,13 +183,7 @@ final class BucketMerger {
 
   private void prepareCodecs(Schema schema) throws IOException {
     if (codecSchemaVersion != schema.version()) {
-      for (Table table : schema.tables()) {
-        if (table.id() < codecsByTableId.size()) {
-          codecsByTableId.set(table.id(), codecsByTableId.get(table.id()).extend(table, index));
-        } else {
-          codecsByTableId.add(new RowCodec(table, index));
-        }
-      }
+      codecs.setTables(schema.tables());
       codecSchemaVersion = schema.version();
     }
   }

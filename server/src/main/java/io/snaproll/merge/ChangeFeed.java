@@ -21,6 +21,11 @@ public final class ChangeFeed {
 
   private static final int READ_THREAD_COUNT = 12;
 
+  private static final int MIN_READ_THREAD_COUNT = 2;
+
+  /** Each thread holds a compressed segment, which has about 8 MiB if a large node wrote it. */
+  private static final long HEAP_BYTES_PER_READ_THREAD = 128L << 20;
+
   /**
    * At most one chunk of each bucket, all of one snapshot. The arrays may hold records of other
    * shards too.
@@ -76,7 +81,12 @@ public final class ChangeFeed {
 
   public ChangeFeed(Cluster cluster) {
     this.cluster = cluster;
-    readExecutor = cluster.environment().createExecutor("change-read", READ_THREAD_COUNT);
+    int threadCount =
+        Math.clamp(
+            cluster.environment().heapBytes() / HEAP_BYTES_PER_READ_THREAD,
+            MIN_READ_THREAD_COUNT,
+            READ_THREAD_COUNT);
+    readExecutor = cluster.environment().createExecutor("change-read", threadCount);
     cluster.transport().register(ChunksFetched.class, Runnable::run, this::route);
     cluster
         .transport()

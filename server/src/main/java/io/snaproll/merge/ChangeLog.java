@@ -1,20 +1,24 @@
 package io.snaproll.merge;
 
 import com.github.luben.zstd.Zstd;
-import io.snaproll.common.ByteReader;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.google.common.io.ByteStreams;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.SnapshotKeys;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,12 +46,22 @@ public final class ChangeLog {
   private final Lake lake;
   private final int bucketId;
   private final String prefix;
+  private final long targetRangeBytes;
   private List<Segment> listedSegments = List.of();
 
   /** Kept while it is within a snapshot, which no other source can complete. */
   private @Nullable LegacySegmentReader legacyReader;
 
   ChangeLog(Lake lake, int bucketId) {
+    this(lake, bucketId, Long.MAX_VALUE);
+  }
+
+  /**
+   * A range that it reads ends once it has {@code targetRangeBytes}, because a node with a larger
+   * heap writes larger segments.
+   */
+  ChangeLog(Lake lake, int bucketId, long targetRangeBytes) {
+    this.targetRangeBytes = Math.max(1, targetRangeBytes);
     this.lake = lake;
     this.bucketId = bucketId;
     prefix = "changelog/" + bucketId + "/";
@@ -112,8 +126,8 @@ public final class ChangeLog {
                 new LegacySegmentReader(
                     segment.key(), object, encodeIdentity(segment.key()), position, segment.end()));
           }
-          ChangeRange range = decode(segment, object);
-          if (range.continues(position) && !hasObsoleteChunk(range, position)) {
+          ChangeRange range = decodeRange(segment, object, position);
+          if (range != null && range.continues(position)) {
             return range;
           }
         } catch (CorruptDataException e) {
@@ -125,25 +139,81 @@ public final class ChangeLog {
     return null;
   }
 
-  /** No regeneration could complete the snapshot of such a chunk after {@code position}. */
-  private boolean hasObsoleteChunk(ChangeRange range, ChangePosition position) {
-    return Stream.concat(range.chunks().stream().map(ChangeChunk::position), Stream.of(range.end()))
-        .filter(other -> other.snapshotId() >= position.snapshotId())
-        .anyMatch(ErasedViews.fromCatalog(lake.catalog())::isObsolete);
-  }
-
   private ChangeRange readLegacy(LegacySegmentReader reader) throws IOException {
     ChangeRange range = reader.readRange(bucketId);
     legacyReader = range.end().chunkIndex() == 0 ? null : reader;
     return range;
   }
 
-  private ChangeRange decode(Segment segment, byte[] object) throws CorruptDataException {
-    ByteReader reader = new ByteReader(Zstd.decompress(FORMAT.unwrap(segment.key(), object)));
-    if (!Arrays.equals(reader.readBytes(), encodeIdentity(segment.key()))) {
-      throw new CorruptDataException(segment.key() + " was written for another key or lake");
+  /**
+   * Returns null if the segment has an obsolete chunk in the snapshot of {@code start} or a later
+   * one, because no regeneration could complete that snapshot.
+   */
+  private @Nullable ChangeRange decodeRange(Segment segment, byte[] object, ChangePosition start)
+      throws IOException {
+    ErasedViews erasedViews = ErasedViews.fromCatalog(lake.catalog());
+    List<ChangeChunk> chunks = new ArrayList<>();
+    ChangePosition end = segment.end();
+    long sizeBytes = 0;
+    try (InputStream input = openPayload(segment, object)) {
+      if (!Arrays.equals(input.readNBytes(readUnsignedInt(input)), encodeIdentity(segment.key()))) {
+        throw new CorruptDataException(segment.key() + " was written for another key or lake");
+      }
+      while (hasRemaining(input)) {
+        ChangePosition position =
+            new ChangePosition(
+                segment.start().snapshotId() + readUnsigned(input), readUnsignedInt(input));
+        boolean endsSnapshot = input.read() != 0;
+        int length = readUnsignedInt(input);
+        if (position.snapshotId() >= start.snapshotId() && erasedViews.isObsolete(position)) {
+          return null;
+        }
+        if (sizeBytes >= targetRangeBytes && position.isBefore(end)) {
+          end = position;
+        }
+        if (position.isBefore(start) || sizeBytes >= targetRangeBytes) {
+          input.skipNBytes(length);
+        } else {
+          byte[] changes = new byte[length];
+          ByteStreams.readFully(input, changes);
+          chunks.add(new ChangeChunk(position, endsSnapshot, changes));
+          sizeBytes += chunks.getLast().estimateSizeBytes();
+        }
+      }
     }
-    return ChangeRange.readChunks(bucketId, segment.start(), segment.end(), reader);
+    return erasedViews.isObsolete(segment.end())
+        ? null
+        : new ChangeRange(bucketId, start, end, chunks);
+  }
+
+  private static InputStream openPayload(Segment segment, byte[] object) throws IOException {
+    return new BufferedInputStream(
+        new ZstdInputStreamNoFinalizer(FORMAT.openPayload(segment.key(), object)));
+  }
+
+  private static boolean hasRemaining(InputStream input) throws IOException {
+    input.mark(1);
+    boolean hasByte = input.read() >= 0;
+    input.reset();
+    return hasByte;
+  }
+
+  private static int readUnsignedInt(InputStream input) throws IOException {
+    return Math.toIntExact(readUnsigned(input));
+  }
+
+  private static long readUnsigned(InputStream input) throws IOException {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      int next = input.read();
+      if (next < 0) {
+        throw new EOFException("a change log segment ends within a number");
+      }
+      value |= (next & 0x7FL) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
   }
 
   private byte[] encodeIdentity(String key) {

@@ -3,7 +3,6 @@ package io.snaproll.merge;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.lake.Erasure;
-import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class RowCodec {
   private static final int UUID_CODE = TextDictionary.MAX_SIZE;
   private static final int EMPTY_TEXT_CODE = UUID_CODE + 1;
+  private static final int COLUMN_HEAP_BYTES = 128;
   private static final int UNIT_BITS = 2;
   private static final long[] UNIT_MICROS = {1, 1_000, 1_000_000};
 
@@ -45,12 +45,13 @@ final class RowCodec {
   private final RowBatch decoded;
   private Erasure.@Nullable Mask mask;
 
-  /** Creates a codec that continues the values of {@code index}. */
-  RowCodec(Table table, KeyIndex index) throws IOException {
-    this(table, index, new Field[0]);
+  /** Creates a codec that continues the values of {@code source}. */
+  RowCodec(Table table, TextDictionary.Source source) throws IOException {
+    this(table, source, new Field[0]);
   }
 
-  private RowCodec(Table table, KeyIndex index, Field[] earlierFields) throws IOException {
+  private RowCodec(Table table, TextDictionary.Source source, Field[] earlierFields)
+      throws IOException {
     this.table = table;
     varchars = flagVarchars(table);
     fields =
@@ -67,7 +68,7 @@ final class RowCodec {
     System.arraycopy(earlierFields, 0, fields, 0, earlierFields.length);
     for (Field field : Arrays.copyOfRange(fields, earlierFields.length, fields.length)) {
       if (field.dictionary() != null) {
-        field.dictionary().load(index);
+        field.dictionary().load(source);
       }
     }
     decoded = new RowBatch(table, 1);
@@ -78,8 +79,16 @@ final class RowCodec {
    * Returns the codec of a later version of the table. It takes over the dictionaries, whose last
    * codes may not be flushed.
    */
-  RowCodec extend(Table laterTable, KeyIndex index) throws IOException {
-    return new RowCodec(laterTable, index, fields);
+  RowCodec extend(Table laterTable, TextDictionary.Source source) throws IOException {
+    return new RowCodec(laterTable, source, fields);
+  }
+
+  /** Returns the heap that it takes once its dictionaries are full. */
+  long estimateMaxSizeBytes() {
+    long dictionaryCount =
+        Arrays.stream(fields).filter(field -> field.dictionary() != null).count();
+    return (long) varchars.length * COLUMN_HEAP_BYTES
+        + dictionaryCount * TextDictionary.MAX_HEAP_BYTES;
   }
 
   void disableDictionaries(List<Integer> columnIndexes) {

@@ -22,7 +22,7 @@ final class SnapshotMerge {
       BucketEntries entries,
       StoredValues storedValues,
       ChunkWriter chunks,
-      List<RowCodec> codecsByTableId,
+      RowCodecCache codecs,
       LongAdder staleEventCount) {}
 
   private enum Phase {
@@ -80,7 +80,7 @@ final class SnapshotMerge {
       batchIndex = 0;
       eventOrdinal = 0;
     }
-    if (!views.resumeBackfills(context.codecsByTableId(), chunks)) {
+    if (!views.resumeBackfills(context.codecs(), chunks)) {
       return false;
     }
     views.saveOverflows();
@@ -136,7 +136,7 @@ final class SnapshotMerge {
         return;
       }
     }
-    RowCodec codec = context.codecsByTableId().get(rows.table().id());
+    RowCodec codec = context.codecs().getCodec(rows.table().id());
     ByteWriter newValue = codec.encode(rows, rowIndex, overlay);
     if (oldValue != null) {
       // An equal row is replaced too: during an erasure, replicas differ on which rows are equal.

@@ -3,7 +3,6 @@ package io.snaproll.merge;
 import io.snaproll.common.ByteReader;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.merge.index.KeyBatch;
-import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.Overlay;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
@@ -23,8 +22,16 @@ final class TextDictionary {
   static final int MAX_SIZE = 64;
   static final int NO_CODE = -1;
 
+  /** The heap of a full dictionary, with its hash table. */
+  static final int MAX_HEAP_BYTES = 7 << 10;
+
   private static final int MAX_TEXT_BYTES = 32;
   private static final int RECENT_TEXT_COUNT = 13;
+
+  /** The entries of a bucket. */
+  interface Source {
+    byte @Nullable [] getValue(KeyBatch key) throws IOException;
+  }
 
   private final KeyBatch key;
   private final List<byte[]> texts = new ArrayList<>();
@@ -58,8 +65,8 @@ final class TextDictionary {
   }
 
   /** Reads the stored texts. Call it once, before any other method. */
-  void load(KeyIndex index) throws IOException {
-    byte[] value = index.get(key);
+  void load(Source source) throws IOException {
+    byte[] value = source.getValue(key);
     if (value != null) {
       for (ByteReader reader = new ByteReader(value); reader.hasRemaining(); ) {
         add(reader.readBytes());

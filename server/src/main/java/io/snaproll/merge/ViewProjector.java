@@ -177,9 +177,9 @@ final class ViewProjector {
    * Appends the additions of the snapshot's backfill steps until {@link ChunkWriter#shouldYield},
    * and returns whether they are complete.
    */
-  boolean resumeBackfills(List<RowCodec> codecsByTableId, ChunkWriter changes) throws IOException {
+  boolean resumeBackfills(RowCodecCache codecs, ChunkWriter changes) throws IOException {
     for (Target target : backfilledTargets) {
-      RowCodec codec = codecsByTableId.get(target.view.table().id());
+      RowCodec codec = codecs.getCodec(target.view.table().id());
       if (target.stepRows != null && !appendRows(target, target.stepRows, codec, changes)) {
         return false;
       }

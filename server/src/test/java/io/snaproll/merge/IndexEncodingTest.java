@@ -79,7 +79,7 @@ final class IndexEncodingTest {
       RowBatch rows = EventFixtures.createRows(table, 500, 0.3, new Random(1));
       replaceForbiddenNulls(rows);
       List<String> expected = EventFixtures.formatRows(List.of(rows));
-      RowCodec codec = new RowCodec(table, index);
+      RowCodec codec = new RowCodec(table, index::get);
       for (int i = 0; i < rows.rowCount(); i++) {
         byte[] value = codec.encode(rows, i, overlay).toByteArray();
         assertThat(RowCodec.getVersion(value))
@@ -96,9 +96,10 @@ final class IndexEncodingTest {
   @Test
   void readsAppendedColumnAsNull() throws IOException {
     RowBatch rows = createKeyRow("a", "b");
-    byte[] value = new RowCodec(rows.table(), index).encode(rows, 0, overlay).toByteArray();
+    byte[] value = new RowCodec(rows.table(), index::get).encode(rows, 0, overlay).toByteArray();
     assertThat(RowCodec.isTombstone(value)).isFalse();
-    RowBatch decoded = new RowCodec(compileTable("note VARCHAR,"), index).decode(value, rows, 0);
+    RowBatch decoded =
+        new RowCodec(compileTable("note VARCHAR,"), index::get).decode(value, rows, 0);
     assertThat(EventFixtures.formatRows(List.of(decoded))).containsExactly("a|b|7|null:|false");
   }
 
@@ -114,7 +115,7 @@ final class IndexEncodingTest {
     texts.addAll(List.of("", "first"));
     RowBatch rows = new RowBatch(table);
     List<byte[]> values = new ArrayList<>();
-    RowCodec codec = new RowCodec(table, index);
+    RowCodec codec = new RowCodec(table, index::get);
     for (int i = 0; i < texts.size(); i++) {
       rows.addRow();
       rows.setBytes(0, i, new byte[] {'a'});
@@ -131,7 +132,7 @@ final class IndexEncodingTest {
     assertThat(values.get(1).length).isLessThan(UUID_TEXT.length());
 
     index.write(1, overlay);
-    RowCodec reopened = new RowCodec(table, index);
+    RowCodec reopened = new RowCodec(table, index::get);
     List<String> expected = EventFixtures.formatRows(List.of(rows));
     for (int i = rows.rowCount() - 1; i >= 0; i--) {
       assertThat(reopened.encode(rows, i, new Overlay()).toByteArray()).isEqualTo(values.get(i));
