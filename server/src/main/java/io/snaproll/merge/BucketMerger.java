@@ -91,6 +91,7 @@ final class BucketMerger {
           break;
         }
       }
+      codecs.evictExcessCodecs();
       return context.chunks().takeRange();
     }
 
@@ -155,6 +156,7 @@ final class BucketMerger {
     prepareCodecs(schema);
     // Loaded before the value is read, because an erasure may delete a dictionary in between.
     RowCodec codec = codecs.getCodec(tableId);
+    codecs.evictExcessCodecs();
     List<@Nullable String> texts = new ArrayList<>();
     byte[] value = entries.get(KeyBatch.of(key), 0);
     if (value != null && !RowCodec.isTombstone(value)) {

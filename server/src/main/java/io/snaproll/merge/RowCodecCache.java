@@ -19,7 +19,10 @@ final class RowCodecCache {
   private List<Table> tables = List.of();
   private long sizeBytes;
 
-  /** The pinned codecs and the last used one may exceed {@code maxSizeBytes}. */
+  /**
+   * Pinned codecs may exceed {@code maxSizeBytes}, as may the last loaded one until {@link
+   * #evictExcessCodecs}.
+   */
   RowCodecCache(TextDictionary.Source source, long maxSizeBytes) {
     this.source = source;
     this.maxSizeBytes = maxSizeBytes;
@@ -61,12 +64,16 @@ final class RowCodecCache {
     return pinned.values();
   }
 
-  private RowCodec loadCodec(int tableId) throws IOException {
-    RowCodec codec = new RowCodec(tables.get(tableId), source);
-    sizeBytes += codec.estimateMaxSizeBytes();
+  void evictExcessCodecs() {
     while (sizeBytes > maxSizeBytes && !evictable.isEmpty()) {
       sizeBytes -= evictable.removeFirst().estimateMaxSizeBytes();
     }
+  }
+
+  private RowCodec loadCodec(int tableId) throws IOException {
+    RowCodec codec = new RowCodec(tables.get(tableId), source);
+    sizeBytes += codec.estimateMaxSizeBytes();
+    evictExcessCodecs();
     evictable.put(tableId, codec);
     return codec;
   }

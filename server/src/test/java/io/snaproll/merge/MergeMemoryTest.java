@@ -19,9 +19,10 @@ import java.util.Random;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class MergeMemoryTest {
-  private static final int BUCKET_COUNT = 12;
   private static final int TEXT_INDEX = 2;
 
   /** Each snapshot adds a text to dictionaries that were evicted before any flush. */
@@ -29,9 +30,9 @@ final class MergeMemoryTest {
     private static final int SNAPSHOT_COUNT = 3;
 
     public static void main(String[] arguments) throws IOException {
-      Lake lake = createLake(60, 120);
+      Lake lake = createLake(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
       List<BucketMerger> mergers = new ArrayList<>();
-      for (int i = 0; i < BUCKET_COUNT; i++) {
+      for (int i = 0; i < Integer.parseInt(arguments[2]); i++) {
         var factory = new MemoryKeyIndexFactory(new MemoryKeyIndexFactory.Disk(), lake);
         mergers.add(new BucketMerger(lake, 0, factory.open(0), new LongAdder()));
       }
@@ -68,9 +69,11 @@ final class MergeMemoryTest {
     }
   }
 
-  @Test
-  void dictionariesOfManyWideTablesFitASmallHeap() throws IOException, InterruptedException {
-    SmallHeapJvm.assertSucceeds(48, WideTables.class);
+  @ParameterizedTest
+  @CsvSource({"60, 120, 12", "1, 250, 256"})
+  void dictionariesOfWideTablesFitASmallHeap(int tableCount, int columnCount, int bucketCount)
+      throws IOException, InterruptedException {
+    SmallHeapJvm.assertSucceeds(48, WideTables.class, tableCount, columnCount, bucketCount);
   }
 
   @Test
