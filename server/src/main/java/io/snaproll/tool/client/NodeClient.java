@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -104,9 +105,15 @@ public final class NodeClient {
   private final URI url;
   private final ClientCredentials credentials;
   private final HttpClient http;
+  private final Duration idleTimeout;
 
   /** Creates a client of {@code url}, which has no trailing slash. */
   public NodeClient(URI url, ClientCredentials credentials) {
+    this(url, credentials, IDLE_TIMEOUT);
+  }
+
+  NodeClient(URI url, ClientCredentials credentials, Duration idleTimeout) {
+    this.idleTimeout = idleTimeout;
     this.url = url;
     this.credentials = credentials;
     http =
@@ -118,8 +125,12 @@ public final class NodeClient {
   }
 
   public boolean isReady() throws InterruptedException {
+    return checkHealth("/health/ready", READINESS_TIMEOUT);
+  }
+
+  private boolean checkHealth(String path, Duration timeout) throws InterruptedException {
     try {
-      HttpRequest request = createRequest("/health/ready").timeout(READINESS_TIMEOUT).build();
+      HttpRequest request = createRequest(path).timeout(timeout).build();
       return http.send(request, BodyHandlers.discarding()).statusCode() == 200;
     } catch (IOException e) {
       return false;
@@ -189,7 +200,7 @@ public final class NodeClient {
   public CompletableFuture<HttpResponse<String>> startPost(
       String path, Map<String, String> headers, byte[] body) {
     HttpRequest.Builder request =
-        createRequest(path).timeout(IDLE_TIMEOUT).POST(BodyPublishers.ofByteArray(body));
+        createRequest(path).timeout(idleTimeout).POST(BodyPublishers.ofByteArray(body));
     headers.forEach(request::header);
     return http.sendAsync(request.build(), BodyHandlers.ofString());
   }
@@ -250,15 +261,25 @@ public final class NodeClient {
       HttpRequest request, BodyHandler<String> handler, LongSupplier receivedBytes)
       throws IOException, InterruptedException {
     String prefix = request.method() + " " + request.uri() + " failed: ";
-    Future<HttpResponse<String>> response = http.sendAsync(request, handler);
+    // A node sends nothing until it has read all partitions of an export, each under a timeout.
+    AtomicBoolean awaitsExport =
+        new AtomicBoolean(request.uri().getPath().contains("/v1/rollups/"));
+    Future<HttpResponse<String>> response =
+        http.sendAsync(
+            request,
+            head -> {
+              awaitsExport.set(false);
+              return handler.apply(head);
+            });
     try {
       while (true) {
         long byteCount = receivedBytes.getAsLong();
         try {
-          return response.get(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+          return response.get(idleTimeout.toSeconds(), TimeUnit.SECONDS);
         } catch (TimeoutException e) {
-          if (receivedBytes.getAsLong() == byteCount) {
-            throw new IOException(prefix + "no data for " + IDLE_TIMEOUT.toSeconds() + " s", e);
+          if (receivedBytes.getAsLong() == byteCount
+              && !(awaitsExport.get() && checkHealth("/health/live", idleTimeout))) {
+            throw new IOException(prefix + "no data for " + idleTimeout.toSeconds() + " s", e);
           }
         }
       }
