@@ -19,4 +19,4 @@ No format changed. The time was not measured.
 
 **Test.** `MergeMemoryTest`.
 
-**Still open.** Seed 115 no longer ends a node, but its final `verify` failed in 2 of 2 runs on busy processors: the CSV export of view `v8` from the small node sent nothing for 120 s. The cause is not known. The seed passed in 1 of 1 runs on a build from before scans streamed their series.
+Seed 115 then failed twice on busy processors, because [`verify` abandoned a slow export](verify-abandons-slow-export.md). It passed in one run with both fixes.
