@@ -8,7 +8,12 @@ Beside files with other rows, a file that was rewritten with equal bytes counted
 
 ## Fix
 
-With `--resume` such a file is skipped, unless the command has been the only writer since it loaded the file. The command is refused if the file follows a new one,
-or if another run may have loaded other rows from its path. A command's only file is still sent if it differs from that command's last run, so 10, 99 and 10 leave 10.
+With `--resume` the command is refused, unless that file's load is the table's only writer.
+A command's only file is still sent if it differs from that command's last run, so 10, 99 and 10 leave 10.
 
 Test: `LoadRerunTest.resumeSendsNoRewrittenFileBesideANewOne`. `resumeLoadsAFileThatReturnsToAnEarlierContent` covers the exception, and passed before too.
+
+## A failed attempt
+
+The first fix skipped the file. Another model tester then lost its rows: a command with a third list of paths had loaded other rows from that path, which no cursor of this command shows.
+The two tests that end in `List` show this.

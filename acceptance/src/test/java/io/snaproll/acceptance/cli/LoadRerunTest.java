@@ -142,8 +142,31 @@ class LoadRerunTest {
     Path rewritten = writeOrder("2.csv", "b", 10);
     Path added = writeOrder("3.csv", "c", 100);
     assertRefused("name only the new files", "--resume", added, rewritten);
-    assertLoaded("--resume", rewritten, added);
+    assertRefused("name only the new files", "--resume", rewritten, added);
+    assertLoaded("--resume", added);
     assertSellerTotal(3, 191);
+  }
+
+  @Test
+  void resumeSkipsNoFileThatReturnsToAnEarlierContentUnderAnotherList() throws IOException {
+    assertLoaded("--resume", writeOrder("current.csv", "a", 10), writeOrder("1.csv", "b", 100));
+    assertLoaded("--resume", writeOrder("current.csv", "a", 99), writeOrder("2.csv", "b", 200));
+
+    assertRefused(
+        "--reload", "--resume", writeOrder("current.csv", "a", 10), writeOrder("3.csv", "b", 300));
+    assertSellerTotal(2, 299);
+  }
+
+  @Test
+  void resumeLoadsANewExportOfTheOnlyWriterUnderALongerList() throws IOException {
+    assertLoaded("--resume", writeOrder("1.csv", "a", 10), writeOrder("2.csv", "a", 99));
+
+    assertLoaded(
+        "--resume",
+        writeOrder("1.csv", "a", 10),
+        writeOrder("2.csv", "b", 100),
+        writeOrder("3.csv", "c", 200));
+    assertSellerTotal(3, 310);
   }
 
   @Test

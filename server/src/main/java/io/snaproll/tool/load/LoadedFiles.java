@@ -136,11 +136,11 @@ final class LoadedFiles {
    * Returns whether a file of a new load only happens to equal the part that it replaces: it was
    * written in that part's path, or elsewhere while that part's load is the table's only writer.
    * With {@code --resume} it must be the only file, which then differs from this command's last
-   * run.
+   * run, or of the table's only writer.
    */
   private boolean isReplacement(LoadedFile loaded) throws IOException, InterruptedException {
     if (request.mode() == Mode.RESUME) {
-      return loaded.isRewritten() && request.files().size() == 1;
+      return loaded.isRewritten() && (request.files().size() == 1 || isOfOnlyWriter(loaded.position));
     }
     return loaded.isRewritten()
         || (loaded.original != null
@@ -178,17 +178,6 @@ final class LoadedFiles {
             || loaded.runRowCount() < continued.position().rowCount());
   }
 
-  /** Returns whether the last run of this command, or of the file's, did not send the file. */
-  private boolean hasOtherLastRun(FilePosition loaded) throws IOException, InterruptedException {
-    for (String commandId : List.of(request.computeCommandId(), loaded.commandId())) {
-      LoadPosition run = fetchRun(commandId);
-      if (run != null && run.runId() != loaded.runId()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private void skipLoadedRows(boolean isNewLoad) throws IOException, InterruptedException {
     LoadPosition interruptedRun = null;
     while (chunks.peekRows() != null) {
@@ -199,8 +188,8 @@ final class LoadedFiles {
       checkRetained(next);
       FilePosition loaded = next.position;
       boolean canResend = hasOnlyOwnWritesSince(List.of(next));
-      if (isNewLoad && next.isRewritten() && (canResend || hasOtherLastRun(loaded))) {
-        // Another last run may have loaded other rows from this path.
+      if (isNewLoad && next.isRewritten()) {
+        // Any command may have loaded other rows from this path in between.
         return;
       }
       if (isSuperseded(loaded) && (request.mode() != Mode.RESUME || canResend)) {
