@@ -91,7 +91,7 @@ public final class Table {
   }
 
   /** Returns {@code text} as the column stores it: without trailing spaces, if it is a CHAR(n). */
-  String toStoredText(int columnIndex, String text) {
+  public String toStoredText(int columnIndex, String text) {
     return constraints.textTypes().get(columnIndex).isChar()
         ? TextFunctions.trimPadding(text)
         : text;

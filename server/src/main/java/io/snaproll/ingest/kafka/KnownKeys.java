@@ -94,7 +94,7 @@ final class KnownKeys {
         Column column = table.columns().get(columnIndex);
         String text = row.path(column.name()).asString("");
         if (column.type().isVarchar()) {
-          key.put(column.name(), text);
+          key.put(column.name(), table.toStoredText(columnIndex, text));
         } else {
           key.put(column.name(), ValueText.parse(column.type(), text));
         }

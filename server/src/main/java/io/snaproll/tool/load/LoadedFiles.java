@@ -140,7 +140,8 @@ final class LoadedFiles {
    */
   private boolean isReplacement(LoadedFile loaded) throws IOException, InterruptedException {
     if (request.mode() == Mode.RESUME) {
-      return loaded.isRewritten() && (request.files().size() == 1 || isOfOnlyWriter(loaded.position));
+      return loaded.isRewritten()
+          && (request.files().size() == 1 || isOfOnlyWriter(loaded.position));
     }
     return loaded.isRewritten()
         || (loaded.original != null

@@ -111,6 +111,36 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     assertStop("REPLICA IDENTITY", () -> readChange("u", 9, 12, formatWal(4, 350, 400)));
   }
 
+  @Test
+  void comparesKeysWithoutThePaddingOfAChar() {
+    schema =
+        SchemaDefinition.capture(
+                """
+                CREATE TABLE t (id INTEGER, v BIGINT NOT NULL, cents BIGINT, code CHAR(8),
+                  PRIMARY KEY (id, code)) WITH (version_column = 'v');
+                CREATE MATERIALIZED VIEW c AS SELECT cents, COUNT(*) AS n FROM t GROUP BY 1;
+                """)
+            .compile();
+    readChangeWithCode("a  ", formatChange("r", 5, 10, formatWal(1, 0, 100)));
+    readChangeWithCode("a", formatChange("u", 5, 11, formatWal(2, 150, 200)));
+    assertRows("5=11");
+  }
+
+  private void readChangeWithCode(String code, String change) {
+    String key = "'id':5,'code':'" + code + "'";
+    keyFormat = "{" + key + "}";
+    readRecord(5, change.replace("'id':5", key));
+  }
+
+  /** Nothing is sent for ALTER id TYPE bigint USING id + 1. */
+  @Test
+  @ExpectedFailure("1=10 2=11")
+  void followsAnAlterTableThatRewritesTheKeys() {
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    readChange("u", 2, 11, formatWal(3, 250, 300));
+    assertRows("2=11");
+  }
+
   /** With skipped.operations=t, nothing is sent for a TRUNCATE between the two inserts. */
   @Test
   @ExpectedFailure("1=10 2=20")
