@@ -8,8 +8,9 @@ Names are trimmed and text is not, so the header hid the padding.
 
 ## Fix
 
-If a space follows every delimiter of the header, unquoted text that starts with one is refused. So is a first field that ends with one, as its name does.
+Unquoted text is refused if it has a space or tab on the same side as its column's name.
+The first fix required a space after every delimiter of the header. An independent model tester noted that it missed tabs and aligned columns.
 
-Test: `AmbiguousFileTest.refusesTextBehindASpaceThatTheHeaderHasToo`.
+Test: `AmbiguousFileTest.refusesTextBehindASpaceThatTheHeaderHasToo` and `refusesTextThatIsPaddedLikeItsName`.
 
 Of the script's 132 files, one other loads with another value: with every field quoted, `""` is the empty string, as documented.

@@ -31,6 +31,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
 
   private static final int UNNAMED = -1;
   private static final int DIGIT_GROUP_LENGTH = 3;
+  private static final CharMatcher PADDING = CharMatcher.anyOf(" \t");
 
   private static final Pattern TOTALS_LABEL = Pattern.compile("(?i)(grand )?totals?:?");
 
@@ -64,11 +65,8 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
 
   private boolean headerRead;
 
-  /** Whether a space follows every delimiter of the header. */
-  private boolean headerPadded = true;
-
-  /** Whether a space precedes the header's first delimiter. */
-  private boolean firstNamePadded;
+  /** The {@link #findPaddedSides} of each name of the header. */
+  private final IntArrayList paddedNameSides = new IntArrayList();
 
   private boolean rowBegun;
   private boolean hasTotalsLabel;
@@ -154,8 +152,7 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
       columns.add(
           name.isEmpty() ? CsvColumn.SKIPPED : sink.describeColumn(fieldIndexes.getInt(position)));
       usesQuoting |= quoted;
-      firstNamePadded |= position == 0 && length > 0 && text[offset + length - 1] == ' ';
-      headerPadded &= position == 0 || length == 0 || (!quoted && text[offset] == ' ');
+      paddedNameSides.add(quoted || length == 0 ? 0 : findPaddedSides(text, offset, length));
       return;
     }
     if (header.delimiter() != ',') {
@@ -183,14 +180,12 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     valueCount++;
     setField(position, text, offset, length);
     totals.addField(position, text, offset, length, quoted);
-    if (headerPadded
-        && !quoted
-        && (position > 0
-            ? text[offset] == ' '
-            : firstNamePadded && text[offset + length - 1] == ' ')
+    if (!quoted
+        && paddedNameSides.getInt(position) != 0
+        && (paddedNameSides.getInt(position) & findPaddedSides(text, offset, length)) != 0
         && columns.get(position).content() == CsvColumn.Content.TEXT) {
       throw new IllegalArgumentException(
-          "field %d starts or ends with a space, as its name does, which may be padding or text; remove it from all lines, or only from the header if it is text"
+          "field %d starts or ends with a space or tab, as its name does, which may be padding or text; remove it from all lines, or only from the header if it is text"
               .formatted(position + 1));
     }
     if (!quoted
@@ -201,6 +196,12 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
           "field %d is %s, and a spreadsheet drops digits in this notation; format the column as text, or put the field in quotes"
               .formatted(position + 1, ValueText.quote(new String(text, offset, length))));
     }
+  }
+
+  /** Returns one bit for leading and one for trailing white space. */
+  private static int findPaddedSides(char[] text, int offset, int length) {
+    return (PADDING.matches(text[offset]) ? 1 : 0)
+        | (PADDING.matches(text[offset + length - 1]) ? 2 : 0);
   }
 
   /** With commas, RFC 4180 is the rule, so only lines with the shape of rows contradict it. */

@@ -252,6 +252,16 @@ final class AmbiguousFileTest {
   }
 
   @Test
+  void refusesTextThatIsPaddedLikeItsName() throws IOException {
+    assertRefusedOnEveryPath("v,\tid,\tprice\n1,\ta,\t2\n", "line 2: field 2 starts or ends");
+    assertRefusedOnEveryPath("  id,v,price\n   a,1,    2\n", "line 2: field 1 starts or ends");
+    assertRefusedOnEveryPath("v,id  ,price\n1,a   ,2\n", "line 2: field 2 starts or ends");
+    assertRefusedOnEveryPath("v,price,id \n1,2,a \n", "line 2: field 3 starts or ends");
+    assertThat(readText("v,id ,price\n1, a,2\n")).containsExactly(" a 1 200");
+    assertThat(readText("v,id ,price\n1,\"a \",2\n")).containsExactly("a  1 200");
+  }
+
+  @Test
   void loadsAnAddressOfSeveralLines() throws IOException {
     assertThat(readText("v,price,id\n1,2,\"12 Main St\nSpringfield, IL, 62701\"\n")).hasSize(1);
   }
