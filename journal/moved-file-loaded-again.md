@@ -17,4 +17,4 @@ Test: `LoadRerunTest.needsAnOptionForAMovedCopiedOrRewrittenFileOfADirectory` an
 ## Cost
 
 Each new file is read once more, and takes one more status request and cursor, so the lake keeps the last 5,000 files instead of 10,000. `Load-File-Id` takes two values.
-One file of several still counts as new if its bytes change, as by compression, or if it follows its original in the same list.
+[A converted file](converted-file-loaded-again.md) needed another cursor. A file still counts as new if it follows its original in the same list.

@@ -107,7 +107,12 @@ final class Cursors {
                   .filter(name -> isFileName(name) == isFileName(update.name()))
                   .toList();
         }
-        if (loadNames.size() > rules.maxLoadCursorCount()) {
+        // A load has two cursors, and a file three.
+        int maxCount =
+            hasHistory && isFileName(update.name())
+                ? rules.maxLoadCursorCount() * 3 / 2
+                : rules.maxLoadCursorCount();
+        if (loadNames.size() > maxCount) {
           positionsByName.remove(loadNames.getFirst());
           if (hasHistory) {
             recordExpiry(loadNames.getFirst());

@@ -2,8 +2,10 @@ package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** What a writer needs to know about a table in order to convert values for it. */
@@ -29,6 +31,32 @@ public record TableDescription(String name, List<Field> columns, String versionC
     }
     return new TableDescription(
         table.name(), fields, fields.get(table.versionColumnIndex()).name());
+  }
+
+  /** Returns a schema of only this table, without its constraints, that can parse its rows. */
+  public Schema createSchema() {
+    List<Column> tableColumns = new ArrayList<>();
+    List<Integer> keyIndexes = new ArrayList<>();
+    for (Field field : columns) {
+      if (field.primaryKey) {
+        keyIndexes.add(tableColumns.size());
+      }
+      int precision = field.type == ColumnType.Kind.DECIMAL ? ColumnType.MAX_COLUMN_PRECISION : 0;
+      tableColumns.add(
+          new Column(
+              field.name, new ColumnType(field.type, precision, field.scale), field.nullable));
+    }
+    Table table =
+        new Table(
+            0,
+            name,
+            0,
+            tableColumns,
+            columns.size(),
+            keyIndexes,
+            Column.findIndex(tableColumns, versionColumn),
+            new Table.Constraints(List.of(), Collections.nCopies(columns.size(), TextType.TEXT)));
+    return new Schema(0, List.of(table), List.of(), Set.of(), 0, new ZoneResolver(null, null));
   }
 
   /** Matches {@code columnName} in any case, to a column or to {@code _deleted}. */

@@ -16,7 +16,6 @@ import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.upgrade.Release2Lake;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -356,8 +355,7 @@ class LoadRerunTest {
   }
 
   @Test
-  @ExpectedFailure("the load of the converted file")
-  void needsAnOptionForAConvertedFileOfADirectory() throws IOException {
+  void needsAnOptionForAConvertedFileOfADirectory() throws Exception {
     writeOrder("in/1.csv", "a", 1);
     Path file = writeOrder("in/2.csv", "b", 10);
     assertLoaded(file.getParent());
@@ -369,6 +367,18 @@ class LoadRerunTest {
     assertThat(runLoad(converted).getOutput())
         .as("the load of the converted file")
         .contains("pass --resume");
+
+    for (String name : List.of("converted.csv.gz", "converted.json", "converted.parquet")) {
+      converted = directory.resolve(name);
+      queryDuckDb(
+          "COPY (SELECT status, * EXCLUDE (status) FROM '%s') TO '%s'".formatted(file, converted),
+          "SELECT 1");
+      assertRefused("pass --resume", converted);
+    }
+    assertLoaded("--resume", converted);
+    assertSellerTotal(2, 91);
+    assertLoaded("--reload", converted);
+    assertSellerTotal(2, 11);
   }
 
   @Test

@@ -6,8 +6,8 @@ import io.snaproll.lake.CursorUpdate;
 import java.util.List;
 
 /**
- * The file that was last loaded with certain bytes. Its text is the position of the cursor that
- * those bytes name, so it is a stored format.
+ * The file that was last loaded with certain bytes or values. Its text is the position of the
+ * cursor that those name, so it is a stored format.
  */
 record FileLink(String fileId, long pathHash, long modifiedMillis) {
   static FileLink createLink(LoadRequest request, SourceFile file) {

@@ -3,6 +3,8 @@ package io.snaproll.tool.load;
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.io.ByteStreams;
+import dev.hardwood.reader.ParquetReadException;
+import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.TableDescription;
 import java.io.IOException;
@@ -10,20 +12,51 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the cursor of a {@link FileLink} by a file's bytes, and by the values that its directories
- * and {@code --set} supply. The ids are a stored format. One thread uses it.
+ * Names the two cursors of a {@link FileLink}: one by a file's bytes and the values that its
+ * directories and {@code --set} supply, and one by the values of its rows. The ids are a stored
+ * format. One thread uses it.
  */
 final class FileLinkIds {
   private final TableDescription table;
   private final LoadOptions options;
   private final Map<SourceFile, String> idsByFile = new HashMap<>();
+  private final Map<SourceFile, Optional<String>> valueIdsByFile = new HashMap<>();
+  private final ValueHasher valueHasher;
 
   FileLinkIds(TableDescription table, LoadOptions options) {
     this.table = table;
     this.options = options;
+    valueHasher = new ValueHasher(table);
+  }
+
+  /** Is empty for a file that is invalid, or has changed since it was listed. */
+  Optional<String> computeValueId(SourceFile file) {
+    return valueIdsByFile.computeIfAbsent(file, this::hashValues);
+  }
+
+  private Optional<String> hashValues(SourceFile file) {
+    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
+    try (ChunkReader reader = ChunkReader.open(file, table, options)) {
+      for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+        valueHasher.hashRows(chunk, hash);
+      }
+      return file.hasChanged()
+          ? Optional.empty()
+          : Optional.of(
+              CursorUpdate.FILE_ID_PREFIX
+                  + "values."
+                  + HexFormat.of().formatHex(hash.get().toByteArray()));
+    } catch (IOException
+        | IllegalArgumentException
+        | ParquetReadException
+        | RequestException
+        | UnsupportedOperationException _) {
+      return Optional.empty();
+    }
   }
 
   /** Returns null for an invalid file, whose error the load reports in the order of the rows. */

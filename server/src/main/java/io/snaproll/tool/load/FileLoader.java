@@ -121,6 +121,12 @@ public final class FileLoader {
               chunks.isFileComplete());
       SourceFile file = chunks.getFile();
       resends.removeFile(file);
+      String link = FileLink.createLink(request, file).formatPosition();
+      ImmutableMap.Builder<String, String> fileCursors =
+          ImmutableMap.<String, String>builder()
+              .put(request.computeFileId(file), filePosition.formatPosition())
+              .put(linkIds.computeId(file), link);
+      linkIds.computeValueId(file).ifPresent(id -> fileCursors.put(id, link));
       sender.send(
           chunk,
           chunks
@@ -128,9 +134,7 @@ public final class FileLoader {
               .withRunId(runId)
               .withResendDigest(resends.computeDigest())
               .formatPosition(),
-          ImmutableMap.of(
-              request.computeFileId(file), filePosition.formatPosition(),
-              linkIds.computeId(file), FileLink.createLink(request, file).formatPosition()));
+          fileCursors.buildOrThrow());
     }
     sender.awaitAll();
     if (continued != null && !continued.commandId().equals(commandId)) {

@@ -14,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a plan skips a file whose bytes an earlier run has loaded, sends it again, or is
+ * Decides whether a plan skips a file whose rows an earlier run has loaded, sends it again, or is
  * refused. One thread uses it.
  */
 final class LoadedFiles {
@@ -273,6 +273,9 @@ final class LoadedFiles {
       return null;
     }
     LoadStatus link = fetchStatus(linkId);
+    if (link.position() == null && !link.expired()) {
+      link = fetchStatus(linkIds.computeValueId(file).orElse(linkId));
+    }
     if (link.position() == null) {
       return link.expired() ? new LoadedFile(file, EXPIRED, null) : null;
     }

@@ -129,6 +129,11 @@ public record SourceFile(
     };
   }
 
+  boolean hasChanged() throws IOException {
+    return readModifiedMillis(path) != modifiedMillis
+        || (entryName == null && Files.size(path) != sizeBytes);
+  }
+
   String formatAbsoluteName() {
     return path.toAbsolutePath().normalize() + (entryName == null ? "" : "/" + entryName);
   }
