@@ -136,6 +136,7 @@ paths:
                 table: { type: string }
                 columns: { type: array, items: { type: string } }
                 keys: { type: array, maxItems: 10000, items: { type: array, items: { type: string } } }
+                part_ids: { type: array, items: { type: string }, description: Staged parts whose keys are erased too. }
             example: { table: refunds, columns: [reason], keys: [[r-1]] }
       responses:
         "200": { $ref: "#/components/responses/Erasure" }
@@ -145,6 +146,33 @@ paths:
       summary: Returns the progress of the last erasure.
       responses:
         "200": { $ref: "#/components/responses/Erasure" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/erasure/parts:
+    post:
+      operationId: stageErasurePart
+      summary: Stores further keys for an erasure that starts within 10 minutes.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [table, keys]
+              properties:
+                table: { type: string }
+                keys: { type: array, maxItems: 10000, items: { type: array, items: { type: string } } }
+            example: { table: refunds, keys: [[r-2]] }
+      responses:
+        "200":
+          description: The id for the part_ids of an erasure.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [part_id]
+                properties:
+                  part_id: { type: string }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/loads/{load_id}:
@@ -593,11 +621,12 @@ components:
         application/json:
           schema:
             type: object
-            required: [erasure_count, phase, phase_percent, blocking_pin_ids]
+            required: [erasure_count, phase, phase_percent, queued_part_count, blocking_pin_ids]
             properties:
               erasure_count: { type: integer }
               phase: { type: string, enum: [key_index, event_files, replaced_files, complete] }
               phase_percent: { type: integer }
+              queued_part_count: { type: integer, description: The parts that follow the running one. }
               blocking_pin_ids: { type: array, items: { type: string }, description: The pins that keep files with the erased values. }
     Schema:
       description: The newest schema that the node knows.

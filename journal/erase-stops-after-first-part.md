@@ -4,14 +4,19 @@ An independent model tester of the operator's tools restarted a node during an e
 
 ## Cause
 
-One erasure holds 10,000 keys, and only the command knows the rest.
+One erasure holds 10,000 keys, and only the command knew the rest.
 
 ## Fix
 
-While keys remain, the command waits 10 minutes for an unreachable node. Its message and its error give the number of unsent keys.
+The first fix only made the command wait for an unreachable node, so a killed command still left its keys while the cluster reported `complete`.
 
-Test: `ErasePartsTest`.
+Now the command stages all other parts in the log, and the start of the first part queues them in one entry. The last rewrite of each part starts the next, and only the last part deletes the replaced files and completes.
+A command that is killed earlier has started nothing, and its parts expire after 10 minutes.
 
-## Limit
+Parts as objects of their own were rejected, by reading: cleanup, `backup` and `restore` would each have to know them.
 
-A killed command must still be run again. Queueing all parts in the cluster was not built: every manifest would hold an unbounded number of keys.
+Tests: `ErasePartsTest`, `ErasureRulesTest`.
+
+## Cost
+
+Every manifest holds the queued keys, so they are limited to 1,000 parts and 16 MiB after compression. New views and past tags are refused until the last part has rewritten the events.

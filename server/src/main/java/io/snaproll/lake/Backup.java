@@ -80,6 +80,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
         manifest.lastVerification(),
         manifest.schemaHistory(),
         manifest.erasures(),
+        manifest.erasureParts(),
         manifest.cursors(),
         manifest.loadHistory(),
         manifest.appliedProposals(),

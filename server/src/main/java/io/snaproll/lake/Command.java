@@ -12,6 +12,7 @@ import io.snaproll.schema.View;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.ReportBackfill.class, name = "report_backfill"),
   @JsonSubTypes.Type(value = Command.StartSplit.class, name = "start_split"),
   @JsonSubTypes.Type(value = Command.FinishSplit.class, name = "finish_split"),
+  @JsonSubTypes.Type(value = Command.StageErasurePart.class, name = "stage_erasure_part"),
   @JsonSubTypes.Type(value = Command.StartErasure.class, name = "start_erasure"),
   @JsonSubTypes.Type(value = Command.ReportErasedBuckets.class, name = "report_erased_buckets"),
   @JsonSubTypes.Type(value = Command.RewritePack.class, name = "rewrite_pack"),
@@ -174,11 +176,27 @@ public sealed interface Command {
   /** Gives a pending bucket its keys from the next snapshot on. */
   record FinishSplit(int newBucketId) implements Command {}
 
+  /** Stores keys for a later {@link StartErasure}. From feature level 3. */
+  record StageErasurePart(ErasurePart part) implements Command {}
+
   /** A change of the {@link Erasures}. */
   sealed interface ErasureStep extends Command {}
 
-  /** No view of {@code schemaVersion}, which must be the current one, reads the columns. */
-  record StartErasure(Erasure erasure, int schemaVersion) implements ErasureStep {}
+  /**
+   * No view of {@code schemaVersion}, which must be the current one, reads the columns. Each of the
+   * staged {@code partIds}, which are absent below feature level 3, follows as an erasure of the
+   * same columns.
+   */
+  record StartErasure(Erasure erasure, int schemaVersion, List<String> partIds)
+      implements ErasureStep {
+    public StartErasure {
+      partIds = Objects.requireNonNullElse(partIds, List.of());
+    }
+
+    public StartErasure(Erasure erasure, int schemaVersion) {
+      this(erasure, schemaVersion, List.of());
+    }
+  }
 
   record ReportErasedBuckets(int erasureNumber, int bucketCount) implements ErasureStep {}
 

@@ -2,6 +2,7 @@ package io.snaproll.lake;
 
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Erasures.Phase;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class ErasureRules {
   private final SchemaCatalog catalog;
   private final Packs packs;
+  private final ErasureParts parts;
   private Erasures erasures;
 
-  ErasureRules(SchemaCatalog catalog, Packs packs, Erasures erasures) {
+  ErasureRules(SchemaCatalog catalog, Packs packs, ErasureParts parts, Erasures erasures) {
     this.catalog = catalog;
     this.packs = packs;
+    this.parts = parts;
     this.erasures = erasures;
     catalog.publishErasures(erasures);
   }
@@ -86,9 +89,12 @@ final class ErasureRules {
       long entryId,
       long graceEndMillis) {
     switch (step) {
-      case Command.StartErasure(Erasure erasure, int checkedVersion) -> {
+      case Command.StartErasure(Erasure erasure, int checkedVersion, List<String> partIds) -> {
         if (checkedVersion != schemaVersion) {
           return new Outcome.Refused(ErrorCode.UNAVAILABLE, "the schema has changed; retry");
+        }
+        if (parts.queueParts(partIds, erasure.tableId()) instanceof Outcome.Refused refused) {
+          return refused;
         }
         erasures = erasures.rewritesData() ? erasures : erasures.start(erasure, entryId);
       }
@@ -102,6 +108,7 @@ final class ErasureRules {
             && rewrite.lastSnapshotId() > erasures.progress()
             && packs.tryRewrite(rewrite, entryId, graceEndMillis)) {
           erasures = erasures.recordRewrite(rewrite.lastSnapshotId(), entryId);
+          startQueuedPart(entryId);
         }
       }
       case Command.CompleteErasure(int number) -> {
@@ -112,6 +119,19 @@ final class ErasureRules {
     }
     catalog.publishErasures(erasures);
     return new Outcome.Applied();
+  }
+
+  /**
+   * No command comes between two parts, so the check of the first stays true, and only the last
+   * deletes the replaced files and completes.
+   */
+  private void startQueuedPart(long entryId) {
+    ErasurePart part = erasures.rewritesData() ? null : parts.pollQueuedPart();
+    if (part != null) {
+      Erasure next =
+          new Erasure(part.tableId(), erasures.last().columnIndexes(), part.decodeKeys());
+      erasures = erasures.start(next, entryId);
+    }
   }
 
   private boolean isCurrent(int number, Phase phase) {

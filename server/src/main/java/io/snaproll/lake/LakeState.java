@@ -34,6 +34,7 @@ public final class LakeState {
   private final Rebuilds rebuilds;
   private final SchemaCatalog catalog;
   private final SchemaChanges schemaChanges;
+  private final ErasureParts erasureParts;
   private final ErasureRules erasureRules;
   private volatile LogRules rules;
   private volatile CommitTimes commitTimes;
@@ -51,7 +52,8 @@ public final class LakeState {
     schemaChanges = new SchemaChanges(catalog, config, manifest);
     snapshots = new RetainedSnapshots(manifest.snapshotTimes(), manifest.snapshots());
     packs = new Packs(manifest.packs(), manifest.replacedFiles());
-    erasureRules = new ErasureRules(catalog, packs, manifest.erasures());
+    erasureParts = new ErasureParts(manifest.erasureParts());
+    erasureRules = new ErasureRules(catalog, packs, erasureParts, manifest.erasures());
     appliedProposals = new LinkedHashMap<>(manifest.appliedProposals());
     idempotencyKeys = new IdempotencyKeys(manifest.idempotencyKeys());
     cursors = new Cursors(manifest.cursors(), manifest.loadHistory());
@@ -91,6 +93,7 @@ public final class LakeState {
         lastVerification,
         schemaChanges.getHistory(),
         erasureRules.getErasures(),
+        erasureParts.listParts(),
         cursors.copyPositions(),
         cursors.copyHistory(),
         new LinkedHashMap<>(appliedProposals),
@@ -99,6 +102,10 @@ public final class LakeState {
 
   public synchronized Erasures getErasures() {
     return erasureRules.getErasures();
+  }
+
+  public synchronized int countQueuedErasureParts() {
+    return erasureParts.listQueuedParts().size();
   }
 
   public synchronized List<String> listPinsBlockingErasure() {
@@ -336,6 +343,7 @@ public final class LakeState {
       oldestRetainedSnapshotId = successorId;
     }
     pins.expire(logTimeMillis);
+    erasureParts.expireParts(logTimeMillis);
     idempotencyKeys.expire(logTimeMillis, rules.idempotencyKeyLifetimeMillis());
   }
 
@@ -362,6 +370,8 @@ public final class LakeState {
               membership.bucketOwners().size(),
               entry.snapshotId(),
               getGraceEndLogTime(entry));
+      case Command.StageErasurePart(ErasurePart part) ->
+          erasureParts.stagePart(part, entry.logTimeMillis());
       case Command.CommitEvents events -> commitEvents(events, entry, files);
       case Command.SetRules(LogRules newRules) -> {
         FeatureLevel.requireSupported(newRules.featureLevel());

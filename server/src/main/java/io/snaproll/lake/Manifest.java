@@ -34,6 +34,7 @@ public record Manifest(
     @Nullable Verification lastVerification,
     SchemaHistory schemaHistory,
     Erasures erasures,
+    List<ErasurePart> erasureParts,
     Map<String, String> cursors,
     LoadHistory loadHistory,
     Map<Long, Long> appliedProposals,
@@ -43,6 +44,7 @@ public record Manifest(
     snapshotTimes = Objects.requireNonNullElse(snapshotTimes, List.of());
     loadHistory = Objects.requireNonNullElse(loadHistory, LoadHistory.EMPTY);
     erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
+    erasureParts = Objects.requireNonNullElse(erasureParts, List.of());
     rules = Objects.requireNonNullElse(rules, LogRules.INITIAL);
     commitTimes = Objects.requireNonNullElse(commitTimes, CommitTimes.EMPTY);
     rebuilds = Objects.requireNonNullElse(rebuilds, List.of());
@@ -69,6 +71,7 @@ public record Manifest(
         null,
         SchemaHistory.EMPTY,
         Erasures.NONE,
+        List.of(),
         Map.of(),
         LoadHistory.EMPTY,
         Map.of(),

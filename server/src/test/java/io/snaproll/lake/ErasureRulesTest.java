@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.access.AccessRole;
 import io.snaproll.access.Principal;
 import io.snaproll.common.ErrorCode;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erasure beside past tags, pins and its own repetition. */
 class ErasureRulesTest {
@@ -16,7 +20,7 @@ class ErasureRulesTest {
       new Command.StartErasure(new Erasure(0, List.of(2), List.of(List.of("1"))), 0);
   private static final Command CREATE_PAST_TAG = new Command.CreatePastTag("close", 1, 0);
 
-  private final LakeState state =
+  private LakeState state =
       new LakeState(
           CONFIG, new SchemaCatalog(CONFIG.schema().compile()), Manifest.createInitial(CONFIG));
   private long logTimeMillis;
@@ -100,6 +104,79 @@ class ErasureRulesTest {
     apply(new Command.RaiseOrphanBoundary(state.getLatest().id()));
 
     assertThat(state.getDataReferences().replacedFiles()).isEmpty();
+  }
+
+  @Test
+  void startsAQueuedPartWithTheLastRewriteEvenAfterALongOutage() throws IOException {
+    apply(new Command.SetRules(LogRules.CURRENT));
+    ErasurePart unused = createPart(0, "unused");
+    ErasurePart queued = createPart(0, "2");
+    apply(new Command.StageErasurePart(unused));
+    apply(new Command.StageErasurePart(queued));
+    apply(createStart(queued));
+    apply(new Command.StageErasurePart(queued));
+    byte[] stored = FeatureLevel.encode("manifest", state.toManifest());
+    state =
+        new LakeState(
+            CONFIG,
+            new SchemaCatalog(CONFIG.schema().compile()),
+            FeatureLevel.decode("manifest", "key", stored, Manifest.class));
+    logTimeMillis += ErasureParts.STAGED_LIFETIME.toMillis();
+    apply(new Command.StageErasurePart(unused));
+
+    rewriteEvents();
+
+    assertThat(state.getErasures().phase()).isEqualTo(Erasures.Phase.KEY_INDEX);
+    assertThat(state.getErasures().last())
+        .isEqualTo(new Erasure(0, List.of(2), List.of(List.of("2"))));
+    assertThat(state.countQueuedErasureParts()).isZero();
+  }
+
+  @Test
+  void startsNothingIfAPartHasExpiredOrIsOfAnotherTable() {
+    ErasurePart expired = createPart(0, "2");
+    ErasurePart valid = createPart(0, "3");
+    ErasurePart ofOtherTable = createPart(1, "3");
+    apply(new Command.StageErasurePart(expired));
+    logTimeMillis += ErasureParts.STAGED_LIFETIME.toMillis();
+    apply(new Command.StageErasurePart(valid));
+    apply(new Command.StageErasurePart(ofOtherTable));
+
+    assertThat(apply(createStart(valid, expired))).isInstanceOf(Outcome.Refused.class);
+    assertThat(apply(createStart(valid, ofOtherTable))).isInstanceOf(Outcome.Refused.class);
+
+    assertThat(state.getErasures()).isEqualTo(Erasures.NONE);
+    assertThat(state.countQueuedErasureParts()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1 << 20})
+  void limitsTheCountAndTheSizeOfParts(int partBytes) {
+    int maxCount = Math.min(ErasureParts.MAX_PART_COUNT, ErasureParts.MAX_TOTAL_BYTES / partBytes);
+    for (int index = 0; index <= maxCount; index++) {
+      ErasurePart part = new ErasurePart("part-" + index, 0, new byte[partBytes], 0);
+      assertThat(apply(new Command.StageErasurePart(part)))
+          .isInstanceOf(index < maxCount ? Outcome.Applied.class : Outcome.Refused.class);
+    }
+  }
+
+  private static ErasurePart createPart(int tableId, String key) {
+    return ErasurePart.create(tableId, List.of(List.of(key)));
+  }
+
+  private static Command createStart(ErasurePart... parts) {
+    return new Command.StartErasure(
+        new Erasure(0, List.of(2), List.of(List.of("1"))),
+        0,
+        Stream.of(parts).map(ErasurePart::id).toList());
+  }
+
+  private void rewriteEvents() {
+    apply(new Command.ReportErasedBuckets(1, CONFIG.bucketCount()));
+    long cutoffId = state.getLatest().id();
+    Pack pack = createPack(cutoffId, "a");
+    apply(new Command.AddPack(pack));
+    apply(new Command.RewritePack(1, pack.indexKey(), pack, List.of(), cutoffId));
   }
 
   private long expireFirstSnapshots(LogRules rules) {

@@ -9,7 +9,6 @@ import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Waiting;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -24,7 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Only the command knows the keys beyond the first erasure's limit. */
+/** A command whose keys exceed the limit of one erasure. */
 class ErasePartsTest {
   @AutoClose
   private final Cluster cluster =
@@ -65,15 +64,14 @@ class ErasePartsTest {
   }
 
   @Test
-  void commandStartsItsSecondPartAfterARestartOfTheNode() throws InterruptedException {
+  void commandWaitsForItsSecondPartAfterARestartOfTheNode() throws InterruptedException {
     cluster.killAllNodes();
     cluster.startAllNodes();
     assertThat(command.waitFor(10, TimeUnit.MINUTES)).isTrue();
-    assertThat(readLog(log)).contains("1 more keys follow", "Erased [email] of 10,001 rows");
+    assertThat(readLog(log)).contains("queued parts: 1", "Erased [email] of 10,001 rows");
   }
 
   @Test
-  @ExpectedFailure("keys with the value")
   void clusterErasesTheSecondPartOfAKilledCommand() {
     killCommand();
     Waiting.waitUntil(

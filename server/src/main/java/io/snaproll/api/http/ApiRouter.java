@@ -174,6 +174,11 @@ public final class ApiRouter {
                 ADMINISTER,
                 afterSync((request, _) -> erasures.startErasure(request))),
             new Route(
+                POST,
+                "/v1/erasure/parts",
+                ADMINISTER,
+                afterSync((request, _) -> erasures.stagePart(request))),
+            new Route(
                 GET, "/v1/erasure", ADMINISTER, readCurrent((_, _) -> erasures.getProgress())),
             new Route(GET, "/v1/schema", ADMINISTER, readCurrent((_, _) -> schemas.getSchema())),
             new Route(

@@ -5,10 +5,12 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasure;
+import io.snaproll.lake.ErasurePart;
 import io.snaproll.lake.Erasures;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Retention;
 import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.schema.RowText;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
@@ -20,10 +22,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
-/** {@code POST} and {@code GET /v1/erasure}, on any node. */
+/** {@code POST} and {@code GET /v1/erasure}, and {@code POST /v1/erasure/parts}, on any node. */
 final class ErasureEndpoints {
   record ErasureBody(
-      int erasureCount, String phase, int phasePercent, List<String> blockingPinIds) {}
+      int erasureCount,
+      String phase,
+      int phasePercent,
+      int queuedPartCount,
+      List<String> blockingPinIds) {}
+
+  record PartBody(String partId) {}
 
   private final Cluster cluster;
 
@@ -32,7 +40,7 @@ final class ErasureEndpoints {
   }
 
   CompletableFuture<ApiResponse> startErasure(ApiRequest request) {
-    JsonNode body = request.readObject(Set.of("table", "columns", "keys"));
+    JsonNode body = request.readObject(Set.of("table", "columns", "keys", "part_ids"));
     long baseSnapshotId = cluster.state().getLatest().id();
     SchemaCatalog.Versions versions = cluster.lake().catalog().getVersions();
     Table table = TableEndpoint.getTable(versions.getLatest(), body.path("table").asString(""));
@@ -42,22 +50,25 @@ final class ErasureEndpoints {
             .distinct()
             .sorted()
             .toList();
-    List<List<String>> keys =
-        body.path("keys").valueStream().map(key -> readTexts(key, "each key")).toList();
-    if (keys.isEmpty() || keys.size() > Erasure.MAX_KEY_COUNT) {
-      throw RequestException.invalid("keys must have 1 to " + Erasure.MAX_KEY_COUNT + " elements");
-    }
-    Erasure erasure = new Erasure(table.id(), columnIndexes, keys);
-    try {
-      var _ = erasure.createMask(table);
-    } catch (IllegalArgumentException e) {
-      throw RequestException.invalid(String.valueOf(e.getMessage()));
-    }
+    Erasure erasure = new Erasure(table.id(), columnIndexes, readKeys(body, table));
+    JsonNode parts = body.path("part_ids");
+    List<String> partIds =
+        parts.isMissingNode() || (parts.isArray() && parts.isEmpty())
+            ? List.of()
+            : readTexts(parts, "part_ids");
     return Proposals.propose(
             cluster.proposer(),
             baseSnapshotId,
-            new Command.StartErasure(erasure, versions.getLatest().version()))
+            new Command.StartErasure(erasure, versions.getLatest().version(), partIds))
         .thenApply(_ -> getProgress());
+  }
+
+  CompletableFuture<ApiResponse> stagePart(ApiRequest request) {
+    JsonNode body = request.readObject(Set.of("table", "keys"));
+    Table table = TableEndpoint.getTable(cluster.lake().schema(), body.path("table").asString(""));
+    ErasurePart part = ErasurePart.create(table.id(), readKeys(body, table));
+    return Proposals.propose(cluster.proposer(), new Command.StageErasurePart(part))
+        .thenApply(_ -> ApiResponse.ofJson(HttpResponseStatus.OK, new PartBody(part.id())));
   }
 
   ApiResponse getProgress() {
@@ -76,6 +87,7 @@ final class ErasureEndpoints {
             erasures.count(),
             erasures.phase().name().toLowerCase(Locale.ROOT),
             (int) percent,
+            state.countQueuedErasureParts(),
             state.listPinsBlockingErasure()));
   }
 
@@ -107,6 +119,22 @@ final class ErasureEndpoints {
                       .formatted(name, view));
             });
     return index;
+  }
+
+  private static List<List<String>> readKeys(JsonNode body, Table table) {
+    List<List<String>> keys =
+        body.path("keys").valueStream().map(key -> readTexts(key, "each key")).toList();
+    if (keys.isEmpty() || keys.size() > Erasure.MAX_KEY_COUNT) {
+      throw RequestException.invalid("keys must have 1 to " + Erasure.MAX_KEY_COUNT + " elements");
+    }
+    try {
+      for (List<String> key : keys) {
+        var _ = RowText.parseKey(table, key);
+      }
+    } catch (IllegalArgumentException e) {
+      throw RequestException.invalid(String.valueOf(e.getMessage()));
+    }
+    return keys;
   }
 
   private static List<String> readTexts(JsonNode array, String name) {

@@ -28,14 +28,20 @@ final class EraseCommand extends BaseCommand {
   private static final String PATH = "/v1/erasure";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-  /** How long the node may be unreachable while only this command knows of further keys. */
+  /** How long the node may be unreachable during an erasure of several parts. */
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(10);
 
   /** Leaves room for the names in a request, whose limit is 1 MiB. */
   private static final int MAX_KEYS_BYTES = 900 << 10;
 
   private record Progress(
-      int erasureCount, String phase, int phasePercent, List<String> blockingPinIds) {}
+      int erasureCount,
+      String phase,
+      int phasePercent,
+      int queuedPartCount,
+      List<String> blockingPinIds) {}
+
+  private record StagedPart(String partId) {}
 
   @Mixin private final LakeOption lakeOption = new LakeOption();
   @Mixin private final UrlOption urlOption = new UrlOption();
@@ -75,22 +81,8 @@ final class EraseCommand extends BaseCommand {
       keys.forEach(key -> getOut().println(Json.MAPPER.writeValueAsString(key)));
       return 0;
     }
-    int unsentKeyCount = keys.size();
-    for (List<List<String>> part : partitionKeys(keys)) {
-      var fields = Map.of("table", table.name(), "columns", columnNames, "keys", part);
-      try {
-        Progress started = client.callJson("POST", PATH, fields, Progress.class);
-        unsentKeyCount -= part.size();
-        awaitCompletion(client, started, unsentKeyCount);
-      } catch (IOException e) {
-        if (unsentKeyCount == 0 || unsentKeyCount == keys.size()) {
-          throw e;
-        }
-        throw new IOException(
-            "%s; %,d keys are not erased, so run the command again"
-                .formatted(e.getMessage(), unsentKeyCount),
-            e);
-      }
+    if (!keys.isEmpty()) {
+      awaitCompletion(client, startErasure(client, table, partitionKeys(keys)));
     }
     getOut().printf("Erased %s of %,d rows of %s%n", columnNames, keys.size(), table);
     return 0;
@@ -113,16 +105,33 @@ final class EraseCommand extends BaseCommand {
     return parts;
   }
 
-  private void awaitCompletion(NodeClient client, Progress started, int unsentKeyCount)
+  /** The cluster has all other parts before the first starts, so it erases every key or none. */
+  private Progress startErasure(NodeClient client, Table table, List<List<List<String>>> parts)
+      throws IOException, InterruptedException {
+    List<String> partIds = new ArrayList<>();
+    for (List<List<String>> part : parts.subList(1, parts.size())) {
+      var fields = Map.of("table", table.name(), "keys", part);
+      partIds.add(client.callJson("POST", PATH + "/parts", fields, StagedPart.class).partId);
+    }
+    var fields =
+        Map.of(
+            "table",
+            table.name(),
+            "columns",
+            columnNames,
+            "keys",
+            parts.getFirst(),
+            "part_ids",
+            partIds);
+    return client.callJson("POST", PATH, fields, Progress.class);
+  }
+
+  private void awaitCompletion(NodeClient client, Progress started)
       throws IOException, InterruptedException {
     getErr()
         .printf(
-            "erasure %d has started; %s%n",
-            started.erasureCount,
-            unsentKeyCount == 0
-                ? "the cluster finishes it even if this command ends"
-                : "%,d more keys follow it, so run this command again if it is interrupted"
-                    .formatted(unsentKeyCount));
+            "erasure %d has started; the cluster finishes it even if this command ends%n",
+            started.erasureCount);
     Progress printed = null;
     for (Progress progress = started; !progress.phase.equals("complete"); ) {
       if (!progress.equals(printed)) {
@@ -133,12 +142,18 @@ final class EraseCommand extends BaseCommand {
                         + (progress.blockingPinIds.isEmpty()
                             ? ""
                             : " once these pins have ended: " + progress.blockingPinIds)
-                    : "rewriting the %s: %d%%"
-                        .formatted(progress.phase.replace('_', ' '), progress.phasePercent));
+                    : "rewriting the %s: %d%%%s"
+                        .formatted(
+                            progress.phase.replace('_', ' '),
+                            progress.phasePercent,
+                            progress.queuedPartCount == 0
+                                ? ""
+                                : "; queued parts: " + progress.queuedPartCount));
         printed = progress;
       }
       Thread.sleep(POLL_INTERVAL);
-      Progress polled = fetchProgress(client, unsentKeyCount > 0 ? OUTAGE_TIMEOUT : Duration.ZERO);
+      Progress polled =
+          fetchProgress(client, started.queuedPartCount > 0 ? OUTAGE_TIMEOUT : Duration.ZERO);
       // Behind a load balancer, a lagging node may report the previous erasure as complete.
       progress = polled.erasureCount < started.erasureCount ? progress : polled;
     }
