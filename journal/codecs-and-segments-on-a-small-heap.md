@@ -15,7 +15,8 @@ reloaded codec has the same codes. Segments are decompressed as a stream, and a 
 **Not covered.** The codecs of tables with an erasure are never evicted, because the erasure deletes dictionaries whose codes a merge may already have read.
 
 **Cost.** A schema beyond that share, about 90 written text columns for each 256 MiB with 12 buckets, takes an index lookup for each text column at each reload. A segment larger than the reader's range is fetched and decompressed once for each range.
-No format changed. The time was not measured.
+No format changed. With 20 tables of 100 text columns and 2 GiB, a node committed 3,511 requests in 35 s instead of 16,623, and the longest visibility delay rose from 0.6 to 4.7 s.
+With 10 tables of 50 and 1 GiB, it committed 7,258 instead of 10,695. Each is one run on a busy machine.
 
 **Test.** `MergeMemoryTest`.
 
