@@ -7,7 +7,7 @@
 **Cause.** The key was looked up after the parse, whose limits depend on the node and the schema. [An earlier fix](large-request-invisible.md) had exempted retries from one limit only. A new view that overflows gave 400 in the same way.
 
 **Fix.** If the body of a committed key is refused, it is read again for its digest and row count alone. If the digest is the commit's, the log answers from the key. A keyed 400 or 413 follows a read of the log's end, and becomes 503 if that shows the key.
-A body that the node cannot even receive gets 503 if the node has seen its key.
+A keyed body that the node cannot even hold is discarded to its end, and gets the same check. The first fix consulted only the node's own state there, so a lagging node still answered 413.
 
 **Test.** `CommittedRetryTest`.
 

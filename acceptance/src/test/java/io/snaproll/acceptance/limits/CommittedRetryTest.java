@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
@@ -80,6 +81,16 @@ class CommittedRetryTest {
 
     assertProblem(postJsonOnce(1, "new-key", body), 413);
     assertProblem(postJsonOnce(1, "key", body), 503);
+
+    // Without the lake, the node cannot know whether a key has committed.
+    Path renamedDirectory = cluster.getLakeDirectory().resolveSibling("renamed-lake");
+    Directories.moveDirectory(cluster.getLakeDirectory(), renamedDirectory);
+    try {
+      assertProblem(postJsonOnce(1, "new-key", body), 503);
+    } finally {
+      Directories.moveDirectory(renamedDirectory, cluster.getLakeDirectory());
+    }
+    cluster.waitUntilReady();
   }
 
   private Response postJsonOnce(int nodeIndex, String idempotencyKey, BodyPublisher body) {

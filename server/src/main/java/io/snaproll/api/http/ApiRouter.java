@@ -292,13 +292,26 @@ public final class ApiRouter {
     }
   }
 
-  /** A client would take TOO_LARGE for a committed request as a reason to send its events again. */
-  RequestException convertBodyRefusal(HttpRequest head, Caller caller, RequestException refusal) {
-    return refusal.code() == ErrorCode.TOO_LARGE && events.isKeyCommitted(head, caller)
-        ? RequestException.unavailable(
-            "this Idempotency-Key has committed, but this node's heap cannot hold the body; retry"
-                + " on the node that first received it")
-        : refusal;
+  /**
+   * Throws the {@code refusal} of a body, or returns an admission that answers with it once the end
+   * of the log lacks the request's key. A client would take TOO_LARGE for a committed request as a
+   * reason to send its events again.
+   */
+  Accepted deferBodyRefusal(HttpRequest head, Accepted accepted, RequestException refusal) {
+    if (refusal.code() != ErrorCode.TOO_LARGE
+        || !head.headers().contains(EventEndpoints.IDEMPOTENCY_KEY)) {
+      throw refusal;
+    }
+    Handler handler =
+        (_, _) -> {
+          throw events.isKeyCommitted(head, accepted.caller())
+              ? RequestException.unavailable(
+                  "this Idempotency-Key has committed, but this node's heap cannot hold the body;"
+                      + " retry on the node that first received it")
+              : refusal;
+        };
+    return new Accepted(
+        accepted.caller(), accepted.permission(), afterSync(handler), accepted.segment());
   }
 
   static boolean hasEvents(HttpRequest request) {

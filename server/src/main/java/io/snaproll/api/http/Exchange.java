@@ -51,6 +51,7 @@ abstract class Exchange {
   private @Nullable Admission admission;
   private @Nullable BodyStream remainingBody;
   private long bodyBytes;
+  private boolean discardsBody;
   private long dispatchNanos;
   private int stalledTickCount;
 
@@ -127,11 +128,13 @@ abstract class Exchange {
       recordProgress();
       bodyBytes += content.readableBytes();
       ApiRouter.checkBodySize(head, bodyBytes);
-      if (admission instanceof Accepted accepted) {
+      if (admission instanceof Accepted accepted && !discardsBody) {
         try {
           resources.addBodyChunk(content);
         } catch (RequestException e) {
-          throw getRouter().convertBodyRefusal(head, accepted.caller(), e);
+          admission = getRouter().deferBodyRefusal(head, accepted, e);
+          discardsBody = true;
+          resources.endRequest();
         }
       }
     }
