@@ -212,6 +212,37 @@ class StorageScenarioTest {
     }
   }
 
+  /** Small commits need an eviction, and a large one a spill. Both read the mapped segments. */
+  @ScriptedTest
+  void restoreWithAFullHeapStartsAgainAtACorruptSegment(long seed) {
+    for (int sellerCount : List.of(2, 120)) {
+      try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 600_000)) {
+        Machine node = cluster.getNode(0);
+        Storage storage = cluster.simulation.storage;
+        cluster.simulation.writes.sendDenseRequest(node, 240, _ -> {});
+        cluster.scheduler.runFor(40 * SECOND);
+        for (int i = 0; i < 120 / sellerCount; i++) {
+          cluster.simulation.writes.sendDenseRequest(node, sellerCount, _ -> {});
+          cluster.commitRequest(node);
+        }
+        node.crash();
+        node.getDisk().deleteFiles(1);
+        cluster.simulation.derivedData.recordDamage();
+        for (String key : storage.list("rollups/")) {
+          byte[] content = storage.get(key);
+          content[0] ^= 1;
+          storage.put(key, content);
+        }
+
+        node.setRollupHeapBytes(8_000);
+        node.start();
+
+        cluster.waitUntilReady();
+        cluster.readAnswer(node, createRequest(VIEW_NAME, 0, null));
+      }
+    }
+  }
+
   @ScriptedTest
   void restartServesRetainedSnapshotsWithoutReplayingThem(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 600_000)) {

@@ -1,5 +1,6 @@
 package io.snaproll.rollup.replica;
 
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Retention;
 import io.snaproll.rollup.CombinedTotals;
@@ -63,6 +64,7 @@ final class ShardEvictor {
   private long nextReleaseTurn = Long.MIN_VALUE;
   private boolean full;
   private volatile boolean closed;
+  private volatile boolean hasLostSegment;
 
   ShardEvictor(ShardReplay.Context context, List<Shard> shards, Runnable wakeReplay) {
     environment = context.cluster().environment();
@@ -84,6 +86,11 @@ final class ShardEvictor {
   /** Returns whether the replay has to wait for an eviction before it starts another snapshot. */
   boolean isFull() {
     return full;
+  }
+
+  /** Returns whether an eviction has failed at a missing or corrupt segment. */
+  boolean hasLostSegment() {
+    return hasLostSegment;
   }
 
   /** Returns the size of the shards at their last measurement. */
@@ -253,6 +260,9 @@ final class ShardEvictor {
           .addKeyValue("shard_id", shard.shardId())
           .addKeyValue("error", e)
           .log("Cannot evict a shard from the heap");
+      if (e instanceof CorruptDataException) {
+        hasLostSegment = true;
+      }
       environment.schedule(
           RETRY_DELAY_MILLIS,
           memory.getEvictionExecutor(),

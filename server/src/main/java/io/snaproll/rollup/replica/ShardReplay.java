@@ -1,6 +1,7 @@
 package io.snaproll.rollup.replica;
 
 import io.snaproll.cluster.Cluster;
+import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Restoration;
 import io.snaproll.merge.ChangeFeed;
 import io.snaproll.rollup.CombinedTotals;
@@ -42,7 +43,7 @@ public final class ShardReplay {
      */
     default void onChunks(long snapshotId, ChangeFeed.Chunks chunks) {}
 
-    /** The next changes have expired, and the shards must start again from checkpoints. */
+    /** The next changes or a segment are lost, and the shards must start again from checkpoints. */
     void onSuperseded(ShardReplay replay);
 
     /** A {@link SnapshotSpill} has ended the replay; a new one continues with {@code shards}. */
@@ -192,7 +193,7 @@ public final class ShardReplay {
   }
 
   private void advance() {
-    if (closed || applying) {
+    if (closed || applying || (evictor.hasLostSegment() && tryRestoreAgain())) {
       return;
     }
     List<ChangeFeed.Chunks> batch =
@@ -340,6 +341,9 @@ public final class ShardReplay {
             .addKeyValue("snapshot_id", snapshotId + 1)
             .addKeyValue("error", spill.getFailure())
             .log("Cannot apply a snapshot through the local disk");
+        if (spill.getFailure() instanceof CorruptDataException && tryRestoreAgain()) {
+          return;
+        }
         cluster
             .environment()
             .schedule(SPILL_RETRY_DELAY_MILLIS, executor, () -> replaceShards(shards));
@@ -353,6 +357,19 @@ public final class ShardReplay {
       finishBatch(List.of());
       trigger.fire();
     }
+  }
+
+  /**
+   * No retry helps a shard that maps a lost segment. Returns false for served shards, which stay in
+   * service while the {@link SegmentPrefetcher} has them restored.
+   */
+  private boolean tryRestoreAgain() {
+    if (parallelApplier == null) {
+      return false;
+    }
+    shards.forEach(shard -> catalog.getSegments().forgetSegments(shard.listSegments()));
+    listener.onSuperseded(this);
+    return true;
   }
 
   private void replaceShards(List<Shard> replacements) {
