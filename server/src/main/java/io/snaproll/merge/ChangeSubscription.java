@@ -185,7 +185,7 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
     for (int id = buffers.size(); id < layout.countActiveBuckets(coveredSnapshotId); id++) {
       long startId = Math.max(firstSnapshotId, layout.getSplitSnapshotId(id) + 1);
       buffers.add(new BucketBuffer(context, id, startId, this::handleLakeRead));
-      comparisons.add(new ReplicaComparison(cluster.lake().catalog()));
+      comparisons.add(new ReplicaComparison(cluster, context.executor()));
     }
   }
 

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.hash.Hashing;
-import io.snaproll.lake.SchemaCatalog;
+import io.snaproll.cluster.Cluster;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 
 /**
  * Compares the changes that the replicas of one bucket send to a subscription, which otherwise
@@ -17,6 +19,7 @@ import java.util.TreeMap;
  */
 final class ReplicaComparison {
   private static final int RETAINED_RANGE_COUNT = 32;
+  private static final long SYNC_RETRY_DELAY_MILLIS = 100;
   private static final Comparator<ChangePosition> POSITION_ORDER =
       Comparator.comparingLong(ChangePosition::snapshotId)
           .thenComparingInt(ChangePosition::chunkIndex);
@@ -31,11 +34,13 @@ final class ReplicaComparison {
     }
   }
 
-  private final SchemaCatalog catalog;
+  private final Cluster cluster;
+  private final Executor executor;
   private final Queue<RangeDigest> recentRanges = EvictingQueue.create(RETAINED_RANGE_COUNT);
 
-  ReplicaComparison(SchemaCatalog catalog) {
-    this.catalog = catalog;
+  ReplicaComparison(Cluster cluster, Executor executor) {
+    this.cluster = cluster;
+    this.executor = executor;
   }
 
   /** Throws if {@code range} differs from a recent one where the two overlap. */
@@ -55,24 +60,44 @@ final class ReplicaComparison {
   }
 
   private void checkChunks(int bucketId, RangeDigest source, RangeDigest other) {
-    source
-        .checksums()
-        .forEach(
-            (position, checksum) ->
-                checkState(
-                    !other.contains(position)
-                        || checksum.equals(other.checksums().get(position))
-                        || mayDiffer(position.snapshotId()),
-                    "nodes %s and %s computed different changes for bucket_id=%s at snapshot=%s;"
-                        + " run `snaproll verify`, and rebuild the derived data",
-                    source.nodeId(),
-                    other.nodeId(),
-                    bucketId,
-                    position.snapshotId()));
+    for (Map.Entry<ChangePosition, Integer> chunk : source.checksums().entrySet()) {
+      long snapshotId = chunk.getKey().snapshotId();
+      if (other.contains(chunk.getKey())
+          && !chunk.getValue().equals(other.checksums().get(chunk.getKey()))
+          && !mayDiffer(snapshotId)) {
+        String message =
+            ("nodes %s and %s computed different changes for bucket_id=%d at snapshot=%d;"
+                    + " run `snaproll verify`, and rebuild the derived data")
+                .formatted(source.nodeId(), other.nodeId(), bucketId, snapshotId);
+        // No erasure affects the views of a retained snapshot.
+        long retentionMillis = cluster.lake().config().snapshotRetentionMillis();
+        checkState(!cluster.log().wasNewestWithin(snapshotId, retentionMillis), "%s", message);
+        checkAfterSync(snapshotId, message);
+      }
+    }
+  }
+
+  /** A sender may have read an erasure that this node has not. */
+  private void checkAfterSync(long snapshotId, String message) {
+    cluster
+        .log()
+        .sync(
+            isCurrent -> {
+              if (isCurrent) {
+                executor.execute(() -> checkState(mayDiffer(snapshotId), "%s", message));
+              } else {
+                cluster
+                    .environment()
+                    .schedule(
+                        SYNC_RETRY_DELAY_MILLIS,
+                        executor,
+                        () -> checkAfterSync(snapshotId, message));
+              }
+            });
   }
 
   /** The changes of an erased view depend on the time of the merge. */
   private boolean mayDiffer(long snapshotId) {
-    return ErasedViews.fromCatalog(catalog).getSecondChunkIndex(snapshotId) > 1;
+    return ErasedViews.fromCatalog(cluster.lake().catalog()).getSecondChunkIndex(snapshotId) > 1;
   }
 }
