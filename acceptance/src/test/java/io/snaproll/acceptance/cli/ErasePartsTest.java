@@ -47,15 +47,13 @@ class ErasePartsTest {
   private Process command;
 
   @BeforeEach
-  void startFirstPart() {
+  void commitRows() {
     changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
     commitOrders(
         client,
         IntStream.range(0, 10_001)
             .mapToObj(index -> formatOrder("k" + index, 1, 1, 1).replace("}", ",\"email\":\"a\"}"))
             .toArray(String[]::new));
-    command = Launcher.startCommand(Launcher.SMALL_JVM_OPTIONS, log, arguments);
-    Waiting.waitUntil("the first part has started", () -> readLog(log).contains("has started"));
   }
 
   @AfterEach
@@ -65,6 +63,7 @@ class ErasePartsTest {
 
   @Test
   void commandWaitsForItsSecondPartAfterARestartOfTheNode() throws InterruptedException {
+    startFirstPart();
     cluster.killAllNodes();
     cluster.startAllNodes();
     assertThat(command.waitFor(10, TimeUnit.MINUTES)).isTrue();
@@ -73,6 +72,7 @@ class ErasePartsTest {
 
   @Test
   void clusterErasesTheSecondPartOfAKilledCommand() {
+    startFirstPart();
     killCommand();
     Waiting.waitUntil(
         "the erasure is complete",
@@ -82,6 +82,28 @@ class ErasePartsTest {
     assertThat(Launcher.runCommand(dryRun.toArray()).standardOutput())
         .as("keys with the value")
         .isEmpty();
+  }
+
+  @Test
+  void rerunThatMatchesNoRowWaitsForTheDeletionOfTheReplacedFiles() {
+    client.sendWithRetries("POST", "/v1/pins", "{\"ttl_seconds\":3600}");
+    startFirstPart();
+    killCommand();
+    Waiting.waitUntil(
+        "the events are rewritten",
+        () -> client.sendWithRetries("GET", "/v1/erasure", "").body().contains("replaced_files"));
+
+    Path rerunLog = log.resolveSibling("rerun.log");
+    command = Launcher.startCommand(Launcher.SMALL_JVM_OPTIONS, rerunLog, arguments);
+
+    Waiting.waitUntil(
+        "the rerun waits or ends", () -> !command.isAlive() || readLog(rerunLog).contains("pins"));
+    assertThat(readLog(rerunLog)).contains("once these pins have ended").doesNotContain("Erased");
+  }
+
+  private void startFirstPart() {
+    command = Launcher.startCommand(Launcher.SMALL_JVM_OPTIONS, log, arguments);
+    Waiting.waitUntil("the first part has started", () -> readLog(log).contains("has started"));
   }
 
   private static String readLog(Path log) {

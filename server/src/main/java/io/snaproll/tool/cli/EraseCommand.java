@@ -81,8 +81,13 @@ final class EraseCommand extends BaseCommand {
       keys.forEach(key -> getOut().println(Json.MAPPER.writeValueAsString(key)));
       return 0;
     }
-    if (!keys.isEmpty()) {
-      awaitCompletion(client, startErasure(client, table, partitionKeys(keys)));
+    // No row may match because a running erasure has replaced the files that still have the value.
+    Progress progress =
+        keys.isEmpty()
+            ? fetchProgress(client, Duration.ZERO)
+            : startErasure(client, table, partitionKeys(keys));
+    if (!progress.phase.equals("complete")) {
+      awaitCompletion(client, progress);
     }
     getOut().printf("Erased %s of %,d rows of %s%n", columnNames, keys.size(), table);
     return 0;
