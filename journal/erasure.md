@@ -23,7 +23,7 @@ Only the last was built; the others were judged by reading.
 - A merge of packs that began before a rewrite would bring the value back, so the state refuses it by its base snapshot.
 - A new view is backfilled from the index but verified from the events, so none can be created while they differ.
 - One thread decodes every column of every pack. Decoding only the key, on several nodes, would be the next step.
-- The simulation does not draw erasures.
+- The simulation draws erasures in runs of their own, and searches the bytes of every object for the values. Its first such runs split buckets forever, because a dictionary exceeded their tiny size limit.
 
 ## Found in review
 

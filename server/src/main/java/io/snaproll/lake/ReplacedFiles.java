@@ -1,6 +1,7 @@
 package io.snaproll.lake;
 
 import com.google.common.collect.Range;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstSnapshotId the first snapshot whose events the files may hold
  * @param replaceSnapshotId the entry that replaced the files
  * @param expiryLogTimeMillis the end of the grace period
+ * @param packKeys the exact files, since another pack of the same base may have erased values; null
+ *     for small files, and in a manifest below feature level 3
  */
 public record ReplacedFiles(
     String directory,
@@ -29,7 +32,8 @@ public record ReplacedFiles(
     boolean isSmall,
     long firstSnapshotId,
     long replaceSnapshotId,
-    long expiryLogTimeMillis) {
+    long expiryLogTimeMillis,
+    @Nullable List<String> packKeys) {
 
   /** Returns one record for each directory of {@code keys}. */
   static List<ReplacedFiles> groupKeys(
@@ -38,31 +42,39 @@ public record ReplacedFiles(
       long firstSnapshotId,
       long replaceSnapshotId,
       long expiryLogTimeMillis) {
-    Map<String, LongSummaryStatistics> basesByDirectory =
+    List<ReplacedFiles> records = new ArrayList<>();
+    Map<String, List<String>> keysByDirectory =
         keys.stream()
             .collect(
                 Collectors.groupingBy(
                     key -> key.substring(0, key.lastIndexOf('/') + 1),
                     TreeMap::new,
-                    Collectors.summarizingLong(SnapshotKeys::parse)));
-    return basesByDirectory.entrySet().stream()
-        .map(
-            bases ->
-                new ReplacedFiles(
-                    bases.getKey(),
-                    bases.getValue().getMin(),
-                    bases.getValue().getMax(),
-                    isSmall,
-                    firstSnapshotId,
-                    replaceSnapshotId,
-                    expiryLogTimeMillis))
-        .toList();
+                    Collectors.toUnmodifiableList()));
+    keysByDirectory.forEach(
+        (directory, group) -> {
+          LongSummaryStatistics bases =
+              group.stream().mapToLong(SnapshotKeys::parse).summaryStatistics();
+          records.add(
+              new ReplacedFiles(
+                  directory,
+                  bases.getMin(),
+                  bases.getMax(),
+                  isSmall,
+                  firstSnapshotId,
+                  replaceSnapshotId,
+                  expiryLogTimeMillis,
+                  isSmall ? null : group));
+        });
+    return records;
   }
 
-  public Range<String> toKeyRange() {
-    return Range.closedOpen(
-        directory + SnapshotKeys.format(minBaseSnapshotId),
-        directory + SnapshotKeys.format(maxBaseSnapshotId + 1));
+  public List<Range<String>> listKeyRanges() {
+    return packKeys != null
+        ? packKeys.stream().map(Range::singleton).toList()
+        : List.of(
+            Range.closedOpen(
+                directory + SnapshotKeys.format(minBaseSnapshotId),
+                directory + SnapshotKeys.format(maxBaseSnapshotId + 1)));
   }
 
   /**
@@ -91,6 +103,7 @@ public record ReplacedFiles(
             isSmall,
             firstSnapshotId,
             replaceSnapshotId,
-            expiryLogTimeMillis);
+            expiryLogTimeMillis,
+            packKeys);
   }
 }

@@ -86,7 +86,9 @@ public final class Node {
                     new CheckpointExpiry(cluster.lake(), cluster::state, cluster.proposer())),
                 () -> IndexCheckpoints.listExpiredKeys(cluster.lake())),
             number -> IndexCheckpoints.countErasedBuckets(cluster.lake(), number),
-            () -> new ErasedRollups(cluster.lake(), cluster.state().getRetention()).existInLake(),
+            () ->
+                new ErasedRollups(cluster.lake(), cluster.state().getRetention()).existInLake()
+                    || IndexCheckpoints.hasExpiredKeyBeforeCutoff(cluster.lake()),
             (erasure, table) ->
                 CursorEraser.listUpdates(erasure, table, cluster.state()::findCursorPositions));
   }

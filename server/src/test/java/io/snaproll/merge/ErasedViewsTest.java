@@ -16,12 +16,15 @@ import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Pack;
 import io.snaproll.lake.Proposal;
+import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.lake.datafile.PackWriter;
+import io.snaproll.merge.index.IndexCheckpoints;
 import io.snaproll.merge.index.KeyIndex;
 import io.snaproll.merge.index.MemoryKeyIndexFactory;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.store.InterceptedStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,6 +128,47 @@ final class ErasedViewsTest {
 
     assertThat(new String(new ByteReader(rewritten).readBytes(), UTF_8))
         .isEqualTo("x".repeat(200) + " overflows INTEGER");
+  }
+
+  @Test
+  void indexCheckpointThatMissedTheErasureExpiresEvenIfItIsTheNewest() throws IOException {
+    startErasure();
+    uploadCheckpoint(1, 1);
+    uploadCheckpoint(2, 1);
+    uploadCheckpoint(3, 0);
+
+    IndexCheckpoints.listExpiredKeys(lake).forEach(store::delete);
+
+    assertThat(store.list("index/")).map(SnapshotKeys::parse).containsExactly(2L, 2L, 2L);
+  }
+
+  @Test
+  void bucketCountsAsErasedWhileOneOfItsCheckpointsExpires() throws IOException {
+    for (long snapshotId = 1; snapshotId <= 3; snapshotId++) {
+      uploadCheckpoint(snapshotId, 1);
+    }
+    List<String> expiredKeys = IndexCheckpoints.listExpiredKeys(lake);
+    InterceptedStore expiringStore =
+        new InterceptedStore(
+            store,
+            (operation, _) -> {
+              if (operation.equals("get")) {
+                expiredKeys.forEach(store::delete);
+              }
+            });
+
+    Lake expiringLake = new Lake(expiringStore, lake.config(), lake.catalog());
+    assertThat(IndexCheckpoints.countErasedBuckets(expiringLake, 1)).isOne();
+  }
+
+  private void uploadCheckpoint(long snapshotId, int erasureCount) throws IOException {
+    String name = SnapshotKeys.format(0) + "-" + SnapshotKeys.format(snapshotId) + ".run";
+    new IndexCheckpoints(lake, 0)
+        .upload(
+            snapshotId,
+            erasureCount,
+            _ -> List.of(new IndexCheckpoints.FileDigest(name, 1, 0)),
+            file -> store.put(file.key(), new byte[1]));
   }
 
   private static void assertExactOrIncomplete(List<ChangeRange> prefix, List<ChangeRange> source) {

@@ -1,5 +1,7 @@
 package io.snaproll.simulation;
 
+import java.util.EnumSet;
+
 /** The paths whose counts show that the simulation is not vacuous. */
 enum Coverage {
   ACKNOWLEDGED_WRITE,
@@ -49,5 +51,15 @@ enum Coverage {
   SNAPSHOT_SPILL,
   UNSYNCED_WRITE_LOST,
   LATE_WRITE,
-  PREEMPTION
+  PREEMPTION,
+  ERASURE_COMPLETED,
+  ERASURE_OF_QUEUED_PART,
+  ERASURE_FROM_EVENT_FILE,
+  ERASURE_FROM_CHANGE_LOG,
+  ERASURE_FROM_ROLLUPS;
+
+  /** Returns the paths that only the runs with erasures reach. */
+  static EnumSet<Coverage> listErasurePaths() {
+    return EnumSet.range(ERASURE_COMPLETED, ERASURE_FROM_ROLLUPS);
+  }
 }

@@ -3,12 +3,17 @@ package io.snaproll.simulation;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Pack;
+import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.Snapshot;
+import io.snaproll.lake.SnapshotKeys;
+import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -43,7 +48,7 @@ final class DataFileCheck {
   }
 
   /** Records a command that the newest entry applied. */
-  void recordCommand(Command command) {
+  void recordCommand(Command command) throws IOException {
     if (command instanceof Command.AddPack(Pack pack)) {
       addPack(pack);
     } else if (command instanceof Command.MergePacks(Pack pack)) {
@@ -52,6 +57,11 @@ final class DataFileCheck {
               ? Coverage.PACK_WITH_CHILDREN
               : Coverage.PACK_CONCATENATION);
       addPack(pack);
+    } else if (command instanceof Command.RewritePack rewrite
+        && state.listPacks().contains(rewrite.pack())) {
+      rewrite.replacedKeys().forEach(this::replaceKey);
+      PackIndex.listRecursively(storage, List.of(rewrite.pack()), Long.MAX_VALUE)
+          .forEach(this::addKeys);
     }
   }
 
@@ -69,7 +79,7 @@ final class DataFileCheck {
             : Coverage.REPLACED_PACK_DELETED);
     long ageMicros = scheduler.getNowMicros() - replacement.timeMicros;
     scheduler.check(
-        ageMicros >= graceMicros,
+        ageMicros >= graceMicros || isAwaitedByErasure(replacement),
         "%s was deleted %d us after its replacement, with a grace period of %d us",
         key,
         ageMicros,
@@ -92,13 +102,32 @@ final class DataFileCheck {
                 if (content.level < pack.level()
                     && content.firstSnapshotId >= pack.firstSnapshotId()
                     && content.firstSnapshotId <= pack.lastSnapshotId()) {
-                  contentsByLiveKey.remove(key);
-                  replacementsByKey.put(
-                      key,
-                      new Replacement(content, state.getLatest().id(), scheduler.getNowMicros()));
+                  replaceKey(key);
                 }
               });
     }
+    addKeys(pack);
+  }
+
+  /** An erasure ends the grace period of all files of a replacement that may have its values. */
+  private boolean isAwaitedByErasure(Replacement replacement) {
+    Erasures erasures = state.getErasures();
+    return replacement.snapshotId <= erasures.rewriteSnapshotId()
+        || (replacement.content.level == SMALL_FILE_LEVEL
+            && replacementsByKey.entrySet().stream()
+                .filter(other -> other.getValue().snapshotId == replacement.snapshotId)
+                .anyMatch(
+                    other -> SnapshotKeys.parse(other.getKey()) < erasures.cutoffSnapshotId()));
+  }
+
+  private void replaceKey(String key) {
+    replacementsByKey.put(
+        key,
+        new Replacement(
+            contentsByLiveKey.remove(key), state.getLatest().id(), scheduler.getNowMicros()));
+  }
+
+  private void addKeys(Pack pack) {
     pack.listKeys().forEach(key -> addKey(key, new Content(pack.level(), pack.firstSnapshotId())));
   }
 

@@ -1,5 +1,6 @@
 package io.snaproll.simulation;
 
+import io.snaproll.lake.Erasure;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
@@ -23,7 +24,9 @@ final class EventModel {
   static final int DAY_COUNT = 4;
   static final List<String> VIEW_NAMES = List.of("orders_daily", "refunds_daily");
 
-  private static final int BONUS_COLUMN_INDEX = 5;
+  static final int BONUS_COLUMN_INDEX = 5;
+  static final int EMAIL_COLUMN_INDEX = 6;
+
   private static final String TABLE_DDL =
       """
       CREATE TABLE NAME (
@@ -51,7 +54,15 @@ final class EventModel {
       long sellerId,
       long day,
       long cents,
-      long bonus) {}
+      long bonus) {
+    Event applyErasure(Erasure erasure) {
+      return tableId == erasure.tableId()
+              && erasure.columnIndexes().contains(BONUS_COLUMN_INDEX)
+              && erasure.keys().contains(List.of(Long.toString(id)))
+          ? new Event(tableId, id, version, deleted, sellerId, day, cents, 0)
+          : this;
+    }
+  }
 
   /**
    * A view that sums {@code cents + bonusFactor * bonus} over the rows whose cents are not
@@ -183,6 +194,10 @@ FROM %s WHERE cents >= 0 GROUP BY 1, 2;
 
   static boolean hasBonus(Table table) {
     return table.columns().size() > BONUS_COLUMN_INDEX;
+  }
+
+  static boolean hasEmail(Table table) {
+    return table.columns().size() > EMAIL_COLUMN_INDEX;
   }
 
   static String formatTableDdl(String tableName) {

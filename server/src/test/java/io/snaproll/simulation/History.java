@@ -7,6 +7,7 @@ import io.snaproll.common.StoredFormat;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.FeatureLevel;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -18,6 +19,7 @@ import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.lake.datafile.EventReader;
+import io.snaproll.schema.RowBatch;
 import io.snaproll.simulation.EventModel.Event;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,8 +31,8 @@ import java.util.Set;
 
 /**
  * The true history of the lake: snapshot N is the first content of its log entry that became
- * durable, with the events that its files held at that moment. It checks the invariants of the
- * store, and is the reference for every check of a node or a client.
+ * durable, with the events that its files held at that moment, less the values erased since. It
+ * checks the invariants of the store, and is the reference for every check of a node or a client.
  */
 final class History implements Storage.Listener {
   private static final StoredFormat ENTRY_FORMAT =
@@ -53,6 +55,7 @@ final class History implements Storage.Listener {
   private final Set<Long> proposalIds = new HashSet<>();
   private final Set<Long> rebuiltIds = new HashSet<>();
   private final DataFileCheck dataFiles;
+  final ErasureCheck erasedValues;
 
   History(Scheduler scheduler, Scenario scenario, Storage storage, CommitListener commitListener) {
     this.scheduler = scheduler;
@@ -64,6 +67,7 @@ final class History implements Storage.Listener {
       throw new UncheckedIOException(e);
     }
     dataFiles = new DataFileCheck(scheduler, storage, state, scenario.config());
+    erasedValues = new ErasureCheck(scheduler, storage);
     commits.add(new Commit(state.getLatest(), 0, 0));
     commitTimes = new CommitTimeModel(scenario.config().createTimeMillis());
   }
@@ -123,12 +127,16 @@ final class History implements Storage.Listener {
           latestId,
           getLatestSnapshotId());
       EventReader reader = new EventReader(lake, () -> loaded);
+      List<RowBatch> allBatches = new ArrayList<>();
       for (long id = 1; id <= latestId; id++) {
-        List<Event> actual = EventModel.toEvents(reader.read(id));
+        List<RowBatch> batches = reader.read(id);
+        allBatches.addAll(batches);
+        List<Event> actual = EventModel.toEvents(batches);
         List<Event> expected = events.subList(listEvents(id - 1).size(), listEvents(id).size());
         scheduler.check(
             actual.equals(expected), "snapshot %d holds %s, expected %s", id, actual, expected);
       }
+      erasedValues.checkRetainedEmails(allBatches);
     } catch (IOException e) {
       scheduler.fail("cannot read the lake: " + e.getMessage(), e);
     }
@@ -171,9 +179,14 @@ final class History implements Storage.Listener {
       }
     }
     dataFiles.recordSmallFiles(state.getLatest());
-    List<Event> added =
-        EventModel.toEvents(new EventReader(lake, () -> state).read(entry.snapshotId()));
+    List<RowBatch> batches = new EventReader(lake, () -> state).read(entry.snapshotId());
+    List<Event> added = EventModel.toEvents(batches);
     events.addAll(added);
+    Erasures erasures = state.getErasures();
+    erasedValues.recordEntry(entry.snapshotId(), batches, erasures);
+    if (erasures.cutoffSnapshotId() == entry.snapshotId()) {
+      events.replaceAll(event -> event.applyErasure(erasures.last()));
+    }
     commits.add(new Commit(state.getLatest(), scheduler.getNowMicros(), events.size()));
     commitListener.onCommitted(entry.snapshotId(), added);
   }

@@ -6,6 +6,7 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Erasures;
 import io.snaproll.lake.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,19 @@ final class HoldClients {
     }
   }
 
+  void deleteGrants() {
+    grants.forEach(this::delete);
+  }
+
+  /** Deletes a pin, whether or not its creation was acknowledged. */
+  void deletePin(String name) {
+    delete(
+        grants.stream()
+            .filter(grant -> grant.name.equals(name))
+            .findAny()
+            .orElseGet(() -> new Grant(name, false, 0, 0, 0)));
+  }
+
   /** Draws a snapshot that exists, most often one near the start of the retention window. */
   long drawSnapshotId() {
     long latestId = simulation.history.getLatestSnapshotId();
@@ -110,10 +124,13 @@ final class HoldClients {
             : (Long) (drawSnapshotId() / (isTag && createCount % 4 == 1 ? 2 : 1));
     long ttlMillis = scheduler.drawDuration(SECOND, 300 * SECOND) / MILLISECOND;
     long sendMicros = scheduler.getNowMicros();
-    propose(
+    Command command =
         isTag
             ? createTagCommand(name, snapshotId)
-            : new Command.CreatePin(name, snapshotId, ttlMillis, Caller.LOCAL.getPrincipal()),
+            : new Command.CreatePin(name, snapshotId, ttlMillis, Caller.LOCAL.getPrincipal());
+    Machine machine = scheduler.drawElement(simulation.machines);
+    machine.proposeForState(
+        state -> preventRebuildOfErasedView(command, state.getErasures()),
         outcome -> {
           if (outcome instanceof Outcome.Held(var hold, _)) {
             scheduler.check(
@@ -130,7 +147,8 @@ final class HoldClients {
           } else if (outcome instanceof Outcome.Refused(ErrorCode code, String detail)) {
             if (code == ErrorCode.SNAPSHOT_EXPIRED && snapshotId != null) {
               checkExpired(snapshotId, sendMicros);
-            } else {
+            } else if (!(command instanceof Command.CreatePastTag
+                && detail.matches("erasure \\d+ is running.*"))) {
               scheduler.check(code == ErrorCode.UNAVAILABLE, "%s was refused: %s", name, detail);
             }
           }
@@ -143,6 +161,16 @@ final class HoldClients {
         ? new Command.CreateTag(name, snapshotId)
         : new Command.CreatePastTag(
             name, snapshotId, simulation.history.getSnapshot(snapshotId).commitTimeMillis());
+  }
+
+  /** The endpoint refuses such a rebuild. */
+  private Command preventRebuildOfErasedView(Command command, Erasures erasures) {
+    return command instanceof Command.CreatePastTag tag
+            && tag.snapshotId() < erasures.cutoffSnapshotId()
+            && simulation.history.getSchemas().findSchema(tag.snapshotId()).views().stream()
+                .anyMatch(erasures::hasColumnOf)
+        ? new Command.CreateTag(tag.name(), tag.snapshotId())
+        : command;
   }
 
   private void renew(Grant grant) {

@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A host with a wall clock and disks, which runs the production {@link Node} in a process. */
 final class Machine {
@@ -33,7 +34,7 @@ final class Machine {
   private static final long MAX_READY_STALENESS_MILLIS = 10_000;
   private static final long MAX_CAUGHT_UP_STALENESS_MILLIS = 1_000;
 
-  private record WriteStall(String keyPrefix, long durationMicros) {}
+  private record WriteStall(String keyPrefix, Runnable action) {}
 
   private final Simulation simulation;
   private final Scheduler scheduler;
@@ -169,10 +170,16 @@ final class Machine {
 
   /** Passes the outcome to {@code callback}; null if no node runs. */
   void propose(Command command, Consumer<Outcome> callback) {
+    proposeForState(_ -> command, callback);
+  }
+
+  /** Like {@link #propose}, for a command that depends on the node's state. */
+  void proposeForState(Function<LakeState, Command> commandFactory, Consumer<Outcome> callback) {
     this.<Outcome>call(
         (target, _) -> {
           CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-          target.getCluster().proposer().propose(command, outcome::complete);
+          Cluster cluster = target.getCluster();
+          cluster.proposer().propose(commandFactory.apply(cluster.state()), outcome::complete);
           return outcome;
         },
         (outcome, _) -> callback.accept(outcome));
@@ -216,7 +223,11 @@ final class Machine {
   }
 
   void stallNextWrite(String keyPrefix, long durationMicros) {
-    writeStall = new WriteStall(keyPrefix, durationMicros);
+    writeStall = new WriteStall(keyPrefix, () -> process.sleep(durationMicros));
+  }
+
+  void pauseAtNextWrite(String keyPrefix, long durationMicros) {
+    writeStall = new WriteStall(keyPrefix, () -> pause(durationMicros));
   }
 
   void refuseWrites(String keyPrefix) {
@@ -347,7 +358,7 @@ final class Machine {
     WriteStall stall = writeStall;
     if (stall != null && step == SimulatedStore.Step.WRITE && key.startsWith(stall.keyPrefix())) {
       writeStall = null;
-      process.sleep(stall.durationMicros());
+      stall.action().run();
     }
     if (refusedKeyPrefix != null
         && step == SimulatedStore.Step.WRITE

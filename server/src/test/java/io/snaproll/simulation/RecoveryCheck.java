@@ -4,6 +4,8 @@ import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
 import io.snaproll.common.ErrorCode;
+import io.snaproll.lake.Erasures;
+import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.schema.View;
@@ -11,6 +13,8 @@ import io.snaproll.simulation.EventModel.Question;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** Checks that the cluster recovers with no operator once the faults have stopped. */
@@ -18,6 +22,7 @@ final class RecoveryCheck {
   /** Includes the 10 s after which a lost node is replaced, and the 10 s of a stalled operation. */
   private static final long RECOVERY_TIMEOUT_MICROS = 30 * SECOND;
 
+  private static final long ERASURE_TIMEOUT_MICROS = 180 * SECOND;
   private static final long VISIBILITY_TIMEOUT_MICROS = 10 * SECOND;
   private static final long RETRY_INTERVAL_MICROS = 250 * MILLISECOND;
   private static final double EXPIRY_CHECK_RATE = 0.1;
@@ -43,6 +48,9 @@ final class RecoveryCheck {
         () -> {},
         RECOVERY_TIMEOUT_MICROS,
         "every backfill ends");
+    if (simulation.history.getState().getErasures().count() > 0) {
+      checkErasureEnds();
+    }
     commitRequest();
     checkReadable(List.of(createRequest(acknowledgedSnapshotId, null)), RECOVERY_TIMEOUT_MICROS);
 
@@ -64,6 +72,26 @@ final class RecoveryCheck {
     simulation.storage.losePower(1);
     simulation.history.checkLakeContent();
     scheduler.runFor(0);
+  }
+
+  /** No event is sent meanwhile, so the cluster must make progress on an idle lake. */
+  void checkErasureEnds() {
+    LakeState state = simulation.history.getState();
+    waitUntil(
+        () -> state.getErasures().phase() == Erasures.Phase.COMPLETE,
+        () -> state.listPinsBlockingErasure().forEach(simulation.holds::deletePin),
+        ERASURE_TIMEOUT_MICROS,
+        "the erasure completes");
+    ErasureCheck erasedValues = simulation.history.erasedValues;
+    Map<String, Set<String>> remaining = erasedValues.findErasedEmails();
+    waitUntil(
+        remaining::isEmpty,
+        () -> {
+          remaining.clear();
+          remaining.putAll(erasedValues.findErasedEmails());
+        },
+        RECOVERY_TIMEOUT_MICROS,
+        remaining);
   }
 
   /** A lost machine need not return, as long as the others have every role. */

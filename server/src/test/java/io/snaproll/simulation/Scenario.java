@@ -3,6 +3,7 @@ package io.snaproll.simulation;
 import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 
+import com.google.common.math.LongMath;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.node.MaintenanceSchedule;
 import java.time.Instant;
@@ -32,6 +33,7 @@ record Scenario(
     double messageFaultRate,
     double preemptionRate) {
 
+  private static final long MAX_DICTIONARY_BYTES = 4_000;
   private static final long MIDNIGHT_MILLIS = Instant.parse("2027-01-06T00:00:00Z").toEpochMilli();
 
   static Scenario draw(Scheduler scheduler) {
@@ -71,6 +73,11 @@ record Scenario(
 
   /** Returns settings with 8 shards and no nodes, load or faults, which the caller adds. */
   static Scenario createFaultFree(int replicaCount, int bucketCount, long retentionMillis) {
+    return createFaultFree(replicaCount, bucketCount, retentionMillis, 0);
+  }
+
+  static Scenario createFaultFree(
+      int replicaCount, int bucketCount, long retentionMillis, long graceMillis) {
     LakeConfig config =
         new LakeConfig(
             "simulation",
@@ -80,11 +87,38 @@ record Scenario(
             replicaCount,
             bucketCount,
             retentionMillis,
-            0,
+            graceMillis,
             "UTC",
             2);
     MaintenanceSchedule schedule = new MaintenanceSchedule(10_000, 30_000);
     return new Scenario(config, schedule, 0, false, 4, 0, 0, 0, 0, 40, 300, 0, 0, 200, 0, 0);
+  }
+
+  /**
+   * Doubles the time of the faults, and adds the size of the dictionaries of {@code email} to that
+   * of a bucket: no split reduces them, so splits would never end.
+   */
+  Scenario scaleForErasures() {
+    return new Scenario(
+        config,
+        new MaintenanceSchedule(
+            schedule.maintenanceIntervalMillis(),
+            schedule.checkpointIntervalMillis(),
+            LongMath.saturatedAdd(schedule.maxBucketBytes(), MAX_DICTIONARY_BYTES)),
+        nodeCount,
+        mixesRoles,
+        processorCount,
+        2 * faultEndMicros,
+        faultIntervalMicros,
+        writeIntervalMicros,
+        readIntervalMicros,
+        hotKeyCount,
+        storeLatencyMicros,
+        storeErrorRate,
+        storeStallRate,
+        networkLatencyMicros,
+        messageFaultRate,
+        preemptionRate);
   }
 
   long startTimeMillis() {

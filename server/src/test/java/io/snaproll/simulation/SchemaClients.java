@@ -7,6 +7,7 @@ import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.Table;
 import io.snaproll.simulation.EventModel.ViewModel;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * An administrator who creates a table, adds columns, and creates, drops and replaces views whose
@@ -40,10 +41,37 @@ final class SchemaClients {
   }
 
   void sendChange() {
+    sendDdl(drawDdl(simulation.history.getSchemas().getLatest()));
+  }
+
+  /** Adds the erasable columns, and a view that may read them. */
+  void addEmailColumn(Table table) {
+    String prefix = "ALTER TABLE " + table + " ADD COLUMN ";
+    String viewName = CHANGED_VIEW_NAMES.getFirst();
+    sendDdl(
+        (EventModel.hasBonus(table) ? "" : prefix + "bonus BIGINT;")
+            + prefix
+            + "email VARCHAR;"
+            + formatDrop(simulation.history.getSchemas().getLatest(), viewName)
+            + drawViewDdl(viewName, table, scheduler.drawChance(0.3) ? 1 : 0, true));
+  }
+
+  void dropChangedViews() {
+    Schema base = simulation.history.getSchemas().getLatest();
+    String ddl =
+        CHANGED_VIEW_NAMES.stream()
+            .map(name -> formatDrop(base, name))
+            .collect(Collectors.joining());
+    if (!ddl.isEmpty()) {
+      sendDdl(ddl);
+    }
+  }
+
+  private void sendDdl(String ddl) {
     Schema base = simulation.history.getSchemas().getLatest();
     Command change =
         Command.ChangeSchema.create(
-            base, SchemaDefinition.capture(base, drawDdl(base)), scheduler.random().nextInt(1, 9));
+            base, SchemaDefinition.capture(base, ddl), scheduler.random().nextInt(1, 9));
     send(change);
     if (scheduler.drawChance(0.2)) {
       scheduler.schedule(scheduler.drawDuration(100, 3 * Scheduler.SECOND), () -> send(change));
@@ -76,12 +104,24 @@ final class SchemaClients {
       return EventModel.formatTableDdl(ADDED_TABLE_NAME);
     }
     String name = scheduler.drawElement(CHANGED_VIEW_NAMES);
-    String drop = base.findView(name).isPresent() ? "DROP MATERIALIZED VIEW " + name + ";" : "";
+    String drop = formatDrop(base, name);
     if (!drop.isEmpty() && scheduler.drawChance(0.3)) {
       return drop;
     }
     long factor =
         EventModel.hasBonus(table) ? scheduler.drawElement(List.of(1L, 2L, 3L, LARGE_FACTOR)) : 0;
-    return drop + new ViewModel(name, table.id(), factor).formatDdl(table.name());
+    return drop + drawViewDdl(name, table, factor, EventModel.hasEmail(table));
+  }
+
+  private String drawViewDdl(String name, Table table, long bonusFactor, boolean hasEmail) {
+    String ddl = new ViewModel(name, table.id(), bonusFactor).formatDdl(table.name());
+    // No question groups by email, so the answers stay the same.
+    return hasEmail && scheduler.drawChance(0.5)
+        ? ddl.replace("day, COUNT", "day, email, COUNT").replace("BY 1, 2", "BY 1, 2, 3")
+        : ddl;
+  }
+
+  private static String formatDrop(Schema base, String viewName) {
+    return base.findView(viewName).isPresent() ? "DROP MATERIALIZED VIEW " + viewName + ";" : "";
   }
 }

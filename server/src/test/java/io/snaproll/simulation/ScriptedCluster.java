@@ -31,9 +31,12 @@ final class ScriptedCluster implements AutoCloseable {
 
   /** Starts {@code nodeCount} nodes with all roles, of which node 0 leads. */
   ScriptedCluster(long seed, int nodeCount, int replicaCount, long retentionMillis) {
+    this(seed, nodeCount, Scenario.createFaultFree(replicaCount, 2, retentionMillis));
+  }
+
+  ScriptedCluster(long seed, int nodeCount, Scenario scenario) {
     scheduler = new Scheduler(seed, false);
-    simulation =
-        new Simulation(scheduler, Scenario.createFaultFree(replicaCount, 2, retentionMillis));
+    simulation = new Simulation(scheduler, scenario);
     for (int i = 0; i < nodeCount; i++) {
       addNode(Role.values());
     }

@@ -18,6 +18,12 @@ final class SeedRunner {
   private static final int MAX_FAILURE_COUNT = 10;
   private static final int PROGRESS_INTERVAL_SEED_COUNT = 1_000;
 
+  interface Workload {
+    Simulation.Result runSeed(long seed, boolean printsTrace);
+  }
+
+  private final String testName;
+  private final Workload workload;
   private final long startNanos = System.nanoTime();
   private final NavigableMap<Long, Throwable> failuresBySeed = new TreeMap<>();
   private final Map<Coverage, Long> totalCounts = new EnumMap<>(Coverage.class);
@@ -26,16 +32,21 @@ final class SeedRunner {
   private long simulatedMicros;
   private long combinedTraceHash;
 
+  private SeedRunner(String testName, Workload workload) {
+    this.testName = testName;
+    this.workload = workload;
+  }
+
   /**
    * Runs {@code range}, which is FIRST..LAST or one seed. One seed prints its trace and the nodes'
    * logs to standard error; a range discards them.
    */
-  static SeedRunner run(String range) {
+  static SeedRunner run(String testName, Workload workload, String range) {
     String[] bounds = range.split("\\.\\.", -1);
     AtomicLong nextSeed = new AtomicLong(Long.parseLong(bounds[0]));
     long lastSeed = Long.parseLong(bounds[bounds.length - 1]);
     boolean printsTrace = bounds.length == 1;
-    SeedRunner runner = new SeedRunner();
+    SeedRunner runner = new SeedRunner(testName, workload);
     PrintStream standardError = System.err;
     System.setErr(printsTrace ? standardError : new PrintStream(OutputStream.nullOutputStream()));
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -55,7 +66,9 @@ final class SeedRunner {
     failuresBySeed.forEach(
         (seed, failure) ->
             text.append("seed %d failed %s%n".formatted(seed, failure.getMessage()))
-                .append("  replay: ./mvnw -pl server test -Dtest='SimulationTest#keepsPromises'")
+                .append(
+                    "  replay: ./mvnw -pl server test -Dtest='SimulationTest#%s'"
+                        .formatted(testName))
                 .append(" -D%s=%d%n".formatted(SEEDS_PROPERTY, seed)));
     if (!failuresBySeed.isEmpty()) {
       text.append(Throwables.getStackTraceAsString(failuresBySeed.firstEntry().getValue()));
@@ -72,7 +85,7 @@ final class SeedRunner {
     long seed;
     while (!hasEnoughFailures() && (seed = nextSeed.getAndIncrement()) <= lastSeed) {
       try {
-        addResult(Simulation.run(seed, printsTrace));
+        addResult(workload.runSeed(seed, printsTrace));
       } catch (RuntimeException | Error e) {
         addFailure(seed, e);
       }

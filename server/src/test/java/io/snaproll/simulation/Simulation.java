@@ -15,6 +15,7 @@ final class Simulation implements AutoCloseable {
   private static final double READER_SCENARIO_RATE = 0.2;
   private static final long HOLD_INTERVAL_MICROS = 2 * Scheduler.SECOND;
   private static final long SCHEMA_CHANGE_INTERVAL_MICROS = 2 * Scheduler.SECOND;
+  private static final long ERASURE_INTERVAL_MICROS = 3 * Scheduler.SECOND;
 
   /** The outcome of a run without a violation. */
   record Result(long traceHash, long simulatedMicros, Map<Coverage, Long> coverageCounts) {}
@@ -29,6 +30,7 @@ final class Simulation implements AutoCloseable {
   final ReadClients reads;
   final HoldClients holds;
   final SchemaClients schemas;
+  final ErasureClients erasures;
   final FaultInjector faults;
   final List<Machine> machines = new ArrayList<>();
   private final List<Disk> disks = new ArrayList<>();
@@ -42,6 +44,7 @@ final class Simulation implements AutoCloseable {
     reads = new ReadClients(this);
     holds = new HoldClients(this);
     schemas = new SchemaClients(this);
+    erasures = new ErasureClients(this);
     faults = new FaultInjector(this);
     history = new History(scheduler, scenario, storage, writes::checkCommit);
     derivedData = new DerivedDataCheck(scheduler, history, storage, machines);
@@ -53,6 +56,19 @@ final class Simulation implements AutoCloseable {
   static Result run(long seed, boolean printsTrace) {
     Scheduler scheduler = new Scheduler(seed, printsTrace);
     try (Simulation simulation = new Simulation(scheduler, Scenario.draw(scheduler))) {
+      return simulation.run();
+    }
+  }
+
+  /**
+   * Like {@link #run(long, boolean)}, with erasures, whose phases need the faults to last longer.
+   */
+  static Result runWithErasures(long seed, boolean printsTrace) {
+    Scheduler scheduler = new Scheduler(seed, printsTrace);
+    try (Simulation simulation =
+        new Simulation(scheduler, Scenario.draw(scheduler).scaleForErasures())) {
+      scheduler.schedule(Scheduler.SECOND, simulation.erasures::sendRequest);
+      simulation.repeatDuringFaults(ERASURE_INTERVAL_MICROS, simulation.erasures::sendRequest);
       return simulation.run();
     }
   }

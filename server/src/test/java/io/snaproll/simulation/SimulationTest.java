@@ -2,21 +2,41 @@ package io.snaproll.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final String DEFAULT_SEEDS = "1..300";
+  private static final String DEFAULT_ERASURE_SEEDS = "1..64";
 
   @Test
   void keepsPromises() {
     String range = System.getProperty(SeedRunner.SEEDS_PROPERTY, DEFAULT_SEEDS);
-    SeedRunner runner = SeedRunner.run(range);
+    SeedRunner runner = SeedRunner.run("keepsPromises", Simulation::run, range);
 
     assertThat(runner.formatFailures()).isEmpty();
     if (range.equals(DEFAULT_SEEDS)) {
-      assertThat(runner.getSeedCounts()).containsOnlyKeys(Coverage.values());
+      assertThat(runner.getSeedCounts())
+          .containsOnlyKeys(EnumSet.complementOf(Coverage.listErasurePaths()));
+    }
+  }
+
+  @Test
+  void keepsPromisesWithErasures() {
+    String range = System.getProperty(SeedRunner.SEEDS_PROPERTY, DEFAULT_ERASURE_SEEDS);
+    SeedRunner runner =
+        SeedRunner.run("keepsPromisesWithErasures", Simulation::runWithErasures, range);
+
+    assertThat(runner.formatFailures()).isEmpty();
+    if (range.equals(DEFAULT_ERASURE_SEEDS)) {
+      // Too few seeds have a dropped view's values at a cutoff to require that here.
+      assertThat(runner.getSeedCounts())
+          .containsKeys(
+              Coverage.ERASURE_COMPLETED,
+              Coverage.ERASURE_OF_QUEUED_PART,
+              Coverage.ERASURE_FROM_EVENT_FILE);
     }
   }
 

@@ -3,6 +3,7 @@ package io.snaproll.simulation;
 import io.snaproll.store.ObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +35,7 @@ final class Storage implements ObjectStore {
   /** For each key with an unsynced change, its durable content; null if it has none. */
   private final Map<String, byte[]> durableContentsByKey = new TreeMap<>();
 
+  private final Map<String, Long> writeMicrosByKey = new HashMap<>();
   private final List<Listener> listeners = new ArrayList<>();
   private int powerLossCount;
 
@@ -52,6 +54,7 @@ final class Storage implements ObjectStore {
   /** Makes {@code content} visible, or deletes the object if it is null. */
   void writeUnsynced(String key, byte[] content) {
     byte[] previous = content == null ? objects.remove(key) : objects.put(key, content);
+    writeMicrosByKey.put(key, scheduler.getNowMicros());
     if (!durableContentsByKey.containsKey(key)) {
       durableContentsByKey.put(key, previous);
     }
@@ -85,11 +88,17 @@ final class Storage implements ObjectStore {
       byte[] durable = durableContentsByKey.remove(key);
       if (durable != null) {
         objects.put(key, durable);
+        writeMicrosByKey.put(key, scheduler.getNowMicros());
       } else if (objects.remove(key) != null) {
         scheduler.count(Coverage.UNSYNCED_WRITE_LOST);
         scheduler.trace("the power loss removes %s", key);
       }
     }
+  }
+
+  /** Returns when the existing object {@code key} was written, or restored by a power loss. */
+  long getWriteMicros(String key) {
+    return writeMicrosByKey.get(key);
   }
 
   int getPowerLossCount() {

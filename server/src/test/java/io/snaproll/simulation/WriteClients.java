@@ -82,6 +82,13 @@ final class WriteClients {
     sendAttempt(machine, request, callback);
   }
 
+  /** Draws a hot key, or that of a request. */
+  long drawKey() {
+    return scheduler.drawChance(0.5)
+        ? scheduler.random().nextInt(simulation.scenario.hotKeyCount())
+        : FIRST_REQUEST_KEY + scheduler.random().nextInt(requests.size() + 1);
+  }
+
   private Request createRequest(String idempotencyKey) {
     Schema schema = simulation.history.getSchemas().getLatest();
     Request request = new Request(FIRST_REQUEST_KEY + requests.size(), idempotencyKey, schema);
@@ -177,7 +184,8 @@ final class WriteClients {
         (node, _) ->
             node.getIngest()
                 .submit(
-                    EventModel.toBatches(request.schema, request.events),
+                    simulation.erasures.addEmails(
+                        EventModel.toBatches(request.schema, request.events)),
                     request.idempotencyKey,
                     request.id),
         (snapshotId, refusal) -> {

@@ -4,6 +4,8 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.DataReferences;
+import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.PackIndex;
 import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.lake.datafile.DataKeys;
@@ -24,10 +26,14 @@ final class DataCleaner implements Job {
   /** Bounds the cost of listing, which grows with the grace period. */
   private static final int MAX_RUNS_PER_GRACE_PERIOD = 4;
 
+  private record ErasureEpoch(long completeSnapshotId, List<Member> members) {}
+
   private final Cluster cluster;
   private final StorePool deletePool;
   private @Nullable DataReferences cleanedReferences;
   private long nextRunMillis = Long.MIN_VALUE;
+  private @Nullable ErasureEpoch epoch;
+  private long epochStartMillis;
 
   DataCleaner(Cluster cluster, StorePool deletePool) {
     this.cluster = cluster;
@@ -37,22 +43,45 @@ final class DataCleaner implements Job {
   @Override
   public CompletableFuture<?> run() throws IOException {
     long nowMillis = cluster.environment().monotonicMillis();
+    updateEpoch(nowMillis);
     if (nowMillis < nextRunMillis) {
       return Job.done();
     }
     DataReferences references = cluster.state().getDataReferences();
-    if (references.equals(cleanedReferences)) {
+    if (epoch == null && references.equals(cleanedReferences)) {
       return Job.done();
     }
     long delayMillis =
-        cluster.lake().config().replacedFileGraceMillis() / MAX_RUNS_PER_GRACE_PERIOD;
-    return deletePool
-        .forEach(listGarbage(references), cluster.lake().store()::delete)
+        Math.min(
+            cluster.lake().config().replacedFileGraceMillis() / MAX_RUNS_PER_GRACE_PERIOD,
+            epoch == null ? Long.MAX_VALUE : nowMillis - epochStartMillis);
+    return deleteGarbage(references)
         .thenRun(
             () -> {
               cleanedReferences = references;
               nextRunMillis = nowMillis + delayMillis;
             });
+  }
+
+  CompletableFuture<?> deleteGarbage(DataReferences references) throws IOException {
+    return deletePool.forEach(listGarbage(references), cluster.lake().store()::delete);
+  }
+
+  /**
+   * A delayed request, or a paused process that joins again, can write erased values after their
+   * erasure is complete. So the delay between runs starts again at zero, and then doubles.
+   */
+  private void updateEpoch(long nowMillis) {
+    Erasures erasures = cluster.state().getErasures();
+    ErasureEpoch current =
+        new ErasureEpoch(erasures.updateSnapshotId(), cluster.state().getMembership().members());
+    if (erasures.count() > 0
+        && erasures.phase() == Erasures.Phase.COMPLETE
+        && !current.equals(epoch)) {
+      epoch = current;
+      epochStartMillis = nowMillis;
+      nextRunMillis = nowMillis;
+    }
   }
 
   private List<String> listGarbage(DataReferences references) throws IOException {
@@ -61,7 +90,7 @@ final class DataCleaner implements Job {
     PackIndex.listRecursively(store, references.packs(), Long.MAX_VALUE)
         .forEach(pack -> referencedKeys.addAll(pack.listKeys()));
     RangeSet<String> replacedKeys = TreeRangeSet.create();
-    references.replacedFiles().forEach(files -> replacedKeys.add(files.toKeyRange()));
+    references.replacedFiles().forEach(files -> replacedKeys.addAll(files.listKeyRanges()));
     return SnapshotKeys.list(store, DataKeys.PREFIX).stream()
         .filter(key -> SnapshotKeys.parse(key) < references.orphanBoundary())
         .filter(key -> !referencedKeys.contains(key) && !replacedKeys.contains(key))

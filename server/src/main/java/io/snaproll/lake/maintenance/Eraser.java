@@ -25,7 +25,10 @@ public final class Eraser implements Job {
     int countErasedBuckets(int erasureNumber) throws IOException;
   }
 
-  /** Searches the lake for the groups and changes of dropped views that read the erased columns. */
+  /**
+   * Searches the lake for the groups and changes of dropped views that read the erased columns, and
+   * for index checkpoints that appeared after the first phase.
+   */
   public interface RollupSearch {
     boolean hasErasedValues() throws IOException;
   }
@@ -119,7 +122,7 @@ public final class Eraser implements Job {
     long minAgeMillis = BoundaryRaiser.getErasureAgeMillis(cluster.lake().config());
     cluster.lake().store().discardStalledPuts(Duration.ofMillis(minAgeMillis));
     return new DataCleaner(cluster, deletePool)
-        .run()
+        .deleteGarbage(references)
         .thenCompose(
             _ ->
                 Job.propose(

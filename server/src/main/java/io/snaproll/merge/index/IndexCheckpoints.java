@@ -31,6 +31,7 @@ public final class IndexCheckpoints {
   private static final Logger LOG = LoggerFactory.getLogger(IndexCheckpoints.class);
   private static final StoredFormat FORMAT = new StoredFormat("index-checkpoint", 2);
   private static final int RETAINED_COUNT = 2;
+  private static final int ERASURE_CHECK_ATTEMPT_COUNT = 3;
 
   /** Identifies the content of a local file. */
   public record FileDigest(String name, long sizeBytes, int checksum) {}
@@ -82,6 +83,12 @@ public final class IndexCheckpoints {
     return keys;
   }
 
+  /** Returns whether an object that may have erased values awaits its deletion. */
+  public static boolean hasExpiredKeyBeforeCutoff(Lake lake) throws IOException {
+    long cutoffId = lake.catalog().getErasures().cutoffSnapshotId();
+    return listExpiredKeys(lake).stream().anyMatch(key -> SnapshotKeys.parse(key) < cutoffId);
+  }
+
   /** Counts the buckets that have checkpoints, and no file from before an erasure. */
   public static int countErasedBuckets(Lake lake, int erasureNumber) throws IOException {
     int count = 0;
@@ -91,7 +98,17 @@ public final class IndexCheckpoints {
     return count;
   }
 
+  /** A concurrent expiry fails an attempt, and among many buckets nearly every pass meets one. */
   private boolean isErased(int erasureNumber) throws IOException {
+    for (int attempt = 0; attempt < ERASURE_CHECK_ATTEMPT_COUNT; attempt++) {
+      if (hasOnlyErasedFiles(erasureNumber)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasOnlyErasedFiles(int erasureNumber) throws IOException {
     Set<String> otherFileKeys = new HashSet<>(SnapshotKeys.list(store, filePrefix));
     List<String> manifestKeys = SnapshotKeys.list(store, manifestPrefix);
     for (String key : Iterables.concat(manifestKeys, SnapshotKeys.list(store, uploadPrefix))) {
@@ -213,28 +230,33 @@ public final class IndexCheckpoints {
     return reusable;
   }
 
+  /**
+   * An index that missed an erasure is before its cutoff, but its late upload may be the newest.
+   */
   private void collectExpiredKeys(List<String> expiredKeys) throws IOException {
+    long cutoffId = lake.catalog().getErasures().cutoffSnapshotId();
     List<String> manifestKeys = SnapshotKeys.list(store, manifestPrefix);
-    if (manifestKeys.size() < RETAINED_COUNT) {
+    if (manifestKeys.size() < RETAINED_COUNT && cutoffId == 0) {
       return;
     }
     long oldestSnapshotId =
-        SnapshotKeys.parse(manifestKeys.get(manifestKeys.size() - RETAINED_COUNT));
+        manifestKeys.size() < RETAINED_COUNT
+            ? 0
+            : SnapshotKeys.parse(manifestKeys.get(manifestKeys.size() - RETAINED_COUNT));
+    // In this order, the upload of each listed file is listed too.
+    List<String> fileKeys = SnapshotKeys.list(store, filePrefix);
+    List<String> uploadKeys = SnapshotKeys.list(store, uploadPrefix);
     Set<String> referencedKeys = new HashSet<>();
-    for (List<String> keys : List.of(manifestKeys, SnapshotKeys.list(store, uploadPrefix))) {
-      for (String key : keys) {
-        if (SnapshotKeys.parse(key) < oldestSnapshotId) {
-          expiredKeys.add(key);
-          continue;
-        }
-        Manifest manifest = readManifest(key);
-        if (manifest != null) {
-          manifest.files().forEach(file -> referencedKeys.add(file.key()));
-        }
+    for (String key : Iterables.concat(manifestKeys, uploadKeys)) {
+      Manifest manifest = SnapshotKeys.parse(key) < oldestSnapshotId ? null : readManifest(key);
+      if (manifest != null) {
+        referencedKeys.add(key);
+        manifest.files().forEach(file -> referencedKeys.add(file.key()));
       }
     }
-    for (String key : SnapshotKeys.list(store, filePrefix)) {
-      if (SnapshotKeys.parse(key) < oldestSnapshotId && !referencedKeys.contains(key)) {
+    for (String key : Iterables.concat(manifestKeys, uploadKeys, fileKeys)) {
+      if (SnapshotKeys.parse(key) < Math.max(oldestSnapshotId, cutoffId)
+          && !referencedKeys.contains(key)) {
         expiredKeys.add(key);
       }
     }

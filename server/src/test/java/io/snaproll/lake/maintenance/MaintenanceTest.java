@@ -26,6 +26,8 @@ import io.snaproll.lake.SnapshotKeys;
 import io.snaproll.lake.datafile.DataKeys;
 import io.snaproll.lake.datafile.EventFixtures;
 import io.snaproll.lake.datafile.EventReader;
+import io.snaproll.lake.datafile.MergedPackWriter;
+import io.snaproll.lake.datafile.PackWriter;
 import io.snaproll.lake.datafile.SmallFiles;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.store.DirectoryStore;
@@ -44,6 +46,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -229,6 +232,29 @@ class MaintenanceTest {
     waitUntil(this::holdsOnlyReferencedFiles, TIMEOUT);
   }
 
+  /** Such a file may be one that an erasure has replaced. */
+  @Test
+  void replacedPackSparesNoOtherFileOfItsBaseSnapshot() throws Exception {
+    commitUntil(() -> expectedRows.size() >= 2);
+    long lastId = node.state().getLatest().id();
+    commit(node, new Command.CreatePin("pin", lastId, 600_000, Caller.LOCAL.getPrincipal()));
+    List<Pack> sources = List.of(writePack(1, lastId - 1), writePack(lastId, lastId));
+    Pack unreferenced = writePack(1, lastId);
+    for (Pack source : sources) {
+      commit(node, new Command.AddPack(source));
+    }
+    commit(
+        node,
+        new Command.MergePacks(MergedPackWriter.write(lake, sources, lastId, 0, () -> false)));
+    commit(node, new Command.RaiseOrphanBoundary(lastId));
+
+    new DataCleaner(node, new StorePool(node.environment(), "delete")).run().join();
+
+    assertThat(store.list(DataKeys.PREFIX))
+        .containsAll(sources.getFirst().listKeys())
+        .doesNotContainAnyElementsOf(unreferenced.listKeys());
+  }
+
   @Test
   void followerPacksInsteadOfTheLeaderUntilItStops() throws Exception {
     AtomicInteger followerPackCount = new AtomicInteger();
@@ -337,6 +363,15 @@ class MaintenanceTest {
         },
         TIMEOUT);
     assertThat(holdsOnlyReferencedFiles()).isTrue();
+  }
+
+  private Pack writePack(long firstId, long lastId) throws IOException {
+    return PackWriter.write(
+        lake,
+        LongStream.rangeClosed(firstId, lastId).mapToObj(node.state()::findSnapshot).toList(),
+        file -> SmallFiles.fetch(lake, file),
+        0,
+        random.nextLong());
   }
 
   private void startMaintenance(Cluster cluster) {
