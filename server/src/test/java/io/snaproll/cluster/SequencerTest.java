@@ -57,6 +57,8 @@ class SequencerTest {
             });
     lake = Lake.create(faulty, LakeConfigs.create(1));
     node = nodes.startNode(lake);
+    // The claim of the leadership makes it a member while its own AddMember may still be queued.
+    LocalCluster.commit(node, new Command.CreateTag("joined", null));
   }
 
   @AfterEach
