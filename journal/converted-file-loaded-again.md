@@ -19,4 +19,4 @@ Test: `LoadRerunTest.needsAnOptionForAConvertedFileOfADirectory`, an expected fa
 
 ## Cost
 
-The lake keeps up to 15,000 file cursors instead of 10,000. A CSV file of 3 million orders loaded in 14.7, 13.9 and 12.1 s, against 12.1, 9.8 and 10.9 s, alternately on a busy machine.
+The lake keeps up to 5,000 more file cursors. A CSV file of 3 million orders loaded in 14.7, 13.9 and 12.1 s, against 12.1, 9.8 and 10.9 s, alternately on a busy machine.

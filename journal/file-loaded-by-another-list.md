@@ -19,4 +19,4 @@ Test: `LoadRerunTest.sendsNoFileAgainUnderAnotherListOfPaths`, `sendsNoFileAgain
 
 Two request headers, one status request for each file to send, and up to 10,000 more cursors in the log's state.
 Loading an unchanged file with other options needs `--reload` if the table has had other writes.
-A changed file in another list is a new load. So is a file that release 1 or 2 loaded in another list, since they recorded no files.
+A changed file in another list is a new load. [Grown files](grown-file-loaded-again.md) and [those of earlier releases](legacy-file-loaded-again.md) needed further fixes.

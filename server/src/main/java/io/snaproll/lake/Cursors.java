@@ -107,10 +107,10 @@ final class Cursors {
                   .filter(name -> isFileName(name) == isFileName(update.name()))
                   .toList();
         }
-        // A load has two cursors, and a file three.
+        // A load has two cursors, and a file four.
         int maxCount =
             hasHistory && isFileName(update.name())
-                ? rules.maxLoadCursorCount() * 3 / 2
+                ? rules.maxLoadCursorCount() * 2
                 : rules.maxLoadCursorCount();
         if (loadNames.size() > maxCount) {
           positionsByName.remove(loadNames.getFirst());

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestPath {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
-  private static final int MAX_FILE_CURSOR_COUNT = 3;
+  private static final int MAX_FILE_CURSOR_COUNT = 4;
   private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
   /**

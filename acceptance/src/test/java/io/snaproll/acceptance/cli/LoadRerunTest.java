@@ -8,15 +8,22 @@ import static io.snaproll.acceptance.Fixtures.commitOrders;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.queryDuckDb;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.upgrade.Release2Lake;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +31,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -417,6 +426,142 @@ class LoadRerunTest {
   }
 
   @Test
+  void resumeLoadsARepeatedFileOfAMovedDirectory() throws IOException {
+    Path input = writeOrder("in/1.csv", "a", 10).getParent();
+    writeOrder("in/2.csv", "a", 99);
+    Path invalid = writeInvalidFile("in/3.csv");
+    writeOrder("in/4.csv", "a", 10);
+    assertRefused("continues from there", input);
+    Files.delete(invalid);
+
+    assertLoaded("--resume", Files.move(input, directory.resolve("moved")));
+    assertSellerTotal(1, 10);
+  }
+
+  @Test
+  void sendsNoLoadedRowOfFilesThatHaveAllGrown() throws IOException {
+    Path first = writeOrder("1.csv", "a", 1);
+    Path second = writeOrder("2.csv", "b", 2);
+    assertLoaded(directory);
+    Files.writeString(first, formatRow("c", 10), APPEND);
+    Files.writeString(second, formatRow("d", 20), APPEND);
+    assertLoaded(directory);
+    correctOrder("a", 3);
+    correctOrder("b", 4);
+    Files.writeString(first, formatRow("e", 100), APPEND);
+    Files.writeString(second, formatRow("f", 200), APPEND);
+    writeOrder("3.csv", "g", 1_000);
+
+    assertRefused("load that file alone with --resume", directory);
+    assertRefused("load that file alone with --resume", "--resume", directory);
+    assertLoaded("--resume", first);
+    assertLoaded("--resume", second);
+    assertSellerTotal(6, 337);
+  }
+
+  @Test
+  void continuesAFileThatGrowsBeforeItsBlankRows() throws IOException {
+    Path file = Files.writeString(writeOrder("orders.csv", "a", 1), ",,,,,,,\n\n", APPEND);
+    assertLoaded(file);
+    correctOrder("a", 2);
+    Files.writeString(writeOrder("orders.csv", "a", 1), formatRow("b", 10) + "\n", APPEND);
+
+    assertLoaded(file);
+    assertSellerTotal(2, 12);
+  }
+
+  @Test
+  void refusesAGrownFileWhoseLoadedRowsHaveOtherValues() throws IOException {
+    Path file = writeOrder("orders.csv", "a", 1);
+    assertLoaded(file);
+    correctOrder("a", 2);
+    Files.writeString(file, formatRow("b", 10), APPEND);
+
+    assertRefused("which has grown since", "--minor-units=amount_cents=2", file);
+    assertRefused("with other options", "--resume", "--minor-units=amount_cents=2", file);
+    assertSellerTotal(1, 2);
+  }
+
+  @Test
+  void refusesARewrittenFileBehindAnInsertedOne() throws IOException {
+    writeOrder("2.csv", "a", 1);
+    assertLoaded(directory);
+    correctOrder("a", 2);
+    writeOrder("1.csv", "b", 10);
+    writeOrder("2.csv", "a", 1);
+
+    assertRefused("name only the new files", directory);
+    assertSellerTotal(1, 2);
+  }
+
+  @Test
+  void loadsAnExportWithAChangedAndAGrownFile() throws IOException {
+    writeOrder("1.csv", "a", 1);
+    Path second = writeOrder("2.csv", "b", 2);
+    assertLoaded(directory);
+    correctOrder("c", 100);
+    writeOrder("1.csv", "b", 5);
+    Files.writeString(second, formatRow("d", 20), APPEND);
+
+    assertLoaded(directory);
+    assertSellerTotal(4, 123);
+  }
+
+  @Test
+  void recognizesALoadOfRelease2BehindAnotherFile() throws IOException {
+    Path first = writeOrder("1.csv", "a", 10);
+    Path second = directory.resolve("2.csv");
+    Files.writeString(second, HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n");
+    Files.setLastModifiedTime(second, BEFORE_UPGRADE);
+    assertRefused("an earlier release", directory);
+    assertRefused("an earlier release", "--resume", directory);
+
+    assertLoaded(first);
+    assertRefused("pass --resume", directory);
+    assertThat(assertLoaded("--resume", directory)).startsWith("an earlier run").contains("2.csv");
+  }
+
+  /** The lookups of the files end a plan, so the other run precedes the request after them. */
+  @Test
+  void commitsNothingAfterAnotherRunHasOutdatedItsPlan() throws Exception {
+    Path file = writeOrder("orders.csv", "a", 10);
+    AtomicBoolean hasLookedUpFiles = new AtomicBoolean();
+    AtomicBoolean hasOtherRun = new AtomicBoolean();
+    CompletableFuture<Integer> firstWriteStatus = new CompletableFuture<>();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          if (exchange.getRequestURI().getPath().startsWith("/v1/loads/file.")) {
+            hasLookedUpFiles.set(true);
+          } else if (hasLookedUpFiles.get() && !hasOtherRun.getAndSet(true)) {
+            assertLoaded(file);
+            correctOrder("a", 99);
+          }
+          int status = forwardRequest(exchange);
+          if (exchange.getRequestMethod().equals("POST") && (status == 200 || status == 409)) {
+            firstWriteStatus.complete(status);
+          }
+        });
+    proxy.start();
+    String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+    Process load =
+        Launcher.startCommand(
+            Launcher.SMALL_JVM_OPTIONS,
+            directory.resolve("load.log"),
+            List.of("load", "--url", url, "--table", "orders", file));
+    try {
+      Waiting.waitUntil("the first write", firstWriteStatus::isDone);
+      assertThat(firstWriteStatus.get()).isEqualTo(409);
+      assertSellerTotal(1, 99);
+    } finally {
+      Launcher.killProcessTree(load);
+      proxy.stop(0);
+    }
+  }
+
+  @Test
   void continuesALoadOfRelease2() throws IOException {
     Path file =
         Files.writeString(
@@ -488,6 +633,25 @@ class LoadRerunTest {
     assertRefused("continues from there", directory);
     assertSellerTotal(1, 10);
     writeOrder("2.csv", "b", 200);
+  }
+
+  private static int forwardRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response =
+          client.sendRequest(
+              exchange.getRequestMethod(),
+              exchange.getRequestURI().toString(),
+              BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()),
+              Maps.transformValues(
+                  Maps.filterKeys(
+                      exchange.getRequestHeaders(), name -> name.matches("Load-.*|Content-type")),
+                  List::getFirst),
+              Waiting.DEFAULT_TIMEOUT);
+      byte[] body = response.body().getBytes(UTF_8);
+      exchange.sendResponseHeaders(response.status(), body.length);
+      exchange.getResponseBody().write(body);
+      return response.status();
+    }
   }
 
   private Path writeInvalidFile(String name) throws IOException {

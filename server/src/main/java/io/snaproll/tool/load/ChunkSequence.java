@@ -54,12 +54,26 @@ final class ChunkSequence implements Closeable {
     return openCopy(opener);
   }
 
+  ChunkSequence openFiles(List<SourceFile> selectedFiles) {
+    return new ChunkSequence(selectedFiles, opener, checks);
+  }
+
   /** Returns true for an invalid file too, whose error the load reports when it gets there. */
   boolean mayHaveRows(SourceFile file) {
-    try (ChunkSequence single = new ChunkSequence(List.of(file), opener, checks)) {
+    try (ChunkSequence single = openFiles(List.of(file))) {
       return single.peekRows() != null;
     } catch (IOException _) {
       return true;
+    }
+  }
+
+  /** Returns false too if an invalid row precedes the end of the {@code loaded} ones. */
+  boolean startsWithRows(SourceFile file, FilePosition loaded) {
+    try (ChunkSequence single = openFiles(List.of(file))) {
+      single.skipRows(loaded.rowCount());
+      return loaded.hasSameRows(single.position);
+    } catch (IOException _) {
+      return false;
     }
   }
 

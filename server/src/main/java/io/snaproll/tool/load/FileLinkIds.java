@@ -11,12 +11,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the two cursors of a {@link FileLink}: one by a file's bytes and the values that its
+ * Names two cursors of a {@link FileLink}: one by a file's bytes and the values that its
  * directories and {@code --set} supply, and one by the values of its rows. The ids are a stored
  * format. One thread uses it.
  */
@@ -25,6 +26,7 @@ final class FileLinkIds {
   private final LoadOptions options;
   private final Map<SourceFile, String> idsByFile = new HashMap<>();
   private final Map<SourceFile, Optional<String>> valueIdsByFile = new HashMap<>();
+  private final Map<String, SourceFile> firstFilesByValueId = new HashMap<>();
   private final ValueHasher valueHasher;
 
   FileLinkIds(TableDescription table, LoadOptions options) {
@@ -36,6 +38,18 @@ final class FileLinkIds {
   /** Is empty for a file that is invalid, or has changed since it was listed. */
   Optional<String> computeValueId(SourceFile file) {
     return valueIdsByFile.computeIfAbsent(file, this::hashValues);
+  }
+
+  /**
+   * Returns whether an earlier one of the command's {@code files} has the values of {@code file}.
+   */
+  boolean followsEqualFile(SourceFile file, List<SourceFile> files) {
+    if (firstFilesByValueId.isEmpty()) {
+      for (SourceFile other : files) {
+        computeValueId(other).ifPresent(id -> firstFilesByValueId.putIfAbsent(id, other));
+      }
+    }
+    return computeValueId(file).filter(id -> !file.equals(firstFilesByValueId.get(id))).isPresent();
   }
 
   private Optional<String> hashValues(SourceFile file) {

@@ -5,6 +5,7 @@ import com.google.common.net.UrlEscapers;
 import io.snaproll.lake.LoadStatus;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.load.LegacyLoads.StatusSource;
 import io.snaproll.tool.load.LoadPlanner.EarlierLoad;
 import io.snaproll.tool.load.LoadPlanner.Plan;
 import io.snaproll.tool.load.LoadRequest.Mode;
@@ -41,12 +42,17 @@ public final class FileLoader {
     try (ChunkSequence source = request.openChunks(table)) {
       Chunk firstRows = source.peekRows();
       String contentId = firstRows == null ? null : request.computeContentId(firstRows);
-      Plan plan = new LoadPlanner(client, request, table, source).createPlan(contentId);
+      // Every write expects this position, so no plan survives another run of the command.
+      LoadStatus status = LoadPlanner.fetchStatus(client, request.computeCommandId());
+      Plan plan = new LoadPlanner(client, request, table, source).createPlan(contentId, status);
       try (ChunkSequence chunks = plan.chunks()) {
         FileLinkIds linkIds = new FileLinkIds(table, request.options());
-        PendingResends resends =
-            new LoadedFiles(request, plan, linkIds, id -> LoadPlanner.fetchStatus(client, id))
-                .applyToPlan();
+        StatusSource statuses = id -> LoadPlanner.fetchStatus(client, id);
+        if (status.upgradeTimeMillis() != null && request.mode() != Mode.RELOAD) {
+          new LegacyFiles(request, table, chunks, statuses)
+              .applyToPlan(status.upgradeTimeMillis(), linkIds);
+        }
+        PendingResends resends = new LoadedFiles(request, plan, linkIds, statuses).applyToPlan();
         lastSkipped = chunks.getLastSkipped();
         if (lastSkipped != null) {
           progressListener.accept(lastSkipped.fileOffset());
@@ -54,7 +60,7 @@ public final class FileLoader {
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
         } else {
-          sendRows(chunks, plan.continued(), contentId, linkIds, resends);
+          sendRows(chunks, status, plan.continued(), contentId, linkIds, resends);
         }
       }
     }
@@ -62,6 +68,7 @@ public final class FileLoader {
 
   private void sendRows(
       ChunkSequence chunks,
+      LoadStatus status,
       @Nullable EarlierLoad continued,
       String contentId,
       FileLinkIds linkIds,
@@ -81,7 +88,6 @@ public final class FileLoader {
         createSender(continued.commandId(), continued.position().formatPosition())
             .moveCursor(continued.position().withRunId(runId).formatPosition());
       }
-      LoadStatus status = LoadPlanner.fetchStatus(client, commandId);
       sender = createSender(commandId, status.position());
       if (status.position() != null
           && status.onlyWriter()
@@ -125,6 +131,9 @@ public final class FileLoader {
       ImmutableMap.Builder<String, String> fileCursors =
           ImmutableMap.<String, String>builder()
               .put(request.computeFileId(file), filePosition.formatPosition())
+              .put(
+                  request.computePathId(file),
+                  new PathLink(request.computeFileId(file), file.sizeBytes()).formatPosition())
               .put(linkIds.computeId(file), link);
       linkIds.computeValueId(file).ifPresent(id -> fileCursors.put(id, link));
       sender.send(

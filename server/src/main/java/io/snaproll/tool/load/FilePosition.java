@@ -32,6 +32,10 @@ record FilePosition(
         countAndFlag % 2 == 1);
   }
 
+  boolean hasSameRows(LoadPosition other) {
+    return rowCount == other.rowCount() && rowsHash == other.rowsHash();
+  }
+
   /** The text fits a position's 64 characters up to 39 billion rows. */
   String formatPosition() {
     String commandHash = commandId.substring(LoadRequest.COMMAND_ID_PREFIX.length());

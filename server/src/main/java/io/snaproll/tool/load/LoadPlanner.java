@@ -43,16 +43,19 @@ final class LoadPlanner {
     return client.callJson("GET", "/v1/loads/" + loadId + "/status", Map.of(), LoadStatus.class);
   }
 
-  Plan createPlan(@Nullable String contentId) throws IOException, InterruptedException {
+  /** {@code status} is that of this command's cursor. */
+  Plan createPlan(@Nullable String contentId, LoadStatus status)
+      throws IOException, InterruptedException {
     if (request.mode() == Mode.RELOAD || contentId == null) {
       return new Plan(chunks, null);
     }
-    return planByCommand(contentId);
+    return planByCommand(contentId, requireRetained(status));
   }
 
-  private Plan planByCommand(String contentId) throws IOException, InterruptedException {
+  private Plan planByCommand(String contentId, LoadStatus ownStatus)
+      throws IOException, InterruptedException {
     String commandId = request.computeCommandId();
-    LoadStatus status = fetchRetainedStatus(commandId);
+    LoadStatus status = ownStatus;
     boolean sharesFirstFile = true;
     if (status.position() == null) {
       String link = fetchRetainedStatus(contentId).position();
@@ -150,7 +153,10 @@ final class LoadPlanner {
   }
 
   private LoadStatus fetchRetainedStatus(String loadId) throws IOException, InterruptedException {
-    LoadStatus status = fetchStatus(client, loadId);
+    return requireRetained(fetchStatus(client, loadId));
+  }
+
+  private static LoadStatus requireRetained(LoadStatus status) {
     if (status.expired()) {
       throw createExpiryError();
     }

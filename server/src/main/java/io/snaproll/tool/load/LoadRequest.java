@@ -43,14 +43,21 @@ public record LoadRequest(
    * Returns the id of the cursor that has the {@link FilePosition} of {@code file} as it is now.
    */
   String computeFileId(SourceFile file) {
+    return computeFileId(file, file.sizeBytes(), file.modifiedMillis());
+  }
+
+  private String computeFileId(SourceFile file, long sizeBytes, long modifiedMillis) {
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table);
-    hash.putString(file.formatAbsoluteName())
-        .putLong(file.sizeBytes())
-        .putLong(file.modifiedMillis());
+    hash.putString(file.formatAbsoluteName()).putLong(sizeBytes).putLong(modifiedMillis);
     // Another constant makes other rows, whereas other options may only be needed for later files.
     new TreeMap<>(options.columns().constants())
         .forEach((name, text) -> hash.putString(name).putString(text));
     return CursorUpdate.FILE_ID_PREFIX + HexFormat.of().formatHex(hash.get().toByteArray());
+  }
+
+  /** Returns the id of the cursor that has the {@link PathLink} of the path of {@code file}. */
+  String computePathId(SourceFile file) {
+    return computeFileId(file, -1, 0);
   }
 
   /** Returns the id of the cursor that names the last command that began with these rows. */

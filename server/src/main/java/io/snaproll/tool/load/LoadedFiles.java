@@ -21,13 +21,24 @@ final class LoadedFiles {
   /** Stands for a displaced cursor, whose file only {@code --reload} sends. */
   private static final FilePosition EXPIRED = new FilePosition(Long.MAX_VALUE, 0, "", 0, 0, true);
 
-  /** {@code original} has the position if the file was copied, moved or rewritten since. */
-  private record LoadedFile(SourceFile file, FilePosition position, @Nullable FileLink original) {
+  /**
+   * @param original has the position if the file was copied, moved or rewritten since
+   * @param hasGrown whether the file was rewritten, and only its first rows are known to be loaded
+   */
+  private record LoadedFile(
+      SourceFile file, FilePosition position, @Nullable FileLink original, boolean hasGrown) {
+    LoadedFile(SourceFile file, FilePosition position, @Nullable FileLink original) {
+      this(file, position, original, false);
+    }
+
     boolean isRewritten() {
       return original != null && original.hasSamePath(file);
     }
 
     String describeFile() {
+      if (hasGrown) {
+        return file + ", which has grown since";
+      }
       return file + (original == null ? ", which is unchanged" : ", which equals a loaded file");
     }
   }
@@ -75,15 +86,19 @@ final class LoadedFiles {
       skipLoadedRows(isNewLoad);
     }
     List<LoadedFile> loadedFiles = listLoadedFiles();
+    boolean hasChangedFile = isNewLoad && !loadedFiles.isEmpty() && hasChangedFile();
     List<LoadedFile> resent = new ArrayList<>();
     for (LoadedFile loaded : loadedFiles) {
       checkRetained(loaded);
-      if (!isNewLoad || !isReplacement(loaded)) {
+      if (!isNewLoad || !isReplacement(loaded, hasChangedFile)) {
         resent.add(loaded);
       }
     }
     if (!resent.isEmpty() && !revertsNothing(resent)) {
       LoadedFile refused = findRefusedFile(resent);
+      if (refused.hasGrown) {
+        throw createRefusal(refused, "load that file alone with --resume to send its new rows");
+      }
       boolean isFirst = refused.file().equals(chunks.listPendingFiles().getFirst());
       throw createRefusal(
           refused,
@@ -125,7 +140,21 @@ final class LoadedFiles {
       LoadedFile loaded = findLoadedFile(file);
       if (loaded == null
           ? chunks.mayHaveRows(file)
-          : loaded.isRewritten() && lastRun != null && lastRun.runId() != loaded.position.runId()) {
+          : loaded.isRewritten()
+              && !loaded.hasGrown
+              && lastRun != null
+              && lastRun.runId() != loaded.position.runId()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a file lacks the rows that were last loaded from its path. */
+  private boolean hasChangedFile() throws IOException, InterruptedException {
+    for (SourceFile file : request.files()) {
+      if (fetchStatus(request.computePathId(file)).position() != null
+          && findGrownFile(file) == null) {
         return true;
       }
     }
@@ -134,16 +163,20 @@ final class LoadedFiles {
 
   /**
    * Returns whether a file of a new load only happens to equal the part that it replaces: it was
-   * written in that part's path, or elsewhere while that part's load is the table's only writer.
-   * With {@code --resume} it must be the only file, which then differs from this command's last
-   * run, or of the table's only writer.
+   * written in that part's path beside a changed file, or anywhere while that part's load is the
+   * table's only writer. With {@code --resume} it must be the only file, which then differs from
+   * this command's last run, or of the table's only writer.
    */
-  private boolean isReplacement(LoadedFile loaded) throws IOException, InterruptedException {
+  private boolean isReplacement(LoadedFile loaded, boolean hasChangedFile)
+      throws IOException, InterruptedException {
+    if (loaded.hasGrown) {
+      return hasChangedFile && request.mode() != Mode.RESUME;
+    }
     if (request.mode() == Mode.RESUME) {
       return loaded.isRewritten()
           && (request.files().size() == 1 || isOfOnlyWriter(loaded.position));
     }
-    return loaded.isRewritten()
+    return (loaded.isRewritten() && hasChangedFile)
         || (loaded.original != null
             && loaded.original.modifiedMillis() != loaded.file.modifiedMillis()
             && isOfOnlyWriter(loaded.position));
@@ -189,7 +222,10 @@ final class LoadedFiles {
       checkRetained(next);
       FilePosition loaded = next.position;
       boolean canResend = hasOnlyOwnWritesSince(List.of(next));
-      if (isNewLoad && next.isRewritten()) {
+      if (followsEqualFile(next)) {
+        return;
+      }
+      if (isNewLoad && next.isRewritten() && !next.hasGrown) {
         // Any command may have loaded other rows from this path in between.
         return;
       }
@@ -203,7 +239,7 @@ final class LoadedFiles {
       if (interruptedRun != null && interruptedRun.runId() != loaded.runId()) {
         throw createInterruptionError(next.file);
       }
-      if (loaded.complete() && request.mode() == Mode.RESUME) {
+      if (loaded.complete() && !next.hasGrown && request.mode() == Mode.RESUME) {
         // Other options may give other values, and another number of rows.
         chunks.skipFile();
         continue;
@@ -213,8 +249,7 @@ final class LoadedFiles {
       }
       chunks.skipRows(
           chunks.getPosition().rowCount() + loaded.rowCount() - chunks.countConsumedFileRows());
-      LoadPosition skipped = chunks.getFilePosition();
-      if (skipped.rowCount() != loaded.rowCount() || skipped.rowsHash() != loaded.rowsHash()) {
+      if (!loaded.hasSameRows(chunks.getFilePosition())) {
         throw new IllegalArgumentException(
             "an earlier load committed rows of %s, with other options or columns; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
                 .formatted(next.describeFile()));
@@ -277,7 +312,7 @@ final class LoadedFiles {
       link = fetchStatus(linkIds.computeValueId(file).orElse(linkId));
     }
     if (link.position() == null) {
-      return link.expired() ? new LoadedFile(file, EXPIRED, null) : null;
+      return link.expired() ? new LoadedFile(file, EXPIRED, null) : findGrownFile(file);
     }
     FileLink original = FileLink.parsePosition(link.position());
     position = fetchPosition(original.fileId());
@@ -288,7 +323,43 @@ final class LoadedFiles {
       return null;
     }
     LoadedFile loaded = new LoadedFile(file, position, original);
-    return isAppendedAgain(loaded) ? null : loaded;
+    return isAppendedAgain(loaded) || (isInContinuedRows(position) && followsEqualFile(loaded))
+        ? null
+        : loaded;
+  }
+
+  private @Nullable LoadedFile findGrownFile(SourceFile file)
+      throws IOException, InterruptedException {
+    String link = fetchStatus(request.computePathId(file)).position();
+    if (link == null) {
+      return null;
+    }
+    PathLink last = PathLink.parsePosition(link);
+    FilePosition position = fetchPosition(last.fileId());
+    return position != null
+            && (startsWithBytes(file, last) || chunks.startsWithRows(file, position))
+        ? new LoadedFile(file, position, FileLink.createLink(request, file), true)
+        : null;
+  }
+
+  /** Unlike the hash of the rows, this does not depend on the options and the table's columns. */
+  private boolean startsWithBytes(SourceFile file, PathLink last)
+      throws IOException, InterruptedException {
+    String linkId =
+        last.sizeBytes() > file.sizeBytes()
+            ? null
+            : linkIds.tryComputeId(file.withSizeBytes(last.sizeBytes()));
+    String link = linkId == null ? null : fetchStatus(linkId).position();
+    return link != null && FileLink.parsePosition(link).fileId().equals(last.fileId());
+  }
+
+  /**
+   * Returns whether the link that led to the position may be that of an earlier file of the list.
+   */
+  private boolean followsEqualFile(LoadedFile loaded) {
+    return loaded.original != null
+        && !loaded.isRewritten()
+        && linkIds.followsEqualFile(loaded.file, request.files());
   }
 
   /** Returns whether the continued run loaded a shortened file that has now regained its rows. */
@@ -301,10 +372,15 @@ final class LoadedFiles {
         && loaded.position.runId() != continued.position().runId();
   }
 
-  private boolean isNamedAgain(SourceFile file, FilePosition loaded) {
+  private boolean isInContinuedRows(FilePosition loaded) {
     return continued != null
         && loaded.runId() == continued.position().runId()
-        && loaded.runRowCount() <= continued.position().rowCount()
+        && loaded.runRowCount() <= continued.position().rowCount();
+  }
+
+  private boolean isNamedAgain(SourceFile file, FilePosition loaded) {
+    return continued != null
+        && isInContinuedRows(loaded)
         && continued.commandId().equals(request.computeCommandId())
         && Collections.frequency(request.files(), file) > 1;
   }

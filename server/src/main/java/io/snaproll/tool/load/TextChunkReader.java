@@ -57,8 +57,10 @@ final class TextChunkReader implements ChunkReader {
     LongArrayList rowHashes = new LongArrayList(rowEnds.size());
     for (int i = 0; i < rowEnds.size(); i++) {
       int start = i == 0 ? 0 : rowEnds.getInt(i - 1);
-      rowOffsets.add(rows.length - end + start);
-      rowHashes.add(hashRow(start, rowEnds.getInt(i)));
+      if (!isBlank(start, rowEnds.getInt(i))) {
+        rowOffsets.add(rows.length - end + start);
+        rowHashes.add(hashRow(start, rowEnds.getInt(i)));
+      }
     }
     size -= end;
     System.arraycopy(buffer, end, buffer, 0, size);
@@ -87,6 +89,20 @@ final class TextChunkReader implements ChunkReader {
   @Override
   public boolean isExhausted() {
     return reachedEnd && size == 0;
+  }
+
+  /** The node skips such a row, and an editor may put new rows before it. */
+  private boolean isBlank(int start, int end) {
+    for (int i = start; i < end; i++) {
+      byte character = buffer[i];
+      if (character != '\n'
+          && character != '\r'
+          && character != ' '
+          && (header == null || character != header.delimiter())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Ignores the line break, which the last row of a file gets only when another follows. */

@@ -1,0 +1,27 @@
+# Files that had grown were loaded again from their start
+
+An independent model tester of `load` loaded a directory, corrected rows, appended a row to each file and ran the same command. The corrections were reverted, with exit code 0, also with `--resume`.
+So they were for one grown file under another list or after `ADD COLUMN`, for a row added before a blank line, and for a member inserted into a zip archive.
+
+## Cause
+
+A file was known by its size and time or by all its bytes, and a grown one only through its command's hash of all rows. Any mismatch of that hash meant a new load. Blank lines counted as rows.
+
+## Fix
+
+- A fourth cursor of each file is named by its path (`PathLink`). A file that still starts with those bytes or rows has loaded rows.
+- A grown or rewritten file belongs to a new export only if another file of the list has lost its loaded rows. A new file beside it no longer suffices.
+- Blank rows are not counted.
+
+Skipping loaded rows in the middle of a list was rejected: a position covers a prefix of the list, so an interrupted run could not say what it had skipped. The command is refused instead, and `--resume` of each file alone sends its new rows.
+
+Tests: `LoadRerunTest.sendsNoLoadedRowOfFilesThatHaveAllGrown` and the three after it. `loadsAnExportWithAChangedAndAGrownFile` passed before too.
+
+## Cost
+
+Up to 5,000 more cursors, and one more status request for each new file. A changed file is read up to twice more.
+
+## A repeated file of a moved directory
+
+The same tester moved a directory whose load had stopped, and `--resume` skipped an unloaded file because it equalled an earlier one: 10, 99 and 10 left 99. The check for a repeat compared paths, which had changed.
+It now compares values. Such a file is sent if the continued position already covers its original, and is otherwise never skipped. Test: `resumeLoadsARepeatedFileOfAMovedDirectory`.

@@ -1,0 +1,65 @@
+package io.snaproll.tool.load;
+
+import io.snaproll.schema.TableDescription;
+import io.snaproll.tool.load.LegacyLoads.Match;
+import io.snaproll.tool.load.LegacyLoads.StatusSource;
+import io.snaproll.tool.load.LoadRequest.Mode;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a plan from sending a later file of its list with which a load of release 1 or 2 began.
+ * Those releases recorded no files. One thread uses it.
+ */
+final class LegacyFiles {
+  private final LoadRequest request;
+  private final TableDescription table;
+  private final ChunkSequence chunks;
+  private final StatusSource statuses;
+
+  LegacyFiles(
+      LoadRequest request, TableDescription table, ChunkSequence chunks, StatusSource statuses) {
+    this.request = request;
+    this.table = table;
+    this.chunks = chunks;
+    this.statuses = statuses;
+  }
+
+  /** Skips such loads at the start of a {@code --resume}, or throws IllegalArgumentException. */
+  void applyToPlan(long upgradeTimeMillis, FileLinkIds linkIds)
+      throws IOException, InterruptedException {
+    int index = 0;
+    while (chunks.peekRows() != null && index < chunks.listPendingFiles().size()) {
+      List<SourceFile> pending = chunks.listPendingFiles();
+      SourceFile file = pending.get(index);
+      Match match =
+          file.modifiedMillis() > upgradeTimeMillis
+                  || (index == 0 && chunks.countConsumedFileRows() > 0)
+              ? null
+              : findMatch(pending.subList(index, pending.size()));
+      if (match == null) {
+        index++;
+        continue;
+      }
+      boolean canSkip =
+          index == 0 && match.rowCount() > 0 && !linkIds.followsEqualFile(file, request.files());
+      if (!canSkip || request.mode() != Mode.RESUME) {
+        throw new IllegalArgumentException(
+            "an earlier release loaded rows of %s, or equal ones; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
+                .formatted(
+                    file, canSkip ? "pass --resume to skip them" : "name only the new files"));
+      }
+      chunks.skipRows(chunks.getPosition().rowCount() + match.rowCount());
+    }
+  }
+
+  private @Nullable Match findMatch(List<SourceFile> files)
+      throws IOException, InterruptedException {
+    if (statuses.fetchStatus(request.computeFileId(files.getFirst())).position() != null
+        || !chunks.mayHaveRows(files.getFirst())) {
+      return null;
+    }
+    return new LegacyLoads(request, table, chunks.openFiles(files)).findMatch(statuses);
+  }
+}
