@@ -74,7 +74,7 @@ record DimensionCondition(
       return new DimensionCondition(index, dimension, condition.operator(), List.of());
     }
     ParameterType type = ParameterType.ofOid(condition.typeOid());
-    if (!type.type().isComparableWith(SqlType.of(dimension.type()))) {
+    if (condition.ignoresPadding() || !type.type().isComparableWith(SqlType.of(dimension.type()))) {
       return null;
     }
     String text = condition.value();

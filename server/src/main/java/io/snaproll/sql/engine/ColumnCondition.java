@@ -15,9 +15,16 @@ import org.jspecify.annotations.Nullable;
  * @param typeOid the type of the constant, or 0 if there is none
  * @param value the engine's text of the constant
  * @param isPartial whether a NULL constant stands for an expression that is not constant
+ * @param ignoresPadding whether the column is cast to CHAR, so that its trailing spaces do not
+ *     count
  */
 public record ColumnCondition(
-    QueryTree column, Operator operator, int typeOid, @Nullable String value, boolean isPartial) {
+    QueryTree column,
+    Operator operator,
+    int typeOid,
+    @Nullable String value,
+    boolean isPartial,
+    boolean ignoresPadding) {
   static final int CHAR_OID = 1_042;
   static final int TEXT_OID = 25;
   static final int VARCHAR_OID = 1_043;
@@ -47,6 +54,7 @@ public record ColumnCondition(
           node.getInt("nulltesttype") == 0 ? Operator.IS_NULL : Operator.NOT,
           0,
           null,
+          false,
           false);
     }
     if (node.getInt("subLinkType") == ScanConditions.ANY_SUBLINK_TYPE) {
@@ -60,13 +68,21 @@ public record ColumnCondition(
                 ? List.of(Operator.EQUALS_ANY)
                 : List.of();
     for (int i = 0; i < operators.size(); i++) {
-      QueryTree column = removeExactCast(node.getList("args").get(i));
+      QueryTree operand = node.getList("args").get(i);
+      boolean ignoresPadding = operand.is("RELABELTYPE") && operand.getTypeOid() == CHAR_OID;
+      QueryTree column = ignoresPadding ? operand.get("arg") : removeExactCast(operand);
       QueryTree constant = node.getList("args").get(1 - i);
       if (isLocalColumn(column) && COLLATION_OIDS.contains(node.getInt("inputcollid"))) {
         String completeSql = formatter.tryFormat(constant);
         String sql = completeSql == null ? formatter.tryFormatPartially(constant) : completeSql;
         if (sql != null) {
-          return create(column, operators.get(i), constant.getTypeOid(), sql, completeSql == null);
+          return create(
+              column,
+              operators.get(i),
+              constant.getTypeOid(),
+              sql,
+              completeSql == null,
+              ignoresPadding);
         }
       }
     }
@@ -87,7 +103,7 @@ public record ColumnCondition(
     String sql = formatter.tryFormat(constant);
     return sql == null
         ? null
-        : create(sides.getFirst(), Operator.IN, constant.getTypeOid(), sql, false);
+        : create(sides.getFirst(), Operator.IN, constant.getTypeOid(), sql, false, false);
   }
 
   /** Returns the two operands of an equality without their exact casts, or else none. */
@@ -99,12 +115,20 @@ public record ColumnCondition(
 
   /** Two CHARs compare as their conversions to text do, which remove the padding. */
   private static ColumnCondition create(
-      QueryTree column, Operator operator, int typeOid, String sql, boolean isPartial) {
+      QueryTree column,
+      Operator operator,
+      int typeOid,
+      String sql,
+      boolean isPartial,
+      boolean ignoresPadding) {
     return switch (typeOid) {
-      case CHAR_OID -> new ColumnCondition(column, operator, TEXT_OID, sql + "::text", isPartial);
+      case CHAR_OID ->
+          new ColumnCondition(
+              column, operator, TEXT_OID, sql + "::text", isPartial, ignoresPadding);
       case CHAR_ARRAY_OID ->
-          new ColumnCondition(column, operator, TEXT_ARRAY_OID, sql + "::text[]", isPartial);
-      default -> new ColumnCondition(column, operator, typeOid, sql, isPartial);
+          new ColumnCondition(
+              column, operator, TEXT_ARRAY_OID, sql + "::text[]", isPartial, ignoresPadding);
+      default -> new ColumnCondition(column, operator, typeOid, sql, isPartial, ignoresPadding);
     };
   }
 
@@ -130,6 +154,6 @@ public record ColumnCondition(
   @Nullable ColumnCondition tryAssignValue(@Nullable String text) {
     return isPartial && text == null
         ? null
-        : new ColumnCondition(column, operator, typeOid, text, false);
+        : new ColumnCondition(column, operator, typeOid, text, false, ignoresPadding);
   }
 }

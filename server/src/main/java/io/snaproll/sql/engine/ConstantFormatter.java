@@ -126,8 +126,7 @@ final class ConstantFormatter {
           case "CONST" -> tryFormatLiteral(node, isTime);
           case "PARAM" -> tryFormatParameter(node, isTime);
           case "RELABELTYPE" -> tryFormat(node.get("arg"), isTimeInput);
-          case "COERCEVIAIO", "ARRAYCOERCEEXPR" ->
-              node.getInt("resulttypmod") < 0 ? tryFormat(node.get("arg"), isTime) : null;
+          case "COERCEVIAIO", "ARRAYCOERCEEXPR" -> tryFormatCast(node, type, isTime);
           case "ARRAYEXPR" -> tryFormatList("ARRAY[", node.getList("elements"), "]", isTimeInput);
           case "COALESCEEXPR" -> tryFormatList("COALESCE(", node.getList("args"), ")", isTimeInput);
           case "NULLIFEXPR" -> tryFormatList("NULLIF(", node.getList("args"), ")", isTimeInput);
@@ -177,6 +176,18 @@ final class ConstantFormatter {
           default -> null;
         };
     return sql == null ? null : sql + "::" + type;
+  }
+
+  /** The modifier of a text type is its length plus the size of a header. */
+  private @Nullable String tryFormatCast(QueryTree cast, String type, boolean isTime) {
+    String sql = tryFormat(cast.get("arg"), isTime);
+    int modifier = cast.getInt("resulttypmod");
+    if (sql == null || modifier < 0) {
+      return sql;
+    }
+    return type.endsWith("char[]")
+        ? sql + "::" + type.replace("[]", "(" + (modifier - Integer.BYTES) + ")[]")
+        : null;
   }
 
   private @Nullable String tryFormatList(

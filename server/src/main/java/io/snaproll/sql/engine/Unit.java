@@ -1,7 +1,9 @@
 package io.snaproll.sql.engine;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,9 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
    * The identity of a constant unit whose amounts have been multiplied or divided by a constant.
    */
   private record Scale(Object identity, Object factor) {}
+
+  /** The identity of a COALESCE of some, but not all, of the sides of outer joins on a unit. */
+  private record PartialKey(Set<Object> operandIdentities) {}
 
   static final Unit CONVERTED = new Unit(Kind.CONVERTED, "", "", null);
 
@@ -70,6 +75,37 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
         .flatMap(
             unit -> unit.identity instanceof Scale scale ? Stream.of(scale.factor) : Stream.empty())
         .toList();
+  }
+
+  /**
+   * Returns the value of {@code COALESCE(this, other)}, or null unless they have a common ancestor
+   * that varies.
+   */
+  @Nullable Unit tryCoalesce(Unit other) {
+    Unit ancestor = findCommonAncestor(other);
+    if (ancestor == null || ancestor.isUniform()) {
+      return null;
+    }
+    Set<Object> operands =
+        Sets.union(getOperandIdentities(), other.getOperandIdentities()).immutableCopy();
+    return includesAllSides(operands, ancestor.identity)
+        ? ancestor
+        : new Unit(Kind.VARIABLE, columnName, new PartialKey(operands), ancestor);
+  }
+
+  boolean isPartialKey() {
+    return identity instanceof PartialKey;
+  }
+
+  private Set<Object> getOperandIdentities() {
+    return identity instanceof PartialKey key ? key.operandIdentities : Set.of(identity);
+  }
+
+  /** The identity of a FULL JOIN's unit is the set of those of its two sides. */
+  private static boolean includesAllSides(Set<Object> operands, Object identity) {
+    return operands.contains(identity)
+        || (identity instanceof Set<?> sides
+            && sides.stream().allMatch(side -> includesAllSides(operands, side)));
   }
 
   boolean isSame(@Nullable Unit other) {

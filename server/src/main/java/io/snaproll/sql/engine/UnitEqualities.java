@@ -63,15 +63,19 @@ final class UnitEqualities {
     if (unit == null) {
       return result.withKey(operands.getFirst().key());
     }
+    Unit key = unit.isPartialKey() ? operands.getFirst().key() : unit;
     for (int i = 1; i < operands.size(); i++) {
       Unit merged = findMergedUnit(unit, operands.get(i).value());
       if (merged == null) {
         boolean isEqual = keepsUnit(unit, nodes.getFirst(), nodes.subList(i, nodes.size()));
-        return result.withValue(isEqual ? unit : findSharedUnit(unit, operands)).withKey(unit);
+        return result
+            .withValue(isEqual || sharesConstant(unit, operands) ? unit : null)
+            .withKey(key);
       }
       unit = merged;
+      key = merged.isPartialKey() ? key : merged;
     }
-    return result.withValue(unit);
+    return result.withValue(unit).withKey(key);
   }
 
   /** Returns the unit that {@code COALESCE(unit, other)} equals in all rows, or null. */
@@ -84,7 +88,7 @@ final class UnitEqualities {
             && (parent.isSame(other)
                 || parent.identity().equals(Set.of(unit.identity(), other.identity())))
         ? parent
-        : null;
+        : unit.tryCoalesce(other);
   }
 
   /**
@@ -107,15 +111,14 @@ final class UnitEqualities {
     return nullUnitHashes.equals(hashes);
   }
 
-  /** Returns null unless each operand equals the root of {@code unit} or is NULL. */
-  private static @Nullable Unit findSharedUnit(Unit unit, List<Quantity> operands) {
-    Unit root = unit.getRoot();
-    if (operands.stream()
-        .map(Quantity::value)
-        .anyMatch(value -> value == null || !root.isSame(value.getRoot()))) {
-      return null;
-    }
-    return root.isUniform() ? unit : root.createNullableChild();
+  /**
+   * Returns whether the root of {@code unit} is constant, and each operand equals it or is NULL.
+   */
+  private static boolean sharesConstant(Unit unit, List<Quantity> operands) {
+    return unit.isUniform()
+        && operands.stream()
+            .map(Quantity::value)
+            .allMatch(value -> value != null && unit.getRoot().isSame(value.getRoot()));
   }
 
   /** {@code join} is the node that has {@code conjuncts} in its ON, WHERE or FILTER. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which statements may add amounts. */
 class SqlUnitsTest {
@@ -80,6 +82,12 @@ class SqlUnitsTest {
     WITH p AS (SELECT 0.1 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'USD') + (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'EUR') * (SELECT f FROM p)
     WITH p AS (SELECT COUNT(*) f FROM revenue) SELECT (SELECT SUM(gross_cents) / (SELECT f FROM p) FROM revenue WHERE currency = 'USD') + (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'EUR') / (SELECT f FROM p)
     SELECT (WITH p(c) AS (SELECT MIN(currency) FROM revenue) SELECT SUM(gross_cents) FROM revenue WHERE currency = (SELECT c FROM p)) + (WITH p(c) AS (SELECT MAX(currency) FROM revenue) SELECT SUM(gross_cents) FROM revenue WHERE currency = (SELECT c FROM p))
+    WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(b.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(a.u, COALESCE(c.u, d.u))
+    WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(c.u, COALESCE(b.u, a.u))
+    WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(c.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON true FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(a.u, COALESCE(b.u, COALESCE(c.u, d.u)))
+    WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(a.u, COALESCE(b.u, c.u, ''), d.u)
+    SELECT SUM(gross_cents) FROM revenue WHERE currency = ANY('{USD,JPY}'::bpchar[])
+    SELECT SUM(gross_cents) FROM revenue WHERE currency::char(1) = ANY('{U}'::bpchar[])
     SELECT SUM(round(gross_cents + length(currency))) FROM revenue
     SELECT SUM(gross_cents ORDER BY currency) FROM revenue
     SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
@@ -152,6 +160,9 @@ class SqlUnitsTest {
     WITH p AS (SELECT 'USD' c) SELECT SUM(gross_cents) FILTER (WHERE currency = COALESCE(c, currency)) FROM revenue, p
     SELECT currency, SUM(COALESCE(cents, gross_cents)) FROM revenue LEFT JOIN (VALUES ('USD', 5)) o(currency, cents) USING (currency) GROUP BY 1
     WITH p AS (SELECT 0.007 f), q AS (SELECT 1.08 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'JPY') + (SELECT SUM(gross_cents * f) FROM revenue, q WHERE currency = 'EUR')
+    WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(a.u, COALESCE(b.u, COALESCE(c.u, d.u)))
+    WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(COALESCE(a.u, b.u), COALESCE(c.u, d.u))
+    WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(d.u, c.u, b.u, a.u, 'none')
     SELECT refund_cents - lag(refund_cents) OVER (PARTITION BY currency ORDER BY day) FROM revenue
     SELECT json_agg(r), jsonb_object_agg(currency, gross_cents), string_agg(gross_cents || currency, ',') FROM revenue r
     SELECT SUM(CASE WHEN gross_cents > 0 THEN 1 END), SUM((refund_cents > 0)::int), COUNT(gross_cents) FROM revenue
@@ -173,6 +184,15 @@ class SqlUnitsTest {
   @MethodSource("listSeparatingStatements")
   void addsAmountsOfOneUnit(String sql) throws SQLException {
     assertThat(query(connection, sql)).as(sql).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bpchar[]", "char(5)[]", "varchar(3)[]"})
+  void anArrayOfOnePaddedValueSelectsOneUnit(String type) throws SQLException {
+    String sql = "SELECT SUM(gross_cents) FROM revenue WHERE currency = ";
+    Array units = connection.createArrayOf("bpchar", new String[] {"USD "});
+    assertThat(query(connection, sql + "ANY(?::" + type + ")", units))
+        .isEqualTo(query(connection, sql + "'USD'"));
   }
 
   @Test
