@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Heartbeats, which carry each node's progress. A heartbeat echoes the latest send time received
  * from its recipient, so there is contact with a peer only after a recent round trip: a one-way
  * partition or a backlog of old messages does not pass for health. Everything here is a hint for
- * routing and failover; no guarantee depends on it. Any thread may call.
+ * routing and failover; no answer depends on it. Any thread may call.
  *
  * <p>Heartbeats travel within the {@link Topology}'s mesh and along the {@link RelayLinks}. Every
  * other pair of nodes knows each other from the {@link ProgressReports} that those forward. The
@@ -115,6 +115,7 @@ public final class Peers {
   private final RelayLinks relayLinks;
   private final UpstreamSelector upstreamSelector;
   private final Reachability reachability;
+  private final OpenTransactions openTransactions;
   private volatile Topology topology;
   private FeedState feedState = FeedState.DISCONNECTED;
   private long tickCount;
@@ -144,6 +145,7 @@ public final class Peers {
     upstreamSelector = new UpstreamSelector(this::getFeedState, this::resolveProcess);
     executor = environment.createExecutor("heartbeat", 1);
     broadcastTrigger = new Trigger(executor, () -> broadcast(true));
+    openTransactions = new OpenTransactions(broadcastTrigger::fire);
     transport.register(Heartbeat.class, Runnable::run, this::receive);
   }
 
@@ -187,6 +189,14 @@ public final class Peers {
     }
     Report report = reports.findReport(member.incarnation());
     return report != null && report.isLoadingShards() && isLive(member);
+  }
+
+  public OpenTransactions getOpenTransactions() {
+    return openTransactions;
+  }
+
+  List<Received> listReports() {
+    return reports.listNewest();
   }
 
   /** Sends this node's progress now, ahead of the next heartbeat. */
@@ -469,7 +479,8 @@ public final class Peers {
             packMergeBaseId,
             loadingShards,
             stopping ? ServeProgress.NONE : serveProgress,
-            stopping ? MergeProgress.NONE : mergeProgress);
+            stopping ? MergeProgress.NONE : mergeProgress,
+            stopping ? OpenTransactions.Summary.NONE : openTransactions.summarize());
     long sendMillis = environment.monotonicMillis();
     List<Received> unforwarded = isAnnouncement ? List.of() : reports.takeUnforwarded();
     List<Member> subscribers = relayLinks.listSubscribers();

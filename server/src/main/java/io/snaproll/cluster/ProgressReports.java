@@ -29,7 +29,8 @@ final class ProgressReports {
       long packMergeBaseId,
       boolean isLoadingShards,
       ServeProgress serve,
-      MergeProgress merge) {}
+      MergeProgress merge,
+      OpenTransactions.Summary transactions) {}
 
   /** {@code isFromLivePeer} is false if its sender had not completed a recent round trip. */
   record Received(
@@ -70,6 +71,10 @@ final class ProgressReports {
   @Nullable Report findReport(long incarnation) {
     Received received = newestByIncarnation.get(incarnation);
     return received == null ? null : received.report();
+  }
+
+  List<Received> listNewest() {
+    return List.copyOf(newestByIncarnation.values());
   }
 
   boolean isLive(long incarnation, long nowMillis) {

@@ -61,6 +61,7 @@ final class Sequencer {
   private final CommitClock clock;
   private final OverwriteMonitor overwriteMonitor;
   private final DailyTags dailyTags;
+  private final TransactionPins transactionPins;
   private final Executor logExecutor;
   private final Executor writeExecutor;
   private final Map<Long, Proposal> queuedById = new LinkedHashMap<>();
@@ -98,6 +99,12 @@ final class Sequencer {
             storeClock::findTime);
     overwriteMonitor = new OverwriteMonitor(environment, lake, follower::getState);
     dailyTags = new DailyTags(lake);
+    transactionPins =
+        new TransactionPins(
+            environment::monotonicMillis,
+            follower::getState,
+            peers::listReports,
+            peers.getOpenTransactions());
     writeExecutor = environment.createExecutor("log-write", 1);
     transport.register(
         Proposer.Propose.class,
@@ -111,6 +118,8 @@ final class Sequencer {
   void start() {
     follower.addListener(this::appendQueued);
     storeClock.start();
+    environment.repeat(
+        Peers.HEARTBEAT_INTERVAL_MILLIS, logExecutor, transactionPins::recordReports);
     peerClocks.start(logExecutor, clock::readFilteredTime);
     environment.repeat(CLOCK_READ_INTERVAL_MILLIS, logExecutor, clock::readFilteredTime);
   }
@@ -187,9 +196,14 @@ final class Sequencer {
     return proposals;
   }
 
-  private void append(List<Proposal> proposals) {
+  private void append(List<Proposal> requested) {
     LakeState state = follower.getState();
     LogEntry emptyEntry = clock.createEmptyEntry();
+    Command pinCommand = transactionPins.findCommand(emptyEntry.logTimeMillis());
+    List<Proposal> proposals = new ArrayList<>(requested);
+    if (pinCommand != null) {
+      proposals.add(createProposal(pinCommand));
+    }
     long startMillis = environment.monotonicMillis();
     writing = true;
     writeExecutor.execute(

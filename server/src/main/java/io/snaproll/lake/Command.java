@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.CreatePin.class, name = "create_pin"),
   @JsonSubTypes.Type(value = Command.RenewPin.class, name = "renew_pin"),
   @JsonSubTypes.Type(value = Command.DeletePin.class, name = "delete_pin"),
+  @JsonSubTypes.Type(value = Command.PinBeforeExpiry.class, name = "pin_before_expiry"),
   @JsonSubTypes.Type(value = Command.CreateTag.class, name = "create_tag"),
   @JsonSubTypes.Type(value = Command.CreatePastTag.class, name = "create_past_tag"),
   @JsonSubTypes.Type(value = Command.ReportRebuild.class, name = "report_rebuild"),
@@ -104,6 +105,12 @@ public sealed interface Command {
   record RenewPin(String pinId, long ttlMillis, Principal caller) implements Command {}
 
   record DeletePin(String pinId, Principal caller) implements Command {}
+
+  /**
+   * Gives snapshots pins without an owner, before its entry expires them. The leader adds it to its
+   * own entry, so it is never repeated.
+   */
+  record PinBeforeExpiry(List<Long> snapshotIds, long ttlMillis) implements Command {}
 
   /** Tags {@code snapshotId}, or the newest snapshot if it is null. */
   record CreateTag(String name, @Nullable Long snapshotId) implements Command {}

@@ -23,6 +23,7 @@ public record Hold(
     long expiryTimeMillis,
     @Nullable Principal owner) {
   public static final String SQL_PIN_PREFIX = "sql-";
+  public static final long SQL_PIN_TTL_MILLIS = 600_000;
 
   /** A SQL transaction and a seller read only rollups. */
   boolean protectsEventFiles() {

@@ -149,6 +149,15 @@ public final class LakeState {
     return oldestRetainedSnapshotId;
   }
 
+  /** Returns the oldest snapshot that an entry with {@code logTimeMillis} would not expire. */
+  public synchronized long findOldestRetainedSnapshotId(long logTimeMillis) {
+    long snapshotId = oldestRetainedSnapshotId;
+    while (getExpiryLogTime(snapshotId) <= logTimeMillis) {
+      snapshotId++;
+    }
+    return snapshotId;
+  }
+
   public synchronized Retention getRetention() {
     return new Retention(oldestRetainedSnapshotId, pins.list(), tags.list());
   }
@@ -266,7 +275,7 @@ public final class LakeState {
 
   /** Returns the earliest log time at which an entry would expire a snapshot or a pin. */
   public synchronized long getNextExpiryLogTime() {
-    long logTimeMillis = getOldestSnapshotExpiryLogTime();
+    long logTimeMillis = getExpiryLogTime(oldestRetainedSnapshotId);
     for (Hold pin : pins.list()) {
       logTimeMillis = Math.min(logTimeMillis, pin.expiryLogTimeMillis());
     }
@@ -282,6 +291,7 @@ public final class LakeState {
         latest.id());
     String historyConflict = entry.findHistoryConflict(latest);
     checkState(historyConflict == null, "%s", historyConflict);
+    pinBeforeExpiry(entry);
     expire(entry.logTimeMillis());
     Map<Long, Outcome> outcomes = new LinkedHashMap<>();
     List<CommittedFile> files = new ArrayList<>();
@@ -337,18 +347,25 @@ public final class LakeState {
     commitTimes = updated;
   }
 
-  private void expire(long logTimeMillis) {
-    while (getOldestSnapshotExpiryLogTime() <= logTimeMillis) {
-      long successorId = oldestRetainedSnapshotId + 1;
-      oldestRetainedSnapshotId = successorId;
+  private void pinBeforeExpiry(LogEntry entry) {
+    for (Proposal proposal : entry.proposals()) {
+      if (proposal.command() instanceof Command.PinBeforeExpiry(List<Long> ids, long ttlMillis)) {
+        for (long id : ids) {
+          putHold(pins, Hold.SQL_PIN_PREFIX + id, id, ttlMillis, null, entry);
+        }
+      }
     }
+  }
+
+  private void expire(long logTimeMillis) {
+    oldestRetainedSnapshotId = findOldestRetainedSnapshotId(logTimeMillis);
     pins.expire(logTimeMillis);
     erasureParts.expireParts(logTimeMillis);
     idempotencyKeys.expire(logTimeMillis, rules.idempotencyKeyLifetimeMillis());
   }
 
-  private long getOldestSnapshotExpiryLogTime() {
-    RetainedSnapshots.Times successor = snapshots.findTimes(oldestRetainedSnapshotId + 1);
+  private long getExpiryLogTime(long snapshotId) {
+    RetainedSnapshots.Times successor = snapshots.findTimes(snapshotId + 1);
     return successor == null
         ? Long.MAX_VALUE
         : successor.logTimeMillis() + getWriteAllowanceMillis() + config.snapshotRetentionMillis();
@@ -379,7 +396,7 @@ public final class LakeState {
         rules = newRules;
         yield new Outcome.Applied();
       }
-      case Command.Barrier _ -> new Outcome.Applied();
+      case Command.Barrier _, Command.PinBeforeExpiry _ -> new Outcome.Applied();
       case Command.ClaimLeadership(Member member) -> {
         leader = member;
         yield new Outcome.Applied();

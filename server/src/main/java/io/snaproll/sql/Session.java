@@ -100,6 +100,7 @@ public final class Session {
     this.owner = owner;
     this.executor = executor;
     this.listener = listener;
+    service.cluster().peers().getOpenTransactions().recordSessionStart();
     Settings initial = Settings.DEFAULT;
     for (Map.Entry<String, String> option : options.entrySet()) {
       if (option.getKey().equals(MIN_SNAPSHOT)) {

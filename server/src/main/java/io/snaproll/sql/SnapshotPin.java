@@ -2,21 +2,22 @@ package io.snaproll.sql;
 
 import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.OpenTransactions;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.Outcome;
-import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the snapshot of a transaction queryable. It proposes a pin only once the snapshot nears its
- * expiry, so a short transaction writes nothing to the log. Owned by the session's executor.
+ * expiry, so a short transaction writes nothing to the log. Until the log has granted or refused
+ * the pin, the transaction is among the node's {@link OpenTransactions}. Owned by the session's
+ * executor.
  */
 final class SnapshotPin {
-  private static final long TTL_MILLIS = Duration.ofMinutes(10).toMillis();
   private static final long MIN_DELAY_MILLIS = 1_000;
 
   private final Cluster cluster;
@@ -28,12 +29,14 @@ final class SnapshotPin {
   private boolean isHeld;
   private boolean isProposing;
   private boolean isReleased;
+  private boolean isReported = true;
 
   SnapshotPin(Cluster cluster, Caller caller, long snapshotId, Executor executor) {
     this.cluster = cluster;
     this.caller = caller;
     this.executor = executor;
     this.snapshotId = snapshotId;
+    cluster.peers().getOpenTransactions().addTransaction(snapshotId);
     // A tag or another pin holds an old snapshot, which leaves time for a short transaction.
     long retentionMillis = getRetentionMillis();
     long minDelayMillis = Math.min(MIN_DELAY_MILLIS, retentionMillis / 4);
@@ -56,13 +59,14 @@ final class SnapshotPin {
     isProposing = true;
     Command command =
         isHeld
-            ? new Command.RenewPin(id, TTL_MILLIS, caller.getPrincipal())
-            : new Command.CreatePin(id, snapshotId, TTL_MILLIS, caller.getPrincipal());
+            ? new Command.RenewPin(id, Hold.SQL_PIN_TTL_MILLIS, caller.getPrincipal())
+            : new Command.CreatePin(id, snapshotId, Hold.SQL_PIN_TTL_MILLIS, caller.getPrincipal());
     cluster.proposer().propose(command, outcome -> executor.execute(() -> handleOutcome(outcome)));
   }
 
   void release() {
     isReleased = true;
+    stopReporting();
     if (pinId != null && !isProposing) {
       cluster.proposer().propose(new Command.DeletePin(pinId, caller.getPrincipal()), _ -> {});
     }
@@ -71,14 +75,26 @@ final class SnapshotPin {
   private void handleOutcome(Outcome outcome) {
     isProposing = false;
     isHeld = outcome instanceof Outcome.Held;
+    if (isHeld
+        || (outcome instanceof Outcome.Refused refusal
+            && refusal.code() != ErrorCode.UNAVAILABLE)) {
+      stopReporting();
+    }
     if (outcome instanceof Outcome.Refused refusal
         && refusal.code() == ErrorCode.SNAPSHOT_EXPIRED) {
       dueMillis = Long.MAX_VALUE;
     } else {
-      postpone(isHeld ? TTL_MILLIS / 2 : getRetentionMillis() / 8);
+      postpone(isHeld ? Hold.SQL_PIN_TTL_MILLIS / 2 : getRetentionMillis() / 8);
     }
     if (isReleased) {
       release();
+    }
+  }
+
+  private void stopReporting() {
+    if (isReported) {
+      isReported = false;
+      cluster.peers().getOpenTransactions().removeTransaction(snapshotId);
     }
   }
 

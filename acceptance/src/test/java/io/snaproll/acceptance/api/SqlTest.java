@@ -6,7 +6,6 @@ import io.snaproll.acceptance.Fixtures;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Waiting;
-import io.snaproll.testing.ExpectedFailure;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -14,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** SQL on the ports of real nodes, where most reads need another node's shards. */
@@ -75,7 +75,6 @@ class SqlTest {
 
   /** On a loaded machine, an attempt's transaction may get its pin before the pause. */
   @Test
-  @ExpectedFailure("(?s).*SQLSTATE 72000.*")
   void aTransactionKeepsItsSnapshotWhileItsNodeIsPaused() throws SQLException {
     try (Cluster cluster =
         Cluster.builder("paused-transaction")
@@ -103,18 +102,45 @@ class SqlTest {
     }
   }
 
-  /**
-   * Commits until {@code snapshotId} has expired, or for 30 s, and returns the last commit's id.
-   */
+  @Test
+  void aTransactionKeepsItsSnapshotWhileTheOnlyNodeIsPaused() throws SQLException {
+    try (Cluster cluster =
+            Cluster.builder("paused-only-node")
+                .setRetention(Duration.ofSeconds(4))
+                .addNodes(1)
+                .startCluster();
+        Connection transaction = connect(cluster.getClient(0))) {
+      ApiClient client = cluster.getClient(0);
+      queryTotal(transaction, 0);
+      transaction.setAutoCommit(false);
+      List<Long> held = query(transaction);
+      Fixtures.commitOrders(client, Fixtures.formatOrder("o", 1, 1, 100));
+      cluster.getNode(0).pauseProcess();
+      Waiting.sleepMillis(6_000);
+      cluster.getNode(0).resumeProcess();
+      waitForExpiry(client, held.getFirst());
+      assertThat(query(transaction)).isEqualTo(held);
+    }
+  }
+
+  /** Commits until {@code snapshotId} is beyond the retention, and returns the last commit's id. */
   private static long waitForExpiry(ApiClient client, long snapshotId) {
-    long deadlineMillis = Waiting.getMonotonicMillis() + 30_000;
-    long lastId;
-    do {
-      Waiting.sleepMillis(500);
-      lastId = Fixtures.commitOrders(client, Fixtures.formatOrder("o", 1, 1, 100));
-    } while (Fixtures.querySellerTotal(client, 1, "snapshot=" + snapshotId).status() != 410
-        && Waiting.getMonotonicMillis() < deadlineMillis);
-    return lastId;
+    AtomicLong lastId = new AtomicLong();
+    Waiting.waitUntil(
+        "the retention of snapshot " + snapshotId + " has ended",
+        () -> {
+          Waiting.sleepMillis(500);
+          long oldestId =
+              client
+                  .getPath("/v1/status")
+                  .requireStatus(200)
+                  .parseJson()
+                  .required("oldest_retained_snapshot_id")
+                  .asLong();
+          lastId.set(Fixtures.commitOrders(client, Fixtures.formatOrder("o", 1, 1, 100)));
+          return oldestId > snapshotId;
+        });
+    return lastId.get();
   }
 
   private static Connection connect(ApiClient client) throws SQLException {
