@@ -2,7 +2,6 @@ package io.snaproll.merge;
 
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
-import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.ChangeMessages.BucketRequest;
 import io.snaproll.merge.ChangeMessages.ChunksFetched;
 import io.snaproll.merge.ChangeMessages.CommonChunksFetched;
@@ -77,12 +76,11 @@ final class ChangeServer {
   }
 
   private void sendCommonChunks(Member sender, FetchCommonChunks fetch) {
-    Snapshot last = cluster.state().findSnapshot(fetch.lastSnapshotId());
-    if (last == null || last.commitTimeMillis() != fetch.commitTimeMillis()) {
+    if (!MergeContext.hasSnapshot(cluster, fetch.lastSnapshotId(), fetch.commitTimeMillis())) {
       return;
     }
     FetchChunks request = fetch.request();
-    ChangePosition limit = ChangePosition.startOf(last.id() + 1);
+    ChangePosition limit = ChangePosition.startOf(fetch.lastSnapshotId() + 1);
     List<ChangeRange> ranges = new ArrayList<>();
     for (BucketRequest bucket : request.buckets()) {
       ChangeTail tail = tails.apply(bucket.bucketId());

@@ -3,6 +3,7 @@ package io.snaproll.merge;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.FailureLog;
 import java.util.ArrayList;
@@ -135,6 +136,12 @@ record MergeContext(
             .filter(owner -> cluster.peers().getMergeProgress(owner).getSnapshotId(bucketId) >= 0)
             .toList();
     return healthyOwners.isEmpty() ? owners : healthyOwners;
+  }
+
+  /** Returns whether this node's log has a snapshot that an unadmitted process has named. */
+  static boolean hasSnapshot(Cluster cluster, long snapshotId, long commitTimeMillis) {
+    Snapshot snapshot = cluster.state().findSnapshot(snapshotId);
+    return snapshot != null && snapshot.commitTimeMillis() == commitTimeMillis;
   }
 
   void recordIndexFailure() {

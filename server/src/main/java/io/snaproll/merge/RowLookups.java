@@ -7,13 +7,17 @@ import io.snaproll.common.RequestException;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Membership;
 import io.snaproll.lake.Restoration;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.merge.index.KeyBatch;
 import io.snaproll.schema.RowBatch;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +36,36 @@ public final class RowLookups {
   public record FoundRow(long requestId, long snapshotId, List<@Nullable String> values)
       implements Message {}
 
+  /**
+   * A lookup between processes that cannot prove that they share a store, because one started on a
+   * read-only lake. Rows depend on the log alone, so the recipient answers at {@code
+   * lastSnapshotId} or earlier, if its own log has that snapshot and the same leader.
+   */
+  record LookUpCommonRow(
+      LookUpRow request, long lastSnapshotId, long commitTimeMillis, @Nullable Member leader)
+      implements Message {
+    @Override
+    public boolean requiresSameStore() {
+      return false;
+    }
+  }
+
+  record FoundCommonRow(FoundRow row) implements Message {
+    @Override
+    public boolean requiresSameStore() {
+      return false;
+    }
+  }
+
   private final Cluster cluster;
   private final Map<Long, CompletableFuture<FoundRow>> resultsById = new ConcurrentHashMap<>();
 
   public RowLookups(Cluster cluster) {
     this.cluster = cluster;
     cluster.transport().register(FoundRow.class, Runnable::run, (_, row) -> completeLookup(row));
+    cluster
+        .transport()
+        .register(FoundCommonRow.class, Runnable::run, (_, found) -> completeLookup(found.row));
   }
 
   /** Looks up the key of the first row of {@code keyRows}, at {@code minSnapshotId} or later. */
@@ -80,13 +108,37 @@ public final class RowLookups {
     }
     int bucketId = computeBucketId(cluster.lake(), request.key, cluster.state().getLatest().id());
     List<Member> owners = MergeContext.listLiveOwners(cluster, bucketId);
-    if (!owners.isEmpty()) {
+    if (owners.isEmpty()) {
+      sendCommonLookup(request, bucketId, index);
+    } else {
       cluster.transport().send(owners.get(index % owners.size()), request);
     }
     cluster
         .environment()
         .schedule(
             ATTEMPT_TIMEOUT_MILLIS, Runnable::run, () -> sendAttempt(request, result, index + 1));
+  }
+
+  /** This node is a candidate too: it merges all buckets if it started on a read-only lake. */
+  private void sendCommonLookup(LookUpRow request, int bucketId, int attemptIndex) {
+    Membership membership = cluster.state().getMembership();
+    List<Member> candidates =
+        Stream.concat(
+                membership.bucketOwners().get(bucketId).stream(),
+                Stream.of(cluster.self().nodeId()))
+            .map(membership::findMember)
+            .filter(Objects::nonNull)
+            .map(cluster.peers()::resolveProcess)
+            .toList();
+    if (!candidates.isEmpty()) {
+      Snapshot latest = cluster.state().getLatest();
+      cluster
+          .transport()
+          .send(
+              candidates.get(attemptIndex % candidates.size()),
+              new LookUpCommonRow(
+                  request, latest.id(), latest.commitTimeMillis(), cluster.state().getLeader()));
+    }
   }
 
   private void completeLookup(FoundRow row) {

@@ -1,11 +1,18 @@
 package io.snaproll.merge;
 
+import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.Message;
+import io.snaproll.cluster.Transport;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.Member;
+import io.snaproll.merge.RowLookups.FoundCommonRow;
 import io.snaproll.merge.RowLookups.FoundRow;
+import io.snaproll.merge.RowLookups.LookUpCommonRow;
 import io.snaproll.merge.RowLookups.LookUpRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +24,12 @@ final class RowServer {
   private static final int MAX_PENDING_COUNT = 64;
   private static final long MAX_WAIT_MILLIS = 1_000;
 
-  private record Pending(Member sender, LookUpRow request, long deadlineMillis) {}
+  private record Pending(
+      Member sender,
+      LookUpRow request,
+      long maxSnapshotId,
+      Function<FoundRow, Message> replyFactory,
+      long deadlineMillis) {}
 
   private final MergeContext context;
   private final IntFunction<@Nullable BucketReplica> replicasByBucketId;
@@ -26,7 +38,12 @@ final class RowServer {
   RowServer(MergeContext context, IntFunction<@Nullable BucketReplica> replicasByBucketId) {
     this.context = context;
     this.replicasByBucketId = replicasByBucketId;
-    context.cluster().transport().register(LookUpRow.class, context.coordinator(), this::addLookup);
+    Transport transport = context.cluster().transport();
+    transport.register(
+        LookUpRow.class,
+        context.coordinator(),
+        (sender, request) -> addLookup(sender, request, Long.MAX_VALUE, row -> row));
+    transport.register(LookUpCommonRow.class, context.coordinator(), this::addCommonLookup);
   }
 
   void answerPendingLookups() {
@@ -34,12 +51,31 @@ final class RowServer {
         pending -> context.getNowMillis() > pending.deadlineMillis || tryAnswer(pending));
   }
 
-  private void addLookup(Member sender, LookUpRow request) {
-    if (pendingLookups.size() < MAX_PENDING_COUNT) {
-      pendingLookups.add(new Pending(sender, request, context.getNowMillis() + MAX_WAIT_MILLIS));
+  private void addCommonLookup(Member sender, LookUpCommonRow lookup) {
+    Cluster cluster = context.cluster();
+    if (MergeContext.hasSnapshot(cluster, lookup.lastSnapshotId(), lookup.commitTimeMillis())
+        && Objects.equals(cluster.state().getLeader(), lookup.leader())) {
+      addLookup(sender, lookup.request(), lookup.lastSnapshotId(), FoundCommonRow::new);
     }
   }
 
+  private void addLookup(
+      Member sender,
+      LookUpRow request,
+      long maxSnapshotId,
+      Function<FoundRow, Message> replyFactory) {
+    if (pendingLookups.size() < MAX_PENDING_COUNT) {
+      pendingLookups.add(
+          new Pending(
+              sender,
+              request,
+              maxSnapshotId,
+              replyFactory,
+              context.getNowMillis() + MAX_WAIT_MILLIS));
+    }
+  }
+
+  /** Returns false if {@code pending} may still be answered later. */
   private boolean tryAnswer(Pending pending) {
     LookUpRow request = pending.request;
     Lake lake = context.cluster().lake();
@@ -49,6 +85,9 @@ final class RowServer {
       return false;
     }
     long snapshotId = replica.getSnapshotId();
+    if (snapshotId > pending.maxSnapshotId) {
+      return true;
+    }
     if (snapshotId < request.minSnapshotId() || !context.isCaughtUp(snapshotId)) {
       return false;
     }
@@ -57,7 +96,9 @@ final class RowServer {
       context
           .cluster()
           .transport()
-          .send(pending.sender, new FoundRow(request.requestId(), snapshotId, values));
+          .send(
+              pending.sender,
+              pending.replyFactory.apply(new FoundRow(request.requestId(), snapshotId, values)));
     }
     return values != null;
   }

@@ -85,6 +85,51 @@ final class MergeGuardTest {
     assertThat(fetchCommonChunks(fixture, commonId, timeMillis + 1)).isEmpty();
   }
 
+  @Test
+  void unadmittedProcessGetsOnlyTheRowsOfItsOwnLog() throws IOException {
+    MergeFixture fixture = new MergeFixture(1, "a");
+    fixture.commitRandomRows(10);
+    fixture.cluster.runFor(1_000);
+    long commonId = fixture.getLatestSnapshotId();
+    long timeMillis = fixture.client.cluster.state().findSnapshot(commonId).commitTimeMillis();
+    Member leader = fixture.client.cluster.state().getLeader();
+    Member leaderOfCopy =
+        new Member(
+            leader.nodeId(),
+            leader.incarnation() + 1,
+            leader.host(),
+            leader.port(),
+            leader.roles());
+
+    assertThat(lookUpCommonRow(fixture, commonId, timeMillis, leader)).containsExactly(commonId);
+    assertThat(lookUpCommonRow(fixture, commonId, timeMillis + 1, leader)).isEmpty();
+    assertThat(lookUpCommonRow(fixture, commonId, timeMillis, leaderOfCopy)).isEmpty();
+    fixture.commitRandomRows(10);
+    fixture.cluster.runFor(1_000);
+    assertThat(lookUpCommonRow(fixture, commonId, timeMillis, leader)).isEmpty();
+  }
+
+  /** Returns the snapshot id of each reply. */
+  private static List<Long> lookUpCommonRow(
+      MergeFixture fixture, long snapshotId, long commitTimeMillis, Member leader) {
+    List<Long> snapshotIds = new ArrayList<>();
+    fixture.cluster.messageListener =
+        message -> {
+          if (message instanceof RowLookups.FoundCommonRow found) {
+            snapshotIds.add(found.row().snapshotId());
+          }
+        };
+    fixture.client.send(
+        fixture.cluster.nodes.get("a").cluster.self(),
+        new RowLookups.LookUpCommonRow(
+            new RowLookups.LookUpRow(1, 0, new byte[] {0, 1}, 0),
+            snapshotId,
+            commitTimeMillis,
+            leader));
+    fixture.cluster.runFor(300);
+    return snapshotIds;
+  }
+
   private static List<ChangeRange> fetchCommonChunks(
       MergeFixture fixture, long snapshotId, long commitTimeMillis) {
     List<ChangeRange> ranges = new ArrayList<>();

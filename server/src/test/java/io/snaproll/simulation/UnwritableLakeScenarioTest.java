@@ -6,8 +6,12 @@ import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.lake.Member.Role;
+import io.snaproll.merge.RowLookups.FoundRow;
+import io.snaproll.schema.RowText;
+import io.snaproll.schema.Table;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -103,6 +107,43 @@ class UnwritableLakeScenarioTest {
       Machine reader = cluster.addNode(Role.SERVE);
       assertAnswerAfterReadOnlyRestart(cluster, relay, reader);
     }
+  }
+
+  @ParameterizedTest(name = "restarted nodes {0}")
+  @ValueSource(strings = {"3", "2", "12", "0123"})
+  void everyNodeLooksUpRowsAfterRestartsOnAReadOnlyLake(String restartedIndexes) {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 3, ALL_REPLICAS, 60_000)) {
+      cluster.addNode(Role.SERVE);
+      assertAnswerAfterReadOnlyRestart(
+          cluster,
+          restartedIndexes
+              .chars()
+              .mapToObj(digit -> cluster.getNode(digit - '0'))
+              .toArray(Machine[]::new));
+      cluster.scheduler.runFor(3 * SECOND);
+
+      for (Machine machine : cluster.simulation.machines) {
+        for (int id = 0; id < 12; id++) {
+          assertThat(lookUpRow(cluster, machine, id))
+              .as("the lookup of id=%d on %s", id, machine.getNodeId())
+              .isNotNull()
+              .extracting(FoundRow::snapshotId)
+              .isEqualTo(machine.getCluster().state().getLatest().id());
+        }
+      }
+    }
+  }
+
+  /** Returns null if the lookup is refused. */
+  private static FoundRow lookUpRow(ScriptedCluster cluster, Machine machine, int id) {
+    Table table = machine.getCluster().lake().schema().tables().getFirst();
+    CompletableFuture<FoundRow> result = new CompletableFuture<>();
+    machine.<FoundRow>call(
+        (node, _) ->
+            node.getRowLookups()
+                .lookUpRow(RowText.parseKey(table, List.of(Integer.toString(id))), 0),
+        (row, _) -> result.complete(row));
+    return cluster.awaitResult(result);
   }
 
   private static void assertAnswerAfterReadOnlyRestart(
