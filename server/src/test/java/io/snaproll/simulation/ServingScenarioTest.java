@@ -90,6 +90,30 @@ class ServingScenarioTest {
     }
   }
 
+  @Test
+  void scanWhoseTaggedSnapshotLeavesTheHeapReadsItsCheckpoint() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.waitUntil(
+          "the first checkpoint", () -> !cluster.simulation.storage.list("checkpoints/").isEmpty());
+      long snapshotId = cluster.commitRequest(node);
+      cluster.commitCommand(node, new Command.CreateTag("close", snapshotId));
+      cluster.commitRequest(node);
+      // The next checkpoint, 30 s after the first, covers the tag, which the shards then release.
+      cluster.scheduler.runFor(27 * SECOND);
+      node.slowDownExecutor("scan", 300 * MILLISECOND);
+      CompletableFuture<Reply> reply =
+          cluster.sendRead(node, createRequest(VIEW_NAME, 0, snapshotId));
+      // The scan stalls only once it has passed the check of its time in the queue.
+      cluster.scheduler.runFor(450 * MILLISECOND);
+      node.slowDownExecutor("scan", 8 * SECOND);
+      cluster.scheduler.runFor(SECOND);
+      node.slowDownExecutor("scan", 0);
+
+      assertThat(cluster.awaitResult(reply).refusal()).isNull();
+    }
+  }
+
   @ScriptedTest
   void reportedProgressIsNeverBehindAnAnswer(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 60_000)) {

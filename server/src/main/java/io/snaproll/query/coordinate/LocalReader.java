@@ -126,13 +126,15 @@ final class LocalReader {
       if (ranking != null) {
         return CompletableFuture.completedFuture(List.of(new QueryPart.Partial(ranking)));
       }
+      if (plans == null) {
+        return scanShards(parts, shards, sets, snapshotId, context);
+      }
       return scanPool
-          .run(plans == null, context, limits -> execute(parts, sets, plans, snapshotId, limits))
+          .run(false, context, limits -> execute(parts, sets, plans, snapshotId, limits))
           .exceptionallyCompose(
               failure ->
                   failure.getCause() instanceof PageFaultException
-                      ? scanPool.run(
-                          true, context, limits -> execute(parts, sets, null, snapshotId, limits))
+                      ? scanShards(parts, shards, sets, snapshotId, context)
                       : CompletableFuture.failedFuture(failure));
     }
     List<CompletableFuture<@Nullable Shard>> loads = new ArrayList<>();
@@ -150,12 +152,34 @@ final class LocalReader {
                 }
                 loaded.add(shard);
               }
-              return scanPool.run(
-                  true,
-                  context,
-                  limits ->
-                      execute(
-                          parts, selectShards(served, loaded, parts), null, snapshotId, limits));
+              return scanShards(
+                  parts, loaded, selectShards(served, loaded, parts), snapshotId, context);
+            });
+  }
+
+  /**
+   * A served shard may release the snapshot before the scan ends, once a checkpoint covers it. The
+   * read is then repeated with that checkpoint, which releases nothing, so at most once per shard.
+   */
+  private CompletableFuture<List<QueryPart.Result>> scanShards(
+      List<QueryPart> parts,
+      List<Shard> shards,
+      List<ShardSet> sets,
+      long snapshotId,
+      RequestContext context) {
+    RequestContext attempt = context.createChild();
+    return scanPool
+        .run(true, attempt, limits -> execute(parts, sets, null, snapshotId, limits))
+        .exceptionallyCompose(
+            failure -> {
+              attempt.close();
+              if (failure.getCause() instanceof RequestException refusal
+                  && refusal.code() == ErrorCode.UNAVAILABLE
+                  && !canRead(shards, snapshotId)) {
+                context.checkActive();
+                return readApplied(parts, snapshotId, context);
+              }
+              return CompletableFuture.failedFuture(failure);
             });
   }
 
