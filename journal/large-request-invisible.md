@@ -17,5 +17,6 @@ With 39 views, the same events were visible 0.2 s after the acknowledgement.
 
 **Cost.** Such acknowledgements are later, and a producer for a table of over 40 views must send fewer than 1,000,000 events at a time. Chunks of `load` and Kafka batches are neither delayed nor refused.
 
-**Still open.** A node whose processors are saturated by other work is late all the same (`VisibilityScenarioTest.commitIsVisibleInTimeOnAStarvedNode`, expected to fail). On one pinned core, eight analysts and a
-flood delayed another seller's slowest tile to 1.4 and 1.7 s, against 0.07 s without them. Other processes shared that core, and the cause was not traced.
+**Still open.** A node whose processors are saturated by other work is late all the same (`VisibilityScenarioTest.commitIsVisibleInTimeOnAStarvedNode`, expected to fail).
+That test suspends the thread that applies commits for 20 s at a time. Only an acknowledgement that waits for visibility without a limit could keep the 10 s then, and writes would stop whenever the views do.
+[Tiles beside a flood](flood-delays-new-connections.md) have their own entry.

@@ -53,12 +53,17 @@ public final class Sockets {
     };
   }
 
+  /** Accepts connections on {@code acceptLoops}, and serves them on {@code eventLoops}. */
   public static Channel listen(
-      EventLoopGroup eventLoops, InetAddress address, int port, Consumer<Channel> initializer)
+      EventLoopGroup acceptLoops,
+      EventLoopGroup eventLoops,
+      InetAddress address,
+      int port,
+      Consumer<Channel> initializer)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(acceptLoops, eventLoops)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)

@@ -76,7 +76,7 @@ public final class TcpTransport implements Transport, AutoCloseable {
     this.self = self;
     this.tls = tls;
     eventLoops = Sockets.createEventLoops("cluster-io", threadCount);
-    Sockets.listen(eventLoops, address, self.clusterPort(), this::initializeReceiver);
+    Sockets.listen(eventLoops, eventLoops, address, self.clusterPort(), this::initializeReceiver);
   }
 
   @Override

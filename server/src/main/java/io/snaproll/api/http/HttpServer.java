@@ -40,6 +40,12 @@ public final class HttpServer implements AutoCloseable {
 
   private final HttpConnection.Services services;
   private final @Nullable TlsContext tls;
+
+  /**
+   * A listener accepts one connection per iteration of its loop, which a flood makes 10 ms long.
+   */
+  private final EventLoopGroup acceptLoop = Sockets.createEventLoops("http-accept", 1);
+
   private final EventLoopGroup eventLoops;
   private final Map<EventExecutor, EventLoopState> statesByEventLoop = new HashMap<>();
   private final Map<Executor, DirectIoHandler> handlersByEventLoop = new HashMap<>();
@@ -90,6 +96,7 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     listeners.add(
         Sockets.listen(
+            acceptLoop,
             eventLoops,
             address.getAddress(),
             address.getPort(),
@@ -116,6 +123,7 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
+    acceptLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
@@ -34,6 +35,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLSocket;
@@ -122,6 +125,34 @@ class HttpServerTest {
     for (RawHttpClient.Response response : expected) {
       assertThat(client.readResponse().body())
           .endsWith(response.body().substring(response.body().indexOf("\"rows\"")));
+    }
+  }
+
+  @Test
+  void acceptsConnectionsWhileOtherEventLoopsAreBusy() throws Exception {
+    startServer(LONG_STALL_TIMEOUT);
+    Semaphore blockedLoops = new Semaphore(0);
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    InetAddress address = InetAddress.getLoopbackAddress();
+    int blockingPort =
+        server.addListener(
+            new InetSocketAddress(address, 0),
+            (_, _) -> {
+              blockedLoops.release();
+              release.join();
+            });
+    try {
+      // Connections are assigned in turn, so the next one gets the only free event loop.
+      for (int i = 1; i < node.getNode().getCluster().environment().processorCount(); i++) {
+        new Socket(address, blockingPort).close();
+        blockedLoops.acquire();
+      }
+      var _ = release.completeOnTimeout(true, TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+
+      assertThat(send(formatGet("/health/live")).readResponse().status()).isEqualTo(200);
+      assertThat(release).isNotDone();
+    } finally {
+      release.complete(true);
     }
   }
 
