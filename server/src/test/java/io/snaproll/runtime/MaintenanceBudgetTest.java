@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.runtime.MaintenanceBudget.Policy;
+import io.snaproll.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** Runs one maintenance thread on a simulated clock, beside a constant load on 4 processors. */
@@ -56,6 +57,19 @@ class MaintenanceBudgetTest {
 
     otherCoreCount = 2;
     assertThat(runTask(60_000)).isBetween(119_000L, 120_000L);
+  }
+
+  /** Writes take two of the four processors, which leaves all scans half of one. */
+  @Test
+  @ExpectedFailure("the duration of a scan that needs 6 s of processor time")
+  void largeScanMeetsItsTimeoutBesideHeavyWrites() {
+    budget =
+        new MaintenanceBudget(Policy.createForScans(4), 4, () -> nowNanos, () -> processCpuNanos);
+    otherCoreCount = 2;
+
+    assertThat(runTask(6_000))
+        .as("the duration of a scan that needs 6 s of processor time")
+        .isLessThan(10_000);
   }
 
   /** Returns the elapsed milliseconds. */
