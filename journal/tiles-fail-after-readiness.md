@@ -11,5 +11,5 @@ one of them at a pin. One run:
 | After all nodes were killed and restarted | 15,605 | 0 | 0.24 |
 | Around one node's restart with an empty disk | 26,284 | 0 | 0.19 |
 
-So a ready node had what it needs to answer. At the full rate, the first ready node gets the load of three while it still compiles; waiting for the others would only prolong the outage.
+So a ready node had what it needs to answer. At the full rate, the first ready node presumably lacks processor time, because it gets the load of three while it still compiles.
 The drills were not repeated after [the listener got its own thread](flood-delays-new-connections.md), for lack of idle cores.
