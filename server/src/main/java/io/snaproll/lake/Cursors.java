@@ -125,6 +125,11 @@ final class Cursors {
     }
   }
 
+  /** Treats an erasure like any other write to its table. */
+  void removeOnlyWriter(int tableId) {
+    onlyWriters.remove(tableId);
+  }
+
   void applyRules(LogRules oldRules, LogRules newRules, long commitTimeMillis) {
     if (oldRules.featureLevel() < LoadHistory.MIN_FEATURE_LEVEL
         && newRules.featureLevel() >= LoadHistory.MIN_FEATURE_LEVEL

@@ -313,6 +313,7 @@ public final class LakeState {
         && getErasures().updateSnapshotId() == entry.snapshotId()
         && getErasures().rewritesData()) {
       schemaChanges.removeFailureValues(entry.snapshotId());
+      cursors.removeOnlyWriter(getErasures().last().tableId());
     }
     schemaChanges.publish();
     long rowCount = files.stream().mapToLong(file -> file.file().rowCount()).sum();

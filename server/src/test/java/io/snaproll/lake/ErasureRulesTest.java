@@ -160,6 +160,24 @@ class ErasureRulesTest {
     }
   }
 
+  /** Otherwise a load would send a loaded file again, with its erased values, unasked. */
+  @Test
+  void endsTheOnlyWriterOfItsTable() {
+    apply(new Command.SetRules(LogRules.CURRENT));
+    EventFile file = new EventFile(0, "data/file", 1, 1, 0, 1);
+    apply(
+        new Command.CommitEvents(
+            List.of(), 1, List.of(), List.of(new CursorUpdate("load/a", null, "0-x")), 0));
+    apply(
+        new Command.CommitEvents(
+            List.of(file), 1, List.of(), List.of(new CursorUpdate("load/a", "0-x", "1")), 0));
+    assertThat(state.getLoadStatus("load/a").onlyWriter()).isTrue();
+
+    apply(START_ERASURE);
+
+    assertThat(state.getLoadStatus("load/a").onlyWriter()).isFalse();
+  }
+
   private static ErasurePart createPart(int tableId, String key) {
     return ErasurePart.create(tableId, List.of(List.of(key)));
   }

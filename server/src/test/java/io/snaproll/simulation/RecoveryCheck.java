@@ -68,6 +68,11 @@ final class RecoveryCheck {
       checkExpiry(acknowledgedSnapshotId - 1);
     }
 
+    // A delayed request may have started an erasure during the recovery.
+    if (simulation.history.getState().getErasures().rewritesData()) {
+      checkErasureEnds();
+    }
+
     simulation.machines.forEach(Machine::crash);
     simulation.storage.losePower(1);
     simulation.history.checkLakeContent();

@@ -38,6 +38,10 @@ public final class Eraser implements Job {
     List<CursorUpdate> listUpdates(Erasure erasure, Table table);
   }
 
+  private interface CommandFactory {
+    Command createCommand() throws IOException;
+  }
+
   private final Cluster cluster;
   private final CursorSearch cursorSearch;
   private final BucketCounter bucketCounter;
@@ -58,7 +62,7 @@ public final class Eraser implements Job {
     this.deletePool = deletePool;
   }
 
-  /** Returns the base snapshot of the pack that is being written, or {@code Long.MAX_VALUE}. */
+  /** Returns the base snapshot of the step that is running, or {@code Long.MAX_VALUE}. */
   long getActiveBaseSnapshotId() {
     return activeBaseSnapshotId;
   }
@@ -69,7 +73,7 @@ public final class Eraser implements Job {
     long baseId = state.getLatest().id();
     Erasures erasures = state.getErasures();
     return switch (erasures.phase()) {
-      case KEY_INDEX -> Job.propose(cluster, baseId, createKeyIndexCommand(erasures));
+      case KEY_INDEX -> proposeSlowCommand(baseId, () -> createKeyIndexCommand(erasures));
       case EVENT_FILES ->
           rewriteNextPack(state.findPack(erasures.progress() + 1), erasures, baseId);
       case REPLACED_FILES -> deleteReplacedFiles(state.getDataReferences(), erasures);
@@ -96,12 +100,17 @@ public final class Eraser implements Job {
     if (pack == null) {
       return Job.done();
     }
+    PackEraser eraser =
+        new PackEraser(cluster.lake(), erasures, baseId, cluster.environment()::nextRandomLong);
+    return proposeSlowCommand(baseId, () -> eraser.rewriteNextPack(pack));
+  }
+
+  /** Keeps the orphan boundary from passing {@code baseId}, which would refuse the command. */
+  private CompletableFuture<?> proposeSlowCommand(long baseId, CommandFactory factory) {
     activeBaseSnapshotId = baseId;
     CompletableFuture<?> outcome;
     try {
-      PackEraser eraser =
-          new PackEraser(cluster.lake(), erasures, baseId, cluster.environment()::nextRandomLong);
-      outcome = Job.propose(cluster, baseId, eraser.rewriteNextPack(pack));
+      outcome = Job.propose(cluster, baseId, factory.createCommand());
     } catch (IOException e) {
       outcome = CompletableFuture.failedFuture(e);
     }

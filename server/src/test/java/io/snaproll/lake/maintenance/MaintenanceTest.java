@@ -7,6 +7,7 @@ import static io.snaproll.lake.datafile.EventFixtures.formatRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.cluster.LocalCluster;
@@ -15,6 +16,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.ingest.IngestService;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
+import io.snaproll.lake.Erasure;
 import io.snaproll.lake.EventFile;
 import io.snaproll.lake.Lake;
 import io.snaproll.lake.LakeState;
@@ -35,6 +37,7 @@ import io.snaproll.store.InterceptedStore;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -253,6 +256,20 @@ class MaintenanceTest {
     assertThat(store.list(DataKeys.PREFIX))
         .containsAll(sources.getFirst().listKeys())
         .doesNotContainAnyElementsOf(unreferenced.listKeys());
+  }
+
+  @Test
+  void countOfErasedBucketsCommitsEvenIfItOutlastsTheGracePeriod() throws Exception {
+    commit(node, new Command.StartErasure(new Erasure(0, List.of(), List.of()), 0));
+    Eraser.BucketCounter slowCounter =
+        _ -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5 * GRACE_MILLIS));
+          return lake.config().bucketCount();
+        };
+    new Maintenance(node, INTERVAL_MILLIS, List.of(), slowCounter, () -> false, (_, _) -> List.of())
+        .start();
+
+    commitUntil(() -> node.state().getErasures().countRequired() > 0);
   }
 
   @Test
