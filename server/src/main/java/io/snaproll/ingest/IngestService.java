@@ -123,6 +123,11 @@ public final class IngestService {
       @Nullable String idempotencyKey,
       long bodyDigest,
       List<CursorUpdate> cursorUpdates) {
+    // The constant covers the arrays of one narrow table too.
+    long overheadBytes =
+        Math.max(
+            REQUEST_OVERHEAD_BYTES,
+            batches.stream().mapToLong(RowBatch::estimateOverheadBytes).sum());
     IngestRequest request =
         new IngestRequest(
             batches,
@@ -130,7 +135,7 @@ public final class IngestService {
             bodyDigest,
             cursorUpdates,
             batches.stream().mapToLong(RowBatch::rowCount).sum(),
-            batches.stream().mapToLong(RowBatch::estimateSizeBytes).sum() + REQUEST_OVERHEAD_BYTES,
+            batches.stream().mapToLong(RowBatch::estimateSizeBytes).sum() + overheadBytes,
             environment.monotonicMillis(),
             new CompletableFuture<>());
     if (!reservation.tryReserve(request.sizeBytes())) {

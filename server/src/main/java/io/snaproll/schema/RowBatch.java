@@ -213,6 +213,11 @@ public final class RowBatch {
     rowCount = 0;
   }
 
+  /** Estimates the heap of the columns' initial arrays, which dominates in a batch of few rows. */
+  public long estimateOverheadBytes() {
+    return (long) varchars.length * (DEFAULT_CAPACITY * CELL_BYTES + 5 * ARRAY_OVERHEAD_BYTES);
+  }
+
   /** Estimates the heap that the rows occupy, in time proportional to the row count. */
   public long estimateSizeBytes() {
     return estimateSizeBytes(0, rowCount);

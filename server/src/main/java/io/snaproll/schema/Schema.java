@@ -51,6 +51,7 @@ public final class Schema {
     nextViewId = other.nextViewId;
     zones = other.zones;
     zoneDatabase = other.zoneDatabase;
+    isSuperseded = true;
   }
 
   /** Returns the number of changes since the lake was created. */

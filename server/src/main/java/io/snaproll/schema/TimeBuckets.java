@@ -4,6 +4,8 @@ import static io.snaproll.schema.TimeText.MICROS_PER_DAY;
 import static io.snaproll.schema.TimeText.MICROS_PER_HOUR;
 import static io.snaproll.schema.TimeText.MICROS_PER_MINUTE;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.snaproll.schema.ColumnType.Kind;
 import java.time.LocalDate;
 import java.util.Locale;
@@ -17,6 +19,10 @@ final class TimeBuckets {
   private static final long MIN_MICROS = LocalDate.of(1, 1, 1).toEpochDay() * MICROS_PER_DAY;
   private static final long END_MICROS = LocalDate.of(10_000, 1, 1).toEpochDay() * MICROS_PER_DAY;
 
+  /** The offsets of a zone with daylight saving time take 16 KB. */
+  private static final LoadingCache<ZoneDefinition, ZoneOffsets> OFFSETS_BY_ZONE =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build(ZoneOffsets::new);
+
   private TimeBuckets() {}
 
   static TypedExpression toLocalTime(
@@ -24,7 +30,7 @@ final class TimeBuckets {
     Formula formula =
         new Formula.ZoneConversion(
             instant.formula(), new Formula.Constant(ColumnType.VARCHAR, zoneName));
-    return map(instant, formula, 1, new ZoneOffsets(zone)::toLocalMicros);
+    return map(instant, formula, 1, OFFSETS_BY_ZONE.get(zone)::toLocalMicros);
   }
 
   /** An unknown zone refuses its row, as an overflow does. */

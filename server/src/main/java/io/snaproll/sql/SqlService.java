@@ -82,7 +82,11 @@ public final class SqlService {
   private final MemoryAccount memory;
   private final SchemaRetry schemaRetry;
   private final Cache<Schema, PlanCache> taggedPlanCaches =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_SCHEMA_COUNT).build();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_TAGGED_SCHEMA_COUNT)
+          .softValues()
+          .build();
   private volatile PlanCache planCache;
 
   /** {@code serveSupplier} throws the refusal while the node cannot answer queries. */

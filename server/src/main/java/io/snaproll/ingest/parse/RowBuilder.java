@@ -58,6 +58,7 @@ final class RowBuilder {
 
   private int previousFieldIndex = -1;
   private int rowIndex;
+  private long rowTextBytes;
   private long sizeBytes;
   private long reservedSizeBytes;
 
@@ -65,6 +66,8 @@ final class RowBuilder {
     this.options = options;
     this.limits = limits;
     batch = new RowBatch(table);
+    // This builder keeps about as much for each column.
+    limits.reserve(2 * batch.estimateOverheadBytes());
     validator = new RowValidator(schema, table);
     List<Column> columns = new ArrayList<>(table.columns());
     columns.add(new Column("_deleted", ColumnType.BOOLEAN, true));
@@ -94,6 +97,7 @@ final class RowBuilder {
     rowIndex = batch.addRow();
     Arrays.fill(claimed, false);
     previousFieldIndex = -1;
+    rowTextBytes = 0;
   }
 
   /** Returns the index of a field, which may be named once in a row. */
@@ -167,7 +171,7 @@ final class RowBuilder {
   void setField(int fieldIndex, byte[] utf8, int start, int end) {
     int length = end - start;
     if (getType(fieldIndex).isVarchar()) {
-      batch.setBytes(fieldIndex, rowIndex, copyOrShare(utf8, start, end));
+      setText(fieldIndex, copyOrShare(utf8, start, end));
     } else if (tryCopyAscii(utf8, start, length)) {
       setField(fieldIndex, asciiText, 0, length);
     } else {
@@ -207,7 +211,7 @@ final class RowBuilder {
     ColumnType type = getType(fieldIndex);
     try {
       if (type.isVarchar()) {
-        batch.setBytes(fieldIndex, rowIndex, encodeUtf8(text, offset, length));
+        setText(fieldIndex, encodeUtf8(text, offset, length));
       } else if (normalized[fieldIndex] || !trySetValue(fieldIndex, text, offset, length)) {
         setNormalizedValue(fieldIndex, new String(text, offset, length));
       } else {
@@ -248,6 +252,23 @@ final class RowBuilder {
     }
   }
 
+  private void setText(int fieldIndex, byte[] utf8) {
+    if (options.keepsRows()) {
+      rowTextBytes += utf8.length;
+      checkRowSize(rowTextBytes);
+      batch.setBytes(fieldIndex, rowIndex, utf8);
+    }
+  }
+
+  private void checkRowSize(long rowBytes) {
+    if (rowBytes > MAX_ROW_BYTES) {
+      throw new RequestException(
+          ErrorCode.TOO_LARGE,
+          "an event has at most %d bytes, but event %d of table %s has %d or more"
+              .formatted(MAX_ROW_BYTES, rowIndex + 1, batch.table(), rowBytes));
+    }
+  }
+
   void endRow() {
     if (!options.keepsRows()) {
       batch.clear();
@@ -255,12 +276,7 @@ final class RowBuilder {
     }
     validator.validate(batch, rowIndex);
     long rowBytes = batch.estimateSizeBytes(rowIndex, rowIndex + 1);
-    if (rowBytes > MAX_ROW_BYTES) {
-      throw new RequestException(
-          ErrorCode.TOO_LARGE,
-          "an event has at most %d bytes, but event %d of table %s has %d"
-              .formatted(MAX_ROW_BYTES, rowIndex + 1, batch.table(), rowBytes));
-    }
+    checkRowSize(rowBytes);
     sizeBytes += rowBytes;
     if (sizeBytes - reservedSizeBytes >= RESERVATION_STEP_BYTES) {
       // The next row may double the batch's arrays.

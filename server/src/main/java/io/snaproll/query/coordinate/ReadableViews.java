@@ -29,7 +29,11 @@ final class ReadableViews {
   private final Cluster cluster;
   private final SchemaCatalog catalog;
   private final Cache<Schema, QueryParser> taggedParsers =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TAGGED_PARSER_COUNT).build();
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_TAGGED_PARSER_COUNT)
+          .softValues()
+          .build();
   private volatile QueryParser parser;
 
   ReadableViews(Cluster cluster) {

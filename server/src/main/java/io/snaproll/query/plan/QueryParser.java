@@ -17,8 +17,9 @@ public final class QueryParser {
 
   public QueryParser(Schema schema) {
     this.schema = schema;
+    ShapeBudget shapeBudget = new ShapeBudget();
     for (View view : schema.views()) {
-      viewsByName.put(view.name(), ViewColumns.of(view));
+      viewsByName.put(view.name(), ViewColumns.of(view, shapeBudget));
     }
   }
 

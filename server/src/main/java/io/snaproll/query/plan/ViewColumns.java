@@ -15,10 +15,11 @@ record ViewColumns(
     List<ResultColumn> measures,
     Map<String, ResultColumn> columnsByName,
     Parameter[][] parametersByNameLength,
-    Map<ShapeSpec, ResultShape> shapesBySpec) {
+    Map<ShapeSpec, ResultShape> shapesBySpec,
+    ShapeBudget shapeBudget) {
   private static final int MAX_CACHED_SHAPE_COUNT = 1_024;
 
-  static ViewColumns of(View view) {
+  static ViewColumns of(View view, ShapeBudget shapeBudget) {
     List<ResultColumn> dimensions =
         IntStream.range(0, view.dimensions().size())
             .mapToObj(i -> ResultColumn.ofDimension(view, i))
@@ -33,7 +34,8 @@ record ViewColumns(
         measures,
         columnsByName,
         Parameter.listByNameLength(dimensions),
-        new ConcurrentHashMap<>());
+        new ConcurrentHashMap<>(),
+        shapeBudget);
   }
 
   /** Returns the result of {@link ResultShape#of}; dashboards repeat a few shapes. */
@@ -44,7 +46,7 @@ record ViewColumns(
       if (shapesBySpec.size() >= MAX_CACHED_SHAPE_COUNT) {
         shapesBySpec.clear();
       }
-      shapesBySpec.put(spec, shape);
+      shapeBudget.addShape(shapesBySpec, spec, shape);
     }
     return shape;
   }
