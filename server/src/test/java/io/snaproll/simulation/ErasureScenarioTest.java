@@ -11,9 +11,11 @@ import io.snaproll.lake.Erasures;
 import io.snaproll.lake.LakeState;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** Objects with erased values that appear after their cleanup, on an otherwise idle lake. */
 class ErasureScenarioTest {
@@ -26,18 +28,24 @@ class ErasureScenarioTest {
   void latePackOfAPausedMaintainerIsDeleted(long seed) {
     Scenario scenario = Scenario.createFaultFree(ALL_REPLICAS, 2, 1_000, 3_600_000);
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 2, scenario)) {
-      Machine maintainer = cluster.getNode(1);
-      commitEmails(cluster);
-      maintainer.pauseAtNextWrite("data/orders/packed/", PAUSE_MICROS);
-      cluster.commitCommand(cluster.getNode(0), START_ERASURE);
-      new RecoveryCheck(cluster.simulation).checkErasureEnds();
-
-      cluster.scheduler.runUntil(() -> cluster.isMember(maintainer), PAUSE_MICROS);
+      eraseDuringPause(cluster);
       assertThat(cluster.simulation.history.erasedValues.findErasedEmails())
           .as("the late pack")
           .isNotEmpty();
 
       new RecoveryCheck(cluster.simulation).checkErasureEnds();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the erased values after the pause")
+  void pausedMaintainerWritesNoErasedValue() {
+    Scenario scenario = Scenario.createFaultFree(ALL_REPLICAS, 2, 1_000, 3_600_000);
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 2, scenario)) {
+      eraseDuringPause(cluster);
+      assertThat(cluster.simulation.history.erasedValues.findErasedEmails())
+          .as("the erased values after the pause")
+          .isEmpty();
     }
   }
 
@@ -63,6 +71,16 @@ class ErasureScenarioTest {
       node.denyWrites(null);
       new RecoveryCheck(cluster.simulation).checkErasureEnds();
     }
+  }
+
+  private static void eraseDuringPause(ScriptedCluster cluster) {
+    Machine maintainer = cluster.getNode(1);
+    commitEmails(cluster);
+    maintainer.pauseAtNextWrite("data/orders/packed/", PAUSE_MICROS);
+    cluster.commitCommand(cluster.getNode(0), START_ERASURE);
+    new RecoveryCheck(cluster.simulation).checkErasureEnds();
+
+    cluster.scheduler.runUntil(() -> cluster.isMember(maintainer), PAUSE_MICROS);
   }
 
   private static void commitEmails(ScriptedCluster cluster) {
