@@ -29,3 +29,17 @@ A second tester found regressions of that fix, all with ordinary keys:
 - Under `REPLICA IDENTITY USING INDEX`, an update of the primary key alone is one `u` with the new key and no old row, like any other update.
   Only [the partition's earlier keys](debezium-key-update-outside-identity.md) can reveal it.
   `replica.identity.autoset.values` would prevent it, but [can break the source's writes](debezium-settings.md).
+
+For the first, two designs were rejected by reasoning:
+
+| option | result |
+| --- | --- |
+| Keep an arrival in the cursor until its transaction ends, and drop it with its delete | Right in both histories. But a resent create relies on losing to that delete in the lake, so rows of ordinary keys could return. Each key change in a quiet table would also hide its row for 3 s. |
+| Stop at such a pair once an exchange has shown that the key is `DEFERRABLE` | Stops every later temporary key, and misses a table's first such transaction. |
+
+Two needless stops under `message.key.columns` and an identity index on that key were a tester's leads. By reading, both are real, and each has the records of a loss:
+
+| stop | the other source |
+| --- | --- |
+| The delete of a row whose id is 0 | One whose identity is the other column alone, and whose row has another id |
+| The delete of a row that its transaction has moved | One with `FULL` and a `DEFERRABLE` key, whose displaced row has zeros in the other columns |

@@ -18,4 +18,7 @@ Stopping was rejected by reasoning: within one partition, these records equal th
 
 ## What remains
 
-The cursor keeps the versions of 64 upserts, so a larger transaction can still lose a row. Without schemas, a default in the old row cannot be told from a logged record key, so the delete keeps its position.
+The cursor first kept the versions of 64 upserts, and a larger transaction still lost a row. It now keeps up to 1,000, and the range of all their keys.
+A changed key outside that range has had no upsert; one inside it that may have been evicted stops the partition (`stopsAtAChangedPrimaryKeyAmongTheUpsertsThatItHasEvicted`), also if it is not `DEFERRABLE`.
+
+Without schemas, a default in the old row cannot be told from a logged record key, so the delete keeps its position.

@@ -21,3 +21,6 @@ A new key between earlier ones passes, as does any in a partition without its wh
 | Every key, or a Bloom filter, in the cursor | Grows with the table, and each commit contains the cursor. |
 | Looking up each updated key in the lake | Exact if the history is whole. But under the default identity every update would wait for a merge node, which answers single keys between merges. |
 | Stopping at the first update without an old row | Stops every table with the default identity. |
+
+A check of the catalog in the example's `database.initial.statements` was built, and tried on real programs. The connector then sent nothing for such a table, but retried without end, and its task stayed `RUNNING`.
+That stall shows only in the worker's log, and the check misses a later `ALTER TABLE`, so it was removed.

@@ -21,9 +21,10 @@ A run that repeats the transaction from its start in the same log is compared by
 
 The first attempt still lost rows for 1 of 1,500 seeds: when a further run continued the transaction, waiting new rows got a version from before it. A change that may end a replay no longer supplies that version.
 
+The model also found that a second long replay stopped the partition, because the first one's rows had been written early. Those of a finished replay are current, and no longer count as a gap
+(`passesTwoLongReplaysWithoutReachingThePartitionEnd`).
+
 ## What remains
 
-Both are expected failures in that test:
-
-- A replay of a compressed transaction can show its intermediate states, since its first change cannot be told from an equal, new one.
-- A second long replay stops the partition if the node has not reached the partition's end since the first. The model found this, and checks the result after a skip.
+A replay of a compressed transaction can show its intermediate states, an expected failure in that test. Let a run send the changes A, B and C, and its successor A, all with one offset and row index.
+Either the transaction is A, B, C and the replay has paused, or it is A, B, C, A and complete. The first needs C's state and the second A's, and no further record need follow the second.

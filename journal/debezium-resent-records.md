@@ -27,7 +27,7 @@ repeated all that lay between, so the row is its key's last record. A new change
 Runs are ordered by their ids, which are UUIDs of version 7, or else by first appearance. A worker's clock can misorder two runs. Changes do not depend on that order,
 and a run that sends new changes alone for a minute counts as the newest. Reads and tombstones do: after a worker that was 10 minutes ahead, a second tester's snapshot was ignored.
 A run's clock is ahead by at most the least delay from a commit to its record, so those of an unknown run now stop the partition if that delay could explain its earlier id.
-A successor whose clock is behind sends the same records as a paused worker; `DebeziumFaultTest` has that expected failure.
+The reads of a successor whose clock is behind are told from a paused worker's by [their positions](debezium-read-positions.md).
 
 Two things are not proved: the write of waiting rows [after 3 s of silence](debezium-earlier-states.md), and their write when they exceed the cursor's size.
 Both keep the key correctable, so the error ends with the replay. Between partitions, [another rule](debezium-versions-across-partitions.md) applies.
@@ -74,4 +74,8 @@ A replaced run's reads only fill missing rows.
 
 A replaced run's record can be its key's last, so compaction removes the right one before a lagging consumer reads it; found by reading. The topic itself is then wrong.
 A partition of a compacted topic now stops at a replaced run's record, if offsets are missing since it last reached its end.
-If all earlier records of the newer run are gone too, the rest equals an ordinary restart. `DebeziumFaultTest` has both cases, the second as an expected failure.
+If all earlier records of the newer run are gone too, it stops at that run's next record, if the stale one has a timestamp after that run's start.
+
+The rest has no fix. In one history, run 1 queues a read of row 1 in its producer and pauses; run 2 updates the row; the read is appended, and compaction removes the update.
+In the other, run 1 sends two reads of the row, compaction removes the first, and run 2 sends nothing. Both leave one missing offset and the same read, with the same timestamp.
+`min.compaction.lag.ms` does not tell them apart, and stopping at each gap would halt every compacted topic. `DebeziumFaultTest` has all three cases, the last as an expected failure.

@@ -28,7 +28,7 @@ Versions from the commit time would need no stop, but would rest on the source's
 
 A third tester lost 10 of 10 tombstones to rule 3, after the key's type returned to an earlier one, and where a table's partitions share a topic. The encoding now omits
 the schema's name. After a gap, a tombstone in any other encoding stops the partition. A fresh read makes its encoding current if its run sent the latest change.
-Otherwise it may be from a run that is behind a paused worker, and still only fills missing rows: in the model, applying it reverted rows, and a stop halted rebalances.
+Otherwise it may be from a run that is behind a paused worker, so [its position](debezium-read-positions.md) decides: in the model, applying every such read reverted rows, and a stop halted rebalances.
 
 ## Tests
 

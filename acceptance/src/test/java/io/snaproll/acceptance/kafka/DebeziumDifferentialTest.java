@@ -155,6 +155,31 @@ class DebeziumDifferentialTest {
   }
 
   @Test
+  void lakeEqualsAPartitionedPostgresTable() throws IOException {
+    database = new PostgresSource();
+    database.startServers();
+    lakeTables = List.of("payments");
+    database.executeSql(
+        """
+        CREATE TABLE shop.payments (%s, note TEXT) PARTITION BY LIST (id);
+        CREATE TABLE shop.first PARTITION OF shop.payments FOR VALUES IN (1);
+        CREATE TABLE shop.other PARTITION OF shop.payments DEFAULT;
+        INSERT INTO shop.payments VALUES (1, 1, 1.25, '2027-01-05', '2027-01-06', 5, 'a')
+        """
+            .formatted(COLUMNS.formatted("TIMESTAMP(6)")));
+    // The connector creates its own slot and publication.
+    connectorOverrides.put("slot.name", "partitioned");
+    connectorOverrides.put("publication.name", "partitioned");
+    connectorOverrides.put("table.include.list", "shop.payments");
+    broker.createTopic("partitioned.shop.payments", 1, Map.of());
+    putConnector("partitioned");
+    startCluster("partitioned", lakeTables, formatWorkloadDdl("payments"));
+    assertLakeEqualsSource("the initial snapshot");
+    database.executeSql("UPDATE shop.payments SET id = 2");
+    assertLakeEqualsSource("a move between partitions");
+  }
+
+  @Test
   void lossySourceSettingsStopTheirPartitions() throws IOException {
     record Case(String table, String sourceType, String lakeType, String value, String reason) {}
     List<Case> cases =
@@ -238,11 +263,7 @@ class DebeziumDifferentialTest {
     StringBuilder ddl = new StringBuilder();
     for (String table : TABLES) {
       database.createTable(table, COLUMNS.formatted("TIMESTAMP(6)") + " DEFAULT 250, note TEXT");
-      ddl.append(
-          formatLakeDdl(
-              table,
-              COLUMNS.formatted("TIMESTAMPTZ") + ", note VARCHAR",
-              "id, seller_id, amount, paid_at, due, fee_cents, note"));
+      ddl.append(formatWorkloadDdl(table));
     }
     broker.createTopic(name + ".shop.signals", 1, Map.of());
     broker.createTopic(name + ".shop.payments", 3, Map.of());
@@ -322,6 +343,13 @@ class DebeziumDifferentialTest {
             "poll.interval.ms", "20"));
     settings.putAll(connectorOverrides);
     worker.putConnector(name, database.getName(), settings);
+  }
+
+  private static String formatWorkloadDdl(String table) {
+    return formatLakeDdl(
+        table,
+        COLUMNS.formatted("TIMESTAMPTZ") + ", note VARCHAR",
+        "id, seller_id, amount, paid_at, due, fee_cents, note");
   }
 
   private static String formatLakeDdl(String table, String columns, String dimensions) {

@@ -24,9 +24,15 @@ final class ChangeOrder {
   /**
    * @param fingerprint a hash of the key and the row images, which is equal on every server
    * @param runId the connector run that sent it, or empty
+   * @param serverId of the MySQL server that committed it
    */
   record Change(
-      SourcePosition position, String operation, long keyHash, long fingerprint, String runId) {}
+      SourcePosition position,
+      String operation,
+      long keyHash,
+      long fingerprint,
+      String runId,
+      @Nullable Long serverId) {}
 
   enum Relation {
     NEW,
@@ -41,13 +47,21 @@ final class ChangeOrder {
     DIVERGED
   }
 
+  private record Read(SourcePosition position, String runId) {}
+
   private @Nullable Change latest;
+
+  /** The read with the highest position since the latest change. */
+  private @Nullable Read latestRead;
+
   private Relation previousRelation = Relation.NEW;
   private long latestTimeMicros;
   private long highestCreateOffset;
 
   /** The highest GTID number of each origin, from the least to the most recent origin. */
   private Map<String, Long> gtidNumbers = new LinkedHashMap<>();
+
+  private GtidBlocks gtidBlocks = new GtidBlocks();
 
   /** The last GTIDs of changes without a run id, which nothing else tells from reordered ones. */
   private List<String> recentGtids = new ArrayList<>();
@@ -115,7 +129,7 @@ final class ChangeOrder {
     if (change.position.database() == SourcePosition.Database.POSTGRESQL) {
       relation = classifyInWal(change, latest);
     } else if (startsTransaction(change.position)) {
-      relation = followsInBinlog(change, latest) ? Relation.NEW : Relation.EARLIER;
+      relation = followsInBinlog(change, latest) ? Relation.NEW : classifyLowerGtid(change);
     } else {
       relation = classifyInBinlogTransaction(change, latest);
     }
@@ -131,6 +145,53 @@ final class ChangeOrder {
     return snapshot.timeMicros() == 0 || snapshot.timeMicros() > latestTimeMicros
         ? Relation.DIVERGED
         : Relation.EARLIER;
+  }
+
+  /**
+   * Returns NEW if a read's position follows every change and every other run's read, EARLIER if it
+   * does not, and UNKNOWN if the positions may be of different servers. No clock enters it.
+   */
+  Relation classifyRead(SourcePosition position, String runId) {
+    SourcePosition last =
+        latestRead != null ? latestRead.position : latest != null ? latest.position : null;
+    if (last == null) {
+      return Relation.NEW;
+    }
+    long distance;
+    if (position.database() != last.database()) {
+      return Relation.UNKNOWN;
+    } else if (position.database() == SourcePosition.Database.POSTGRESQL) {
+      // The LSN of a blocking snapshot's signal may be above that of a later commit's change.
+      distance =
+          (position.segment() > 0 ? position.segment() : position.offset()) - last.computeVersion();
+    } else if (!last.hasGtid()) {
+      distance = position.computeVersion() - last.computeVersion();
+      if (distance <= 0 && position.hasGtid()) {
+        return Relation.UNKNOWN;
+      }
+    } else if (position.parseGtidOrigin().equals(last.parseGtidOrigin())) {
+      distance = position.parseTransactionNumber() - last.parseTransactionNumber();
+      if (gtidBlocks.leavesLatestBlock(position)) {
+        return Relation.UNKNOWN;
+      }
+    } else {
+      return isAboveGtids(position) ? Relation.UNKNOWN : Relation.EARLIER;
+    }
+    boolean continuesSnapshot =
+        latestRead != null
+            && latestRead.runId.equals(runId)
+            && position.computeVersion() >= last.computeVersion();
+    return distance > 0 || continuesSnapshot ? Relation.NEW : Relation.EARLIER;
+  }
+
+  /** Requires that {@link #classifyRead} returns NEW. */
+  void recordRead(SourcePosition position, String runId) {
+    latestRead = new Read(position, runId);
+  }
+
+  private boolean isAboveGtids(SourcePosition position) {
+    return position.parseTransactionNumber()
+        > gtidNumbers.getOrDefault(position.parseGtidOrigin(), -1L);
   }
 
   /** After a restart, the first transaction's previous commit may be unknown or out of date. */
@@ -176,11 +237,21 @@ final class ChangeOrder {
     if (recentGtids.contains(position.transaction())) {
       return false;
     }
-    return position.parseTransactionNumber()
-            > gtidNumbers.getOrDefault(position.parseGtidOrigin(), -1L)
+    return isAboveGtids(position)
         || (continuesRun(change, latest)
             && latest.position.isBefore(position)
             && position.segment() <= latest.position.segment() + 1);
+  }
+
+  /** A group's unread transaction with an earlier time may also repeat a compacted record. */
+  private Relation classifyLowerGtid(Change change) {
+    if (!gtidBlocks.isOutsideBlocks(change)) {
+      return Relation.EARLIER;
+    }
+    return change.position.timeMicros() > latestTimeMicros
+            || gtidBlocks.continuesLatestBlock(change.position)
+        ? Relation.NEW
+        : Relation.DIVERGED;
   }
 
   private boolean continuesRun(Change change, Change latest) {
@@ -266,7 +337,8 @@ final class ChangeOrder {
               change.operation,
               change.keyHash,
               change.fingerprint,
-              change.runId);
+              change.runId,
+              change.serverId);
     }
     if (relation != Relation.NEW) {
       return;
@@ -279,6 +351,7 @@ final class ChangeOrder {
       latest = change;
     }
     gapAfterLatest = false;
+    latestRead = null;
     if (change.operation.equals("c")) {
       highestCreateOffset = Math.max(highestCreateOffset, position.offset());
     }
@@ -298,6 +371,7 @@ final class ChangeOrder {
           recordRecentGtid(position);
         }
         Long highest = gtidNumbers.remove(position.parseGtidOrigin());
+        gtidBlocks.recordTransaction(change, highest);
         // Without a run id, a lower number may begin a replay, all of which must then be applied.
         long minNumber = highest == null || change.runId.isEmpty() ? 0 : highest;
         gtidNumbers.put(

@@ -33,8 +33,17 @@ final class ConnectorRuns {
   /** The time of the first new change of a replaced run since the newest run's last record. */
   private @Nullable Long overlapStartMicros;
 
+  /** The newest run when a replaced one last sent a new change, so both have read one log. */
+  private @Nullable String overtakenRunId;
+
+  /** The highest timestamp of the newest run's records that followed missing offsets, or 0. */
+  private long timestampAfterGapMillis;
+
   /** Whether offsets are missing since the partition's end was last reached. */
   private boolean hasGap;
+
+  /** An operator has accepted that they may have held the last records of other rows. */
+  private boolean gapAccepted;
 
   /** The replaced run whose records an operator has accepted after such a gap. */
   private String acceptedRunId = "";
@@ -48,15 +57,20 @@ final class ConnectorRuns {
     }
   }
 
-  /** Stops at a record without a position if only a wrong clock may make its run look replaced. */
-  void checkOrder(String runId) {
+  /**
+   * Stops at a read or a tombstone if only a wrong clock may make its run look replaced.
+   *
+   * @param mayBeNew whether the record has a position that may follow all earlier ones
+   */
+  void checkOrder(String runId, boolean mayBeNew) {
     if (isReplaced(runId)
         && !isKnown(runId)
-        && minDelayMillis != null
-        && parseStartMillis(newestRunId) - parseStartMillis(runId) < minDelayMillis) {
+        && (mayBeNew
+            || (minDelayMillis != null
+                && parseStartMillis(newestRunId) - parseStartMillis(runId) < minDelayMillis))) {
       throw new PartitionStoppedException(
           ("connector run %s appears after run %s but has an earlier id, so either its worker was"
-                  + " paused, or the other worker's clock was ahead. A skip takes it for the newest"
+                  + " paused, or the workers' clocks differ. A skip takes it for the newest"
                   + " run; if it was paused, take a snapshot afterwards")
               .formatted(runId, newestRunId),
           accepted -> accepted.sequencer.runs.selectNewestRun(runId));
@@ -70,6 +84,7 @@ final class ConnectorRuns {
   private void selectNewestRun(String runId) {
     if (!runId.equals(newestRunId)) {
       minDelayMillis = null;
+      timestampAfterGapMillis = 0;
     }
     newestRunId = runId;
   }
@@ -78,12 +93,21 @@ final class ConnectorRuns {
     hasGap = true;
   }
 
+  boolean hasUnacceptedGap() {
+    return hasGap && !gapAccepted;
+  }
+
+  void acceptGap() {
+    gapAccepted = true;
+  }
+
   void recordPartitionEnd() {
     hasGap = false;
+    gapAccepted = false;
   }
 
   /** Compaction keeps a key's last record, even if a replaced run has sent it. */
-  void checkRecord(String runId, BooleanSupplier compacted) {
+  void checkRecord(String runId, long timestampMillis, BooleanSupplier compacted) {
     if (hasGap && isReplaced(runId) && !runId.equals(acceptedRunId) && compacted.getAsBoolean()) {
       throw new PartitionStoppedException(
           ("connector run %s sent this record after it was replaced, and offsets are missing before"
@@ -91,6 +115,26 @@ final class ConnectorRuns {
                   + " continues; take a snapshot afterwards, and delete the rows that it lacks")
               .formatted(runId),
           accepted -> accepted.sequencer.runs.acceptedRunId = runId);
+    }
+    if (timestampAfterGapMillis > 0
+        && !isKnown(runId)
+        && !isReplaced(runId)
+        && TIME_ORDERED_ID.matcher(runId).matches()
+        && parseStartMillis(runId) < timestampAfterGapMillis
+        && compacted.getAsBoolean()) {
+      throw new PartitionStoppedException(
+          ("connector run %s sent records after run %s had started, and offsets are missing before"
+                  + " them, so compaction may have removed newer records of their keys. A skip"
+                  + " continues; take a snapshot afterwards, and delete the rows that it lacks")
+              .formatted(newestRunId, runId),
+          accepted -> accepted.sequencer.runs.timestampAfterGapMillis = 0);
+    }
+  }
+
+  /** Requires that the record's run was recorded. */
+  void recordTimestamp(String runId, long timestampMillis) {
+    if (hasGap && runId.equals(newestRunId)) {
+      timestampAfterGapMillis = Math.max(timestampAfterGapMillis, timestampMillis);
     }
   }
 
@@ -105,6 +149,10 @@ final class ConnectorRuns {
     boolean timeOrdered =
         TIME_ORDERED_ID.matcher(runId).matches() && TIME_ORDERED_ID.matcher(newestRunId).matches();
     return timeOrdered ? runId.compareTo(newestRunId) < 0 : versionsByRunId.containsKey(runId);
+  }
+
+  boolean wasOvertaken(String runId) {
+    return runId.equals(overtakenRunId);
   }
 
   boolean isKnown(String runId) {
@@ -136,6 +184,7 @@ final class ConnectorRuns {
     if (!isReplaced(runId)) {
       return;
     }
+    overtakenRunId = newestRunId;
     if (overlapStartMicros == null) {
       overlapStartMicros = timeMicros;
     } else if (timeMicros - overlapStartMicros > MAX_OVERLAP_MICROS) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Stops a partition whose versions may be lower than those that its keys got in another partition
@@ -22,6 +23,12 @@ final class CrossPartitionOrder {
 
   /** Leaves versions for the changes in the earlier layout that other partitions have not read. */
   private static final long LAYOUT_VERSION_DISTANCE = 1L << 41;
+
+  /**
+   * PostgreSQL's changes before the previous commit share that commit's version. Those after a
+   * change of the layout get this much more, which is less than the length of a commit record.
+   */
+  private static final long LAYOUT_VERSION_STEP = 16;
 
   private record Cursor(String topic, DebeziumState state) {}
 
@@ -101,8 +108,16 @@ final class CrossPartitionOrder {
             state.hasOtherLayout(partitionCount) ? versions.getHighestVersion() : 0,
             findEarlierVersion(position, layout, state));
     versions.recordPartitionCount(partitionCount);
-    if (version - versions.computeSharedVersion(position)
-        > (position.hasGtid() ? MAX_GTID_VERSION_LEAD : MAX_VERSION_LEAD)) {
+    // A partition's first layout may be the transaction's earlier or its later one.
+    long step = LAYOUT_VERSION_STEP / (state.hasOtherLayout(partitionCount) ? 1 : 2);
+    boolean sharesVersion =
+        keyEncoding != 0
+            && position.database() == SourcePosition.Database.POSTGRESQL
+            && !position.transaction().isEmpty()
+            && position.offset() <= position.segment();
+    if ((sharesVersion && hasReachedVersion(position, position.segment() + step, layout, state))
+        || version - versions.computeSharedVersion(position)
+            > (position.hasGtid() ? MAX_GTID_VERSION_LEAD : MAX_VERSION_LEAD)) {
       throw new PartitionStoppedException(
           ("%s while versions are ahead of source positions, so changes of keys that moved between"
                   + " partitions would be ignored. A skip continues above those versions; send it"
@@ -119,6 +134,20 @@ final class CrossPartitionOrder {
           });
     }
     state.recordLayout(layout, partitionCount);
+    if (sharesVersion) {
+      versions.raiseVersions(position.segment() + step);
+    }
+  }
+
+  /** Returns whether the transaction's earlier changes in another layout have such a version. */
+  private boolean hasReachedVersion(
+      SourcePosition position, long version, int layout, DebeziumState state) {
+    return Stream.concat(Stream.of(state), loadCursors(topic::equals).stream().map(Cursor::state))
+        .filter(other -> other.keyLayout != null && other.keyLayout != layout)
+        .filter(other -> other.sequencer.versions.getHighestVersion() >= version)
+        .flatMap(other -> Stream.ofNullable(other.sequencer.order.findLatest()))
+        .map(Change::position)
+        .anyMatch(last -> last.sharesTransaction(position) && last.offset() < position.offset());
   }
 
   /**

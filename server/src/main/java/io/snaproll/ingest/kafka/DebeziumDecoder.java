@@ -100,6 +100,10 @@ final class DebeziumDecoder {
     return deleteRetention.get();
   }
 
+  private boolean isCompacted() {
+    return deleteRetention.get().isPresent();
+  }
+
   void checkSource(DebeziumState state) {
     crossPartitionOrder.checkSource(state);
   }
@@ -111,7 +115,8 @@ final class DebeziumDecoder {
   void decodeRecord(
       Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
     state.sequencer.runs.checkRecord(
-        readHeader(record, RUN_ID_HEADER), () -> deleteRetention.get().isPresent());
+        readHeader(record, RUN_ID_HEADER), record.timestamp(), this::isCompacted);
+    checkCompactedKey(table, record, state);
     state.ambiguousValues.hasExampleHeader =
         readHeader(record, REPLACE_NULL_HEADER).equals("false");
     try {
@@ -121,6 +126,7 @@ final class DebeziumDecoder {
       } else {
         decodeEnvelope(table, record, message, state, output);
       }
+      state.sequencer.runs.recordTimestamp(readHeader(record, RUN_ID_HEADER), record.timestamp());
     } catch (JacksonException e) {
       throw new IllegalArgumentException("invalid Debezium JSON: " + e.getOriginalMessage(), e);
     } catch (ArithmeticException e) {
@@ -128,9 +134,29 @@ final class DebeziumDecoder {
     }
   }
 
+  /** Compaction keeps one record for all the rows that share a record key. */
+  private void checkCompactedKey(
+      Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state) {
+    Message key =
+        state.sequencer.runs.hasUnacceptedGap() && isCompacted() ? readKey(record.key()) : null;
+    if (key != null
+        && !key.payload().propertyNames().stream()
+            .map(table::findColumnIndex)
+            .toList()
+            .containsAll(table.keyColumnIndexes())) {
+      throw new PartitionStoppedException(
+          ("offsets are missing, and the record key lacks a key column of table %s, so compaction"
+                  + " may have removed the last records of other rows; add the primary key to"
+                  + " message.key.columns. A skip continues; take a snapshot afterwards, and delete"
+                  + " the rows that it lacks")
+              .formatted(table),
+          accepted -> accepted.sequencer.runs.acceptGap());
+    }
+  }
+
   /** Updates {@code state} for a skipped or invalid record, whose tombstone must have no effect. */
   void passRecord(ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
-    state.knownKeys.disableCheck();
+    state.recordPassedRecord();
     SourcePosition position = observeRecord(record, state, output);
     if (position != null) {
       state.sequencer.recordPassed(position);
@@ -191,6 +217,7 @@ final class DebeziumDecoder {
       return null;
     }
     long keyHash = hashKey(record.key());
+    long serverId = envelope.path("source").path("server_id").longValue(0);
     long hash =
         DebeziumRows.hashImage(keyHash + position.step() % 2, envelope.path("before"), _ -> true);
     return new Change(
@@ -198,7 +225,8 @@ final class DebeziumDecoder {
         operation,
         keyHash,
         DebeziumRows.hashImage(hash, envelope.path("after"), _ -> true),
-        readHeader(record, RUN_ID_HEADER));
+        readHeader(record, RUN_ID_HEADER),
+        serverId > 0 ? serverId : null);
   }
 
   /** Compaction may have removed the delete, and left only its tombstone. */
@@ -228,7 +256,7 @@ final class DebeziumDecoder {
     SourceRow row =
         output.createRow(table, DebeziumRows.convertKey(table, message.payload(), message));
     if (fenced) {
-      state.sequencer.runs.checkOrder(runId);
+      state.sequencer.runs.checkOrder(runId, false);
       output.accept(row, state.getFencedVersion(runId, keyEncoding));
       return;
     }
@@ -253,12 +281,20 @@ final class DebeziumDecoder {
       crossPartitionOrder.checkSource(state);
     }
     int keyEncoding = findKeyEncoding(table, record.key());
+    String runId = readHeader(record, RUN_ID_HEADER);
     if (operation.equals("r")) {
-      state.recordReadEncoding(record, readHeader(record, RUN_ID_HEADER), keyEncoding);
+      state.recordReadEncoding(record, runId, keyEncoding);
     }
-    if (state.isFenced(readHeader(record, RUN_ID_HEADER), keyEncoding)
-        && decodeFencedEnvelope(table, record, message, keyEncoding, state, output)) {
-      return;
+    if (state.isFenced(runId, keyEncoding)) {
+      Relation readRelation =
+          operation.equals("r") ? classifyRead(message, runId, state.sequencer.order) : null;
+      if (readRelation == Relation.UNKNOWN) {
+        state.checkUnorderedRead(runId, keyEncoding);
+      }
+      if (readRelation != Relation.NEW
+          && decodeFencedEnvelope(table, record, message, keyEncoding, state, output)) {
+        return;
+      }
     }
     state.recordKeyEncoding(keyEncoding);
     if (operation.equals("r")) {
@@ -277,6 +313,24 @@ final class DebeziumDecoder {
     }
   }
 
+  /** Like {@link ChangeOrder#classifyRead}, but returns null if the read has no position. */
+  private @Nullable Relation classifyRead(Message message, String runId, ChangeOrder order) {
+    JsonNode source = message.payload().path("source");
+    SourcePosition position = SourcePosition.findForRead(source);
+    if (position == null) {
+      return null;
+    }
+    Relation relation = order.classifyRead(position, runId);
+    // Compaction may have removed a later change, and an initial snapshot may be of another log.
+    boolean unordered =
+        relation == Relation.NEW
+            ? order.hasGapAfterLatest() && isCompacted()
+            : !isIncremental(message)
+                && !continuesStream(source, position)
+                && order.classifySnapshot(position) == Relation.DIVERGED;
+    return unordered ? Relation.UNKNOWN : relation;
+  }
+
   /**
    * A fenced run's rows must lose to those of the later runs. Returns false for a record that needs
    * no such care, such as a change that no other run has sent yet.
@@ -292,16 +346,19 @@ final class DebeziumDecoder {
     Change change = findChange(record, message.payload());
     state.oldKeyVersions.invalidateVersions();
     if (operation.equals("r")) {
-      state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER));
+      state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER), false);
+      long version = state.getFencedVersion(readHeader(record, RUN_ID_HEADER), keyEncoding);
       if (change != null && !isIncremental(message)) {
+        if (continuesStream(message.payload().path("source"), change.position())) {
+          version = Math.max(version, state.sequencer.findLateReadVersion(change.position()));
+        }
         state.sequencer.recordSnapshotTime(
             change.position(),
             readConnectorTimeMicros(message),
             continuesStream(message.payload().path("source"), change.position()));
       }
       output.accept(
-          output.createRow(table, DebeziumRows.convertAfterImage(table, message, state)),
-          state.getFencedVersion(readHeader(record, RUN_ID_HEADER), keyEncoding));
+          output.createRow(table, DebeziumRows.convertAfterImage(table, message, state)), version);
       return true;
     }
     if (change == null || !operation.matches("[cud]") || isNewChange(change, state)) {
@@ -408,6 +465,20 @@ final class DebeziumDecoder {
     if (mayChangePartition(keyEncoding)) {
       state.oldKeyVersions.recordRead(hashLayout(readKey(record.key())));
     }
+    SourcePosition position = SourcePosition.findForRead(message.payload().path("source"));
+    String runId = readHeader(record, RUN_ID_HEADER);
+    if (position != null) {
+      Relation relation = sequencer.order.classifyRead(position, runId);
+      if (relation == Relation.NEW) {
+        sequencer.order.recordRead(position, runId);
+      }
+      if (relation != Relation.EARLIER) {
+        advanceToRead(message, position, keyEncoding, state);
+      } else if (isIncremental(message)
+          && sequencer.tryAddOvertakenRead(row, position, runId, output)) {
+        return;
+      }
+    }
     if (read == null || isIncremental(message)) {
       sequencer.addRowWithoutPosition(
           row, hashKey(record.key()), readTimeBound(record), mayBeResent, output);
@@ -429,6 +500,20 @@ final class DebeziumDecoder {
       } else {
         sequencer.addSnapshotRow(row, read, output);
       }
+    }
+  }
+
+  /** A read that gets its partition's highest version may be its key's first in a new layout. */
+  private void advanceToRead(
+      Message message, SourcePosition position, int keyEncoding, DebeziumState state) {
+    boolean movable = mayChangePartition(keyEncoding);
+    if (isIncremental(message)
+        || (movable && continuesStream(message.payload().path("source"), position))) {
+      if (movable) {
+        state.sequencer.versions.selectFineScale();
+      }
+      crossPartitionOrder.checkLayout(position, keyEncoding, partitionCount, state);
+      state.sequencer.versions.advanceToRead(position);
     }
   }
 
@@ -471,7 +556,7 @@ final class DebeziumDecoder {
     }
     if (mayChangePartition(keyEncoding)) {
       sequencer.versions.selectFineScale();
-      checkMove(table, change, relation, envelope, state);
+      checkMove(table, record, message, change, relation, state);
     }
     boolean repeated = relation != Relation.NEW;
     boolean moved =
@@ -480,7 +565,7 @@ final class DebeziumDecoder {
                 || hasOtherPrimaryKey(table, record, OLD_KEY_HEADER));
     boolean displaced =
         (repeated ? state.repeatedKeyMoves : state.keyMoves)
-            .recordChange(table, change, message, moved, repeated);
+            .recordChange(table, change, message, moved, repeated, this::isCompacted);
     Supplier<List<SourceRow>> rows =
         () -> {
           if (!displaced) {
@@ -496,33 +581,17 @@ final class DebeziumDecoder {
       crossPartitionOrder.checkLayout(change.position(), keyEncoding, partitionCount, state);
       state.ambiguousValues.checkOldRow(table, change.operation(), message);
       if (change.operation().equals("u") && envelope.path("after").isObject()) {
-        state.knownKeys.checkUpdate(
-            table, change.position(), message, () -> deleteRetention.get().isPresent());
+        state.knownKeys.checkUpdate(table, change.position(), message, this::isCompacted);
       }
       boolean updatesRow =
           change.operation().equals("u")
               && envelope.has("before")
               && !DebeziumRows.changesPrimaryKey(table, envelope);
       List<SourceRow> newRows = rows.get();
-      ObjLongConsumer<SourceRow> rowOutput = output;
-      if (mayChangePartition(keyEncoding)
-          && change.position().database() == SourcePosition.Database.POSTGRESQL) {
-        Message key = readKey(record.key());
-        boolean leavesKey =
-            change.operation().equals("u")
-                ? DebeziumRows.changesPrimaryKey(table, envelope)
-                : hasOtherPrimaryKey(table, record, NEW_KEY_HEADER);
-        rowOutput =
-            state.oldKeyVersions.wrapOutput(
-                change,
-                hashLayout(key),
-                leavesKey
-                    && key != null
-                    && DebeziumRows.hasLoggedKey(table, message, key.payload()),
-                newRows,
-                sequencer.versions,
-                output);
-      }
+      ObjLongConsumer<SourceRow> rowOutput =
+          mayChangePartition(keyEncoding)
+              ? wrapMovableOutput(table, record, message, change, newRows, state, output)
+              : output;
       sequencer.addNewChange(change, updatesRow, newRows, rowOutput);
     } else {
       sequencer.addRepeatedChange(change, relation, rows, output);
@@ -530,6 +599,48 @@ final class DebeziumDecoder {
     if (repeated || sequencer.hasDeferredRows()) {
       state.oldKeyVersions.invalidateVersions();
     }
+  }
+
+  /** A delete must lose to a row of another partition that its transaction gives the same key. */
+  private ObjLongConsumer<SourceRow> wrapMovableOutput(
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      Message message,
+      Change change,
+      List<SourceRow> rows,
+      DebeziumState state,
+      Output output) {
+    VersionSequence versions = state.sequencer.versions;
+    boolean changesKey =
+        change.operation().equals("u")
+            ? DebeziumRows.changesPrimaryKey(table, message.payload())
+            : hasOtherPrimaryKey(table, record, NEW_KEY_HEADER);
+    if (change.position().database() == SourcePosition.Database.MYSQL) {
+      if (state.binlogDeleteVersions.recordChange(change.position(), rows, versions)) {
+        return state.binlogDeleteVersions.wrapOutput(rows, output);
+      }
+      // The create of a new record key has its delete's row index, and wins over it.
+      if (changesKey || record.headers().lastHeader(NEW_KEY_HEADER) == null) {
+        throw createUnorderedStop(table, change.position() + " does not order the change");
+      }
+      return output;
+    }
+    return state.oldKeyVersions.wrapOutput(
+        table,
+        change,
+        message.payload(),
+        hashLayout(readKey(record.key())),
+        changesKey && hasLoggedKey(table, record, message),
+        rows,
+        state.sequencer,
+        output);
+  }
+
+  /** Otherwise the record may be in another partition than the earlier ones of its row. */
+  private boolean hasLoggedKey(
+      Table table, ConsumerRecord<byte[], byte[]> record, Message message) {
+    Message key = readKey(record.key());
+    return key != null && DebeziumRows.hasLoggedKey(table, message, key.payload());
   }
 
   /** Returns whether the record key in a header has another primary key than the record's. */
@@ -565,21 +676,29 @@ final class DebeziumDecoder {
 
   /** A change that takes a row out of a partition needs the version of its position. */
   private void checkMove(
-      Table table, Change change, Relation relation, JsonNode envelope, DebeziumState state) {
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      Message message,
+      Change change,
+      Relation relation,
+      DebeziumState state) {
     RowSequencer sequencer = state.sequencer;
     SourcePosition position = change.position();
     // Without the old row, Debezium sends no delete to the partition that the row leaves.
-    boolean mayHaveMoved = change.operation().equals("u") && !envelope.path("before").isObject();
+    boolean mayHaveMoved =
+        change.operation().equals("u") && !message.payload().path("before").isObject();
+    boolean deleted = change.operation().equals("d");
     boolean unordered =
         switch (relation) {
           case NEW ->
               sequencer.versions.computeLead(position) > 0
-                  || (mayHaveMoved && !position.hasDistinctFineVersion());
+                  || (!position.hasDistinctFineVersion()
+                      && (mayHaveMoved || (deleted && !hasLoggedKey(table, record, message))));
           case LATEST -> sequencer.mayHaveReplacedLatest();
           case EARLIER -> sequencer.mayBeUnread(position);
           default -> true;
         };
-    if (unordered && (mayHaveMoved || change.operation().equals("d"))) {
+    if (unordered && (mayHaveMoved || deleted)) {
       throw createUnorderedStop(table, position + " does not order the change");
     }
     if (relation == Relation.NEW && position.hasGtid()) {

@@ -34,6 +34,7 @@ final class DebeziumState {
   KeyMoves keyMoves = new KeyMoves();
   KeyMoves repeatedKeyMoves = new KeyMoves();
   OldKeyVersions oldKeyVersions = new OldKeyVersions();
+  BinlogDeleteVersions binlogDeleteVersions = new BinlogDeleteVersions();
   KnownKeys knownKeys = new KnownKeys();
   AmbiguousValues ambiguousValues = new AmbiguousValues();
 
@@ -135,6 +136,18 @@ final class DebeziumState {
     return hasLeftEncoding(keyEncoding) ? 0 : sequencer.runs.getReplacedVersion(recordRunId);
   }
 
+  /** Stops at a fenced read whose position neither follows nor precedes the earlier records. */
+  void checkUnorderedRead(String recordRunId, int keyEncoding) {
+    sequencer.runs.checkOrder(recordRunId, true);
+    if (hasLeftEncoding(keyEncoding) && !sequencer.runs.isReplaced(recordRunId)) {
+      throw new PartitionStoppedException(
+          "the read's key has a type that the connector had left, and its position does not show"
+              + " whether that type has returned. A skip applies such reads; if the type has not"
+              + " returned, take a snapshot afterwards",
+          accepted -> accepted.recordKeyEncoding(keyEncoding));
+    }
+  }
+
   private boolean hasLeftEncoding(int keyEncoding) {
     return keyEncodings.contains(keyEncoding) && keyEncodings.getLast() != keyEncoding;
   }
@@ -195,10 +208,19 @@ final class DebeziumState {
     }
   }
 
+  /** Records that a record was skipped, invalid or lost. */
+  void recordPassedRecord() {
+    knownKeys.disableCheck();
+    keyMoves.recordPassedRecord();
+    repeatedKeyMoves.recordPassedRecord();
+  }
+
   /** Compaction may have removed a create and a later delete of the key of the last delete. */
   void recordGap() {
     sequencer.recordGap();
     knownKeys.recordGap();
+    keyMoves.recordGap();
+    repeatedKeyMoves.recordGap();
     if (sequencer.order.isReplaying()) {
       deletedKeyHash = null;
     }

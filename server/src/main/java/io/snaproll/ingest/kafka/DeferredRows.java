@@ -273,6 +273,8 @@ final class DeferredRows {
    * @param replayVersion wins over the changes that the replay has passed, and loses to the rest; 0
    *     if there is none
    * @param forced whether a row without a version wins over all rows so far
+   * @param appliedOutput takes the rows that a finished replay has repeated, instead of {@code
+   *     output}
    */
   boolean limitSize(
       int targetSizeChars,
@@ -280,11 +282,13 @@ final class DeferredRows {
       VersionSequence versions,
       long replayVersion,
       boolean forced,
+      ObjLongConsumer<SourceRow> appliedOutput,
       ObjLongConsumer<SourceRow> output) {
     while (sizeChars > targetSizeChars) {
       Entry oldest = entries.values().iterator().next();
       if (oldest.version != null) {
-        writeEarly(oldest, versions, oldest.version, output);
+        boolean applied = oldest.kind == Kind.PROBABLY_APPLIED && oldest.awaitedKeyHash == null;
+        writeEarly(oldest, versions, oldest.version, applied ? appliedOutput : output);
       } else if (replayVersion > oldest.bounds.before && versions.isOrdered(replayVersion)) {
         writeEarly(oldest, versions, replayVersion, output);
       } else if (sizeChars <= maxSizeChars) {

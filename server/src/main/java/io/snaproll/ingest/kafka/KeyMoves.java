@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
@@ -52,6 +53,20 @@ final class KeyMoves {
   private long deleteLsn;
   private long deleteValueHash;
 
+  /** Whether offsets are missing, and whether a record was passed, since the first arrival. */
+  private boolean hasGap;
+
+  private boolean hasPassedRecord;
+
+  void recordGap() {
+    hasGap = !valueHashes.isEmpty();
+  }
+
+  /** Records a skipped or invalid record, which may have updated an arrived row. */
+  void recordPassedRecord() {
+    hasPassedRecord = !valueHashes.isEmpty();
+  }
+
   /**
    * Returns whether {@code change} is of a row whose key another row has taken.
    *
@@ -60,7 +75,12 @@ final class KeyMoves {
    * @param repeated whether the change was checked before, so that it must not stop the partition
    */
   boolean recordChange(
-      Table table, Change change, Message message, boolean moved, boolean repeated) {
+      Table table,
+      Change change,
+      Message message,
+      boolean moved,
+      boolean repeated,
+      BooleanSupplier compacted) {
     SourcePosition position = change.position();
     if (position.database() != SourcePosition.Database.POSTGRESQL) {
       return false;
@@ -78,6 +98,8 @@ final class KeyMoves {
       matchedKeyHashes.clear();
       keyRanges.clear();
       hasMoves = false;
+      hasGap = false;
+      hasPassedRecord = false;
       forgottenMoveCount = 0;
       deleteLsn = 0;
     }
@@ -101,7 +123,7 @@ final class KeyMoves {
       return false;
     }
     boolean leavesKey = changesKey || change.operation().equals("d");
-    boolean displaced = isDisplaced(table, leavesKey, keyHash, message, repeated);
+    boolean displaced = isDisplaced(table, leavesKey, keyHash, message, repeated, compacted);
     if (changesKey) {
       removeArrival(keyHash);
       hasMoves = true;
@@ -141,7 +163,12 @@ final class KeyMoves {
   }
 
   private boolean isDisplaced(
-      Table table, boolean deleted, long keyHash, Message message, boolean repeated) {
+      Table table,
+      boolean deleted,
+      long keyHash,
+      Message message,
+      boolean repeated,
+      BooleanSupplier compacted) {
     JsonNode before = message.payload().path("before");
     Long valueHash = valueHashes.get(keyHash);
     if (valueHash == null) {
@@ -165,6 +192,21 @@ final class KeyMoves {
             : DebeziumRows.classifyOldRow(table, message);
     if (oldRow == OldRow.KEY_ONLY || (oldRow == OldRow.UNKNOWN && !hasMoves)) {
       return false;
+    }
+    if (hasPassedRecord || (hasGap && compacted.getAsBoolean())) {
+      if (repeated) {
+        return false;
+      }
+      throw new PartitionStoppedException(
+          ("the old row differs from the row that transaction %s gave its key. Either an update"
+                  + " between them was compacted or skipped, or two rows of table %s share a"
+                  + " DEFERRABLE primary key. A skip applies the change; if the key is DEFERRABLE,"
+                  + " take a snapshot afterwards")
+              .formatted(transaction, table),
+          accepted -> {
+            accepted.keyMoves.removeArrival(keyHash);
+            accepted.keyMoves.forgottenMoveCount = Long.MIN_VALUE;
+          });
     }
     if (!repeated && forgottenMoveCount > 0) {
       throw createOverflowStop(table);

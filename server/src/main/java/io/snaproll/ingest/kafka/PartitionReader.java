@@ -236,7 +236,7 @@ final class PartitionReader {
     updateState(
         state -> {
           state.sequencer.recordLoss();
-          state.knownKeys.disableCheck();
+          state.recordPassedRecord();
           state.recordGap();
         });
   }

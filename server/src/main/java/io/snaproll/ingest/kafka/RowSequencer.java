@@ -369,10 +369,28 @@ final class RowSequencer {
         order.isReplaying() ? limits.maxSizeChars() : limits.maxReadSizeChars(), 0, true, output);
   }
 
+  /**
+   * Writes an incremental read that another run has overtaken with the version of its position,
+   * since its own run may never repeat the later changes. Returns false if it has no such version.
+   */
+  boolean tryAddOvertakenRead(
+      SourceRow row, SourcePosition position, String runId, ObjLongConsumer<SourceRow> output) {
+    long version = versions.findVersionBefore(position);
+    if (!runs.wasOvertaken(runId)
+        || order.isLatestRun(runId)
+        || !isGapless()
+        || snapshotTimeMicros > 0
+        || deferred.hasNewChange(row)
+        || !versions.isOrdered(version)) {
+      return false;
+    }
+    output.accept(row, Math.min(version, versions.getHighestVersion()));
+    return true;
+  }
+
   /** Adds a read from before the latest change. Compaction may have removed its first copy. */
   void addRepeatedRead(SourceRow row, Change read, ObjLongConsumer<SourceRow> output) {
-    long version =
-        precedesSnapshotTime(read.position()) ? 0 : versions.findVersionBefore(read.position());
+    long version = findLateReadVersion(read.position());
     output.accept(row, version);
     recordRepeatedKey(read);
     boolean lacksVersion = version == 0 && !precedesSnapshotTime(read.position());
@@ -381,6 +399,11 @@ final class RowSequencer {
       deferred.addRow(row, Kind.REPEATED, new Bounds(version, 0), awaitedKeyHash);
       limitDeferredRows(0, output);
     }
+  }
+
+  /** Returns a version that loses to the changes and the snapshots after {@code read}. */
+  long findLateReadVersion(SourcePosition read) {
+    return precedesSnapshotTime(read) ? 0 : versions.findVersionBefore(read);
   }
 
   /** Rows that await another key than the latest change's are from a replay that has ended. */
@@ -524,7 +547,13 @@ final class RowSequencer {
           output.accept(row, version);
         };
     if (!deferred.limitSize(
-        limits.targetSizeChars(), maxSizeChars, versions, replayVersion, forced, earlyOutput)) {
+        limits.targetSizeChars(),
+        maxSizeChars,
+        versions,
+        replayVersion,
+        forced,
+        output,
+        earlyOutput)) {
       throw new PartitionStoppedException(
           "the connector repeats changes whose first records may have been removed, and too many"
               + " of them are in one transaction or from before a failover to be ordered. A skip"

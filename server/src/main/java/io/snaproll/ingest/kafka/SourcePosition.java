@@ -40,10 +40,10 @@ record SourcePosition(
   private static final long MAX_FINE_DISTANCE_BYTES =
       (MIN_WAL_RECORD_BYTES * FINE_VERSIONS_PER_BYTE / 2 - 1) * MIN_WAL_RECORD_BYTES;
 
-  /** Returns null if {@code source} has no position, as in an incremental snapshot. */
+  /** Returns null if {@code source} has no position, as in PostgreSQL's incremental snapshot. */
   static @Nullable SourcePosition find(JsonNode source, boolean deleted) {
     long step = 2L * source.path("row").intValue(0) + (deleted ? 0 : 1);
-    long timeMicros = source.path("ts_us").longValue(source.path("ts_ms").longValue(0) * 1000);
+    long timeMicros = readTimeMicros(source);
     if (source.hasNonNull("lsn")) {
       return new SourcePosition(
           Database.POSTGRESQL,
@@ -64,6 +64,23 @@ record SourcePosition(
         step,
         source.path("gtid").stringValue(""),
         timeMicros);
+  }
+
+  /**
+   * Like {@link #find}, for a read. An incremental one has the position that its run's stream has
+   * reached, for PostgreSQL the last commit, and the connector's time.
+   */
+  static @Nullable SourcePosition findForRead(JsonNode source) {
+    SourcePosition position = find(source, false);
+    long commitLsn = parsePreviousCommit(source.path("sequence").stringValue(""));
+    return position != null || commitLsn <= 0
+        ? position
+        : new SourcePosition(
+            Database.POSTGRESQL, commitLsn, commitLsn, 1, "", readTimeMicros(source));
+  }
+
+  private static long readTimeMicros(JsonNode source) {
+    return source.path("ts_us").longValue(source.path("ts_ms").longValue(0) * 1000);
   }
 
   /** {@code sequence} is {@code ["previous commit","lsn"]}, whose first element may be null. */
@@ -150,8 +167,13 @@ record SourcePosition(
         + step;
   }
 
-  /** Returns the lowest fine version of the PostgreSQL transaction, or 0 if it is unknown. */
+  /**
+   * Returns the lowest fine version of the binlog event or PostgreSQL transaction; 0 if unknown.
+   */
   long computeFirstFineVersion() {
+    if (database == Database.MYSQL) {
+      return Math.multiplyExact(computeEventOffset(), 2);
+    }
     return segment > 0
         ? new SourcePosition(database, segment, 0, 0, transaction, timeMicros).computeFineVersion()
         : 0;

@@ -55,6 +55,9 @@ final class VersionSequence {
   /** Up to this version, a row may have a higher version than a later position. */
   private long unorderedVersion;
 
+  /** By how much reads have raised {@link #nextVersion} since the latest change. */
+  private long readDistance;
+
   private long earlyVersion;
   private boolean sharesGtidBase;
   private @Nullable GtidRange gtids;
@@ -84,7 +87,7 @@ final class VersionSequence {
 
   /** Returns a version that loses to all later rows, and to all changes unless {@code caughtUp}. */
   long findPastVersion(boolean caughtUp) {
-    return Math.max(initialVersion, caughtUp ? nextVersion - 1 : 0);
+    return Math.max(initialVersion, caughtUp ? nextVersion - readDistance - 1 : 0);
   }
 
   void recordPartitionCount(int partitionCount) {
@@ -118,7 +121,9 @@ final class VersionSequence {
     String origin = position.parseGtidOrigin();
     long number = position.parseTransactionNumber();
     long offset = computeGtidOffset(position);
-    long baseVersion = Math.max(nextVersion + 1, snapshot == null ? version : 0) - offset;
+    boolean mayPrecedeSnapshot =
+        snapshot != null && !(sharesGtidBase && snapshot.position.hasGtid());
+    long baseVersion = Math.max(nextVersion + 1, mayPrecedeSnapshot ? 0 : version) - offset;
     if (gtids == null
         || !gtids.origin.equals(origin)
         || (baseVersion == SHARED_GTID_BASE_VERSION && baseVersion != gtids.baseVersion)) {
@@ -132,8 +137,21 @@ final class VersionSequence {
     return Math.addExact(gtids.baseVersion, offset);
   }
 
+  /** Records a new read, which must win over the earlier changes of its key in any partition. */
+  void advanceToRead(SourcePosition position) {
+    // These versions count GTIDs from a base of their own, and the topic has no other partition.
+    if (gtids != null && !sharesGtidBase) {
+      return;
+    }
+    long version =
+        (hasFineScale() ? position.computeFirstFineVersion() : computeSharedVersion(position)) - 1;
+    readDistance += Math.max(0, version - nextVersion);
+    raiseVersions(version);
+  }
+
   /** Records that the rows of a new change have their versions. */
   void finishChange(SourcePosition position) {
+    readDistance = 0;
     if (scale == Scale.PLAIN
         ? nextVersion > findVersionAfter(position)
         : computeLead(position) > 1) {
@@ -175,7 +193,7 @@ final class VersionSequence {
     long version =
         Math.max(
             position.hasGtid() ? computeSharedVersion(position) : position.computeVersion(),
-            Math.addExact(nextVersion, distance));
+            Math.addExact(nextVersion, Math.max(0, distance - readDistance)));
     snapshot =
         new Snapshot(position, snapshot == null ? version : Math.max(version, snapshot.version));
     if (latest == null && inheritedVersion == 0) {
@@ -216,9 +234,13 @@ final class VersionSequence {
     if (position.computeEventOffset() <= inheritedVersion) {
       return 0;
     }
-    return scale == Scale.FINE
-        ? position.computeFineVersion() - 1
-        : position.computeVersion() - position.step() / 2 - 1;
+    if (scale == Scale.PLAIN) {
+      return position.computeVersion() - position.step() / 2 - 1;
+    }
+    // The row's index does not order the changes of a compressed MySQL transaction.
+    return position.database() == SourcePosition.Database.MYSQL
+        ? position.computeFirstFineVersion() - 1
+        : position.computeFineVersion() - 1;
   }
 
   /** Returns a version that wins over the changes that share the version of {@code position}. */
@@ -256,7 +278,7 @@ final class VersionSequence {
     unorderedVersion = Math.max(unorderedVersion, version);
   }
 
-  private void raiseVersions(long version) {
+  void raiseVersions(long version) {
     nextVersion = Math.max(nextVersion, version);
     nextDeleteVersion = Math.max(nextDeleteVersion, version);
   }

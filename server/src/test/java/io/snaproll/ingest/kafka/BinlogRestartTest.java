@@ -149,15 +149,14 @@ final class BinlogRestartTest extends DebeziumFixture {
     assertThat(formatRows()).startsWith("0=1 ");
   }
 
-  /**
-   * The first replay's rows were written early, which counts as a gap until the partition's end.
-   */
   @Test
-  @ExpectedFailure("repeats changes")
   void passesTwoLongReplaysWithoutReachingThePartitionEnd() {
     readChanges("first", 0, 150);
     readChanges("second", 0, 160);
     assertThatCode(() -> readChanges("third", 0, 160)).doesNotThrowAnyException();
+    recordIdle();
+    assertThat(rowsById.keySet()).hasSize(54);
+    assertThat(formatRows()).startsWith("0=1 ");
   }
 
   /** A second delete with a higher version could remove the row's create in another partition. */

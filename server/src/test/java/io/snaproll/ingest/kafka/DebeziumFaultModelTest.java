@@ -50,6 +50,8 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
   private boolean resumesReplacedRuns;
   private boolean compacts;
   private boolean failsOver;
+  private boolean sendsReadPositions;
+  private boolean skewsClocks;
   private int keyTypeChangeCount;
   private long lsnLags;
   private long clockMillis;
@@ -81,6 +83,20 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
     runSeeds(nextSource);
   }
 
+  /** The other cases omit the positions that Debezium's incremental reads have. */
+  @ParameterizedTest
+  @CsvSource({
+    "POSTGRESQL,false,1", "POSTGRESQL,true,1", "POSTGRESQL,false,2",
+    "MYSQL,false,1", "MYSQL,true,1", "MYSQL,false,2",
+    "MYSQL_WITH_GTIDS,false,1", "MYSQL_WITH_GTIDS,true,1", "MYSQL_WITH_GTIDS,false,2"
+  })
+  void noKeyReturnsToAnEarlierStateWithPositionsOfReads(
+      Source nextSource, boolean nextCompacts, int nextPartitionCount) {
+    sendsReadPositions = true;
+    selectFaults(nextCompacts, nextPartitionCount);
+    runSeeds(nextSource);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "POSTGRESQL,false,1,256",
@@ -98,19 +114,40 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
   })
   void noKeyReturnsToAnEarlierStateInARareHistory(
       Source nextSource, boolean nextCompacts, int nextPartitionCount, int seed) {
-    compacts = nextCompacts;
-    resumesReplacedRuns = !compacts;
-    partitionCount = nextPartitionCount;
+    selectFaults(nextCompacts, nextPartitionCount);
     runSeeds(nextSource, seed, seed + 1);
   }
 
-  /** A read has the versions of its new partition, and the key's earlier one is still behind. */
+  @ParameterizedTest
+  @CsvSource({
+    "MYSQL,3219",
+    "POSTGRESQL,721",
+    "MYSQL,721",
+    "MYSQL_WITH_GTIDS,721",
+    "MYSQL_WITH_GTIDS,248",
+    "MYSQL,753",
+    "POSTGRESQL,1254"
+  })
+  void noReadLosesToALaggingPartitionAfterAChangeOfTheKeyType(Source nextSource, int seed) {
+    sendsReadPositions = true;
+    selectFaults(false, 2);
+    runSeeds(nextSource, seed, seed + 1);
+  }
+
+  /** The paused run has the later id, so its unfinished replay passes for a restart's. */
   @Test
   @ExpectedFailure("to be less than or equal to")
-  void noReadLosesToALaggingPartitionAfterAChangeOfTheKeyType() {
-    resumesReplacedRuns = true;
-    partitionCount = 2;
-    runSeeds(Source.MYSQL, 3219, 3220);
+  void noKeyReturnsToAnEarlierStateIfAPausedRunHasTheLaterId() {
+    sendsReadPositions = true;
+    skewsClocks = true;
+    selectFaults(false, 1);
+    runSeeds(Source.POSTGRESQL, 2068, 2069);
+  }
+
+  private void selectFaults(boolean nextCompacts, int nextPartitionCount) {
+    compacts = nextCompacts;
+    resumesReplacedRuns = !compacts;
+    partitionCount = nextPartitionCount;
   }
 
   private void runSeeds(Source nextSource) {
@@ -233,6 +270,27 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
 
     private void queueSnapshot() {
       String position = "'snapshot':'incremental'";
+      if (sendsReadPositions) {
+        // The watermark is a transaction of its own, directly after the last change's.
+        int transaction = queuedCount / TRANSACTION_SIZE;
+        position +=
+            ","
+                + switch (source) {
+                  case POSTGRESQL -> formatSequence(computePreviousCommit(queuedCount - 1) + 990);
+                  case MYSQL ->
+                      formatBinlog(
+                          "",
+                          fileNumber,
+                          fileOffset + 1000L * queuedCount - 500,
+                          computeCommitMillis(queuedCount - 1) + 1);
+                  case MYSQL_WITH_GTIDS ->
+                      formatBinlog(
+                          "a:" + (2 * transaction + 1),
+                          fileNumber,
+                          fileOffset + 1000L * queuedCount - 500,
+                          computeCommitMillis(queuedCount - 1) + 1);
+                };
+      }
       snapshotCount = queuedCount;
       if (random.nextBoolean()) {
         // A table's definition cannot change between a signal and its snapshot.
@@ -250,7 +308,7 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
 
     /** The entry's time is shortly after the last change that it reflects, and has their count. */
     private void queueEntry(int id, @Nullable String value, int reflectedCount) {
-      String runId = "%08x-0000-7000-8000-000000000000".formatted(index);
+      String runId = "%08x-0000-7000-8000-000000000000".formatted(skewsClocks ? index ^ 1 : index);
       long timeMillis = computeCommitMillis(reflectedCount - 1) + reflectedCount;
       queue.add(new Entry(id, value, runId, timeMillis, queuedCount));
     }
@@ -258,19 +316,25 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
     private String formatSource(int changeIndex, long timeMillis) {
       int transaction = 1 + changeIndex / TRANSACTION_SIZE;
       if (source != Source.POSTGRESQL) {
-        String gtid = source == Source.MYSQL ? "" : "a:" + transaction;
+        String gtid =
+            source == Source.MYSQL ? "" : "a:" + (sendsReadPositions ? 2 : 1) * transaction;
         return formatBinlog(gtid, fileNumber, fileOffset + 1000L * changeIndex, timeMillis)
             + ",'server_id':1";
       }
       // A run's first transaction has the previous commit of the last change that was confirmed.
       boolean stale = startCount > 0 && startCount == (transaction - 1) * TRANSACTION_SIZE;
-      // The change of the key's type is a transaction that every later one begins after.
-      long previousCommit =
-          (changeIndex < keyTypeChangeCount ? 10_000 : 20_000) + 1000L * transaction;
+      long previousCommit = computePreviousCommit(changeIndex);
       long lsn = previousCommit - 3000 * (lsnLags >> transaction & 1) + 40L * (changeIndex + 1);
-      return formatWal(transaction, previousCommit - (stale ? 1000 : 0), lsn)
+      int staleBytes = sendsReadPositions ? 10 : 1000;
+      return formatWal(transaction, previousCommit - (stale ? staleBytes : 0), lsn)
           .replaceFirst("'ts_ms':\\d+", "'ts_ms':" + timeMillis);
     }
+  }
+
+  /** The change of the key's type is a transaction that every later one begins after. */
+  private long computePreviousCommit(int changeIndex) {
+    return (changeIndex < keyTypeChangeCount ? 10_000 : 20_000)
+        + 1000L * (1 + changeIndex / TRANSACTION_SIZE);
   }
 
   private static long computeCommitMillis(int changeIndex) {

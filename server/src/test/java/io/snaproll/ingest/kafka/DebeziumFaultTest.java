@@ -303,18 +303,77 @@ final class DebeziumFaultTest extends DebeziumFixture {
     assertRows(tombstone ? "" : "1=11");
   }
 
-  /** The records equal those of a paused worker that resumes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sequence", "binlog", "gtid"})
+  void appliesTheReadsOfANewRunWhoseClockIsBehind(String shape) {
+    restartWithAnEarlierClock(shape);
+    readChange("r", 2, 20, formatReadPosition(shape, 10_002));
+    readChange("r", 1, 11, formatReadPosition(shape, 10_002));
+    recordIdle();
+    assertRows("1=11 2=20");
+    readChange("r", 1, 12, formatPosition(shape, 10_003) + ",'server_id':1");
+    recordIdle();
+    assertRows("1=12 2=20");
+  }
+
   @Test
-  @ExpectedFailure("1=10")
-  void appliesTheReadsOfANewRunWhoseClockIsBehind() {
-    selectRun(10_000);
-    recordTimeMillis = 10_001;
-    readChange("c", 1, 10, formatWal(10_001, 50, 100));
-    selectRun(1_000);
-    recordTimeMillis = 1_001;
-    readChange("r", 1, 11, INCREMENTAL);
+  void stopsAtTheInitialSnapshotOfANewRunWhoseClockIsBehind() {
+    restartWithAnEarlierClock("sequence");
+    assertStopAndSkip(
+        "a new snapshot", () -> readChange("r", 1, 11, formatWal(10_002, 0, 2_000_000)));
     recordIdle();
     assertRows("1=11");
+  }
+
+  @Test
+  void stopsAtAReadWithAnEarlierRunIdAndAnotherGtidOrigin() {
+    restartWithAnEarlierClock("gtid");
+    String source = formatReadPosition("gtid", 1).replace("a:", "b:");
+    assertStopAndSkip("clocks differ", () -> readChange("r", 1, 11, source));
+    recordIdle();
+    assertRows("1=11");
+  }
+
+  /** The paused run has the earlier id, or the later one if its successor's clock is behind. */
+  @ParameterizedTest
+  @CsvSource({"sequence,1", "binlog,1", "gtid,1", "sequence,3", "binlog,3", "gtid,3"})
+  void ignoresAPausedRunsReadFromBeforeTheLatestChange(String shape, int pausedStartMillis) {
+    selectRun(pausedStartMillis);
+    readChange("c", 1, 10, formatPosition(shape, 1));
+    selectRun(2);
+    readChange("u", 1, 11, formatPosition(shape, 3));
+    selectRun(pausedStartMillis);
+    readChange("r", 1, 10, formatReadPosition(shape, 2));
+    recordIdle();
+    assertRows("1=11");
+  }
+
+  /** Compaction has removed all that the later run sent before the stale read. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_999, 2_001})
+  void stopsAtARunThatStartedBeforeItsPredecessorsRecordAfterAGap(int timestampMillis) {
+    deleteRetention = Duration.ofDays(1);
+    selectRun(1);
+    gapOffsetCount = 1;
+    recordTimeMillis = timestampMillis;
+    readChange("r", 1, 10, INCREMENTAL);
+    recordIdle();
+    selectRun(2_000);
+    Runnable read = () -> readChange("c", 2, 20, formatPosition("sequence", 3));
+    if (timestampMillis > 2_000) {
+      assertStopAndSkip("had started", read);
+    } else {
+      read.run();
+    }
+    assertRows("1=10 2=20");
+  }
+
+  private void restartWithAnEarlierClock(String shape) {
+    selectRun(10_000);
+    recordTimeMillis = 10_001;
+    readChange("c", 1, 10, formatPosition(shape, 10_001));
+    selectRun(1_000);
+    recordTimeMillis = 1_001;
   }
 
   private void readTruncate(int transactionId) {

@@ -56,6 +56,14 @@ abstract class DebeziumFixture {
     };
   }
 
+  /** Returns the source of an incremental read, whose watermark is that transaction. */
+  static String formatReadPosition(String shape, int transactionId) {
+    return "'snapshot':'incremental',"
+        + (shape.equals("sequence")
+            ? formatSequence(100L * transactionId - 50)
+            : formatPosition(shape, transactionId));
+  }
+
   /** Transactions commit in the order of their ids. */
   static String formatWal(int transactionId, long previousCommitLsn, long lsn) {
     return "'txId':%d,'ts_ms':%1$d,'sequence':'[%s,\\'%d\\']','lsn':%3$d"
@@ -63,6 +71,11 @@ abstract class DebeziumFixture {
             transactionId,
             previousCommitLsn == 0 ? "null" : "\\'" + previousCommitLsn + "\\'",
             lsn);
+  }
+
+  /** Returns all that PostgreSQL's incremental reads have of their stream's position. */
+  static String formatSequence(long commitLsn) {
+    return "'sequence':'[\\'%d\\',\\'%1$d\\']'".formatted(commitLsn);
   }
 
   static String formatBinlog(String gtid, int fileNumber, long offset, long timeMillis) {

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keys that move between rows, partitions and topics. */
 final class DebeziumKeyTest extends DebeziumFixture {
@@ -25,6 +27,64 @@ final class DebeziumKeyTest extends DebeziumFixture {
     partition = 0;
     readChange("u", 1, 11, formatBinlog("a:4", 6, 901_000, 4));
     assertRows("1=11 2=20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void ordersTheChangesAroundANewKeyTypeWithinOneTransaction(int usedPartition) {
+    partitionCount = 2;
+    partition = usedPartition;
+    readChange("c", 2, 20, formatWal(1, 50, 100));
+    readChangesAroundANewKeyType();
+    assertRows("1=12 2=20");
+  }
+
+  @Test
+  @ExpectedFailure("1=11")
+  void ordersTheChangesAroundANewKeyTypeInTheFirstTransactionOfBothPartitions() {
+    partitionCount = 2;
+    readChangesAroundANewKeyType();
+    assertRows("1=12");
+  }
+
+  /** Both changes precede another transaction's commit, and the later one is read first. */
+  private void readChangesAroundANewKeyType() {
+    String firstFormat = keyFormat;
+    keyFormat = WIDENED_KEY;
+    partition = 0;
+    readChange("u", 1, 12, formatWal(2, 900, 300));
+    keyFormat = firstFormat;
+    partition = 1;
+    readChange("c", 1, 11, formatWal(2, 900, 200));
+  }
+
+  @Test
+  void stopsAtANewKeyTypeWithinATransactionWhoseDeletesHaveRaisedItsVersions() {
+    partitionCount = 2;
+    for (int i = 0; i < 20; i++) {
+      readChange("d", 1, 0, formatWal(1, 9_000, 100L * i));
+      readChange("c", 1, 11, formatWal(1, 9_000, 100L * i + 50));
+    }
+    keyFormat = WIDENED_KEY;
+    partition = 1;
+    assertStopAndSkip("key's type", () -> readChange("u", 1, 12, formatWal(1, 9_000, 5_000)));
+    assertRows("1=12");
+  }
+
+  @Test
+  void stopsAtAGapInACompactedTopicWhoseRecordKeyLacksThePrimaryKey() {
+    keyFormat = "{'seller':2}";
+    gapOffsetCount = 1;
+    readChange("c", 1, 10, formatPosition("sequence", 1));
+    deleteRetention = Duration.ofDays(1);
+    for (int id : List.of(3, 5)) {
+      recordPartitionEnd();
+      gapOffsetCount = 1;
+      passGap();
+      assertStopAndSkip(
+          "lacks a key column", () -> readChange("c", id, id, formatPosition("sequence", id)));
+    }
+    assertRows("1=10 3=3 5=5");
   }
 
   @Test
@@ -110,6 +170,21 @@ final class DebeziumKeyTest extends DebeziumFixture {
       moveRow(id, id + 100, id, 1000 + id);
     }
     assertStop("DEFERRABLE", () -> moveRow(101, 201, 101, 1101));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtTheDeleteOfAMovedRowWhoseUpdateMayBeMissing(boolean compacted) {
+    moveRow(1, 2, 10, 300);
+    if (compacted) {
+      deleteRetention = Duration.ofDays(1);
+      gapOffsetCount = 1;
+      passGap();
+    } else {
+      assertStopAndSkip("fraction", () -> readChange("u", 2, 10.5, formatWal(2, 250, 400)));
+    }
+    assertStopAndSkip("compacted", () -> readWithSchema("d", 2, 11, formatWal(2, 250, 500)));
+    assertRows("");
   }
 
   @Test
@@ -258,18 +333,82 @@ final class DebeziumKeyTest extends DebeziumFixture {
     assertThat(formatRows()).startsWith("1=0 3=6").endsWith("1002=4");
   }
 
+  /** With 1,024 partitions, each cursor keeps 64 upserts. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1_024})
+  void exchangesPrimaryKeysAroundMoreUpsertsThanItRemembers(int nextPartitionCount) {
+    partitionCount = nextPartitionCount;
+    readHalfOfAnExchange();
+    readMovableChange(false, 5, 7, 51, formatWal(2, 91_000, 20_000));
+    assertThat(formatRows()).as("the exchanged rows").startsWith("5=70 7=51");
+  }
+
   @Test
-  @ExpectedFailure("the exchanged rows")
-  void exchangesPrimaryKeysAroundMoreUpsertsThanItRemembers() {
-    partitionCount = 2;
+  void stopsAtAChangedPrimaryKeyAmongTheUpsertsThatItHasEvicted() {
+    partitionCount = 1_024;
+    readHalfOfAnExchange();
+    readMovableChange(false, 0, 1, 51, formatWal(2, 91_000, 19_000));
+    assertStopAndSkip(
+        "DEFERRABLE", () -> readMovableChange(false, 5, 7, 51, formatWal(2, 91_000, 20_000)));
+    assertThat(formatRows()).contains(" 7=51 ");
+  }
+
+  /** Row 7 moves to key 5, and 100 rows are inserted into the partition of that key's row. */
+  private void readHalfOfAnExchange() {
     readMovableChange(false, 0, 5, 51, formatWal(1, 90_000, 100));
     readMovableChange(false, 0, 7, 70, formatWal(1, 90_000, 200));
     readMovableChange(false, 7, 5, 70, formatWal(2, 91_000, 300));
     for (int id = 10; id < 110; id++) {
-      readMovableChange(false, 0, id, 201 + 2 * id, formatWal(2, 91_000, 100L * id));
+      readMovableChange(false, 0, id, 51 + partitionCount * id, formatWal(2, 91_000, 100L * id));
     }
-    readMovableChange(false, 5, 7, 51, formatWal(2, 91_000, 20_000));
-    assertThat(formatRows()).as("the exchanged rows").startsWith("5=70 7=51");
+  }
+
+  /** Under the default replica identity, the delete's record key has 0 cents. */
+  @Test
+  void stopsAtADeleteWithoutItsRecordKeyInALongTransaction() {
+    partitionCount = 2;
+    readMovableChange(true, 0, 1, 11, formatWal(1, 9_000_000, 100));
+    assertStop(
+        "does not order", () -> readMovableChange(true, 1, 0, 0, formatWal(1, 9_000_000, 200)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"binlog", "gtid"})
+  void keepsARowThatACompressedTransactionInsertsAgainInAnotherPartition(String shape) {
+    partitionCount = 2;
+    readMovableChange(true, 0, 1, 10, formatPosition(shape, 1));
+    readMovableChange(true, 0, 1, 11, formatPosition(shape, 2) + ",'row':0");
+    for (int i = 0; i < 2; i++) {
+      readMovableChange(true, 1, 0, 10, formatPosition(shape, 2) + ",'row':5");
+      readMovableChange(true, 0, 2, 20, formatPosition(shape, 3));
+      assertRows("1=11 2=20");
+    }
+  }
+
+  @Test
+  void stopsAtTheDeleteOfAMovableRowThatItsCompressedTransactionHasInserted() {
+    partitionCount = 2;
+    readMovableChange(true, 0, 1, 10, formatPosition("gtid", 1) + ",'row':3");
+    assertStop(
+        "does not order",
+        () -> readMovableChange(true, 1, 0, 10, formatPosition("gtid", 1) + ",'row':5"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sequence,id", "binlog,id", "gtid,id", "sequence,seller", "gtid,seller"})
+  void appliesAReadOfAKeyThatItsNewTypeMovesToAQuietPartition(String shape, String keyName) {
+    partitionCount = 2;
+    keyFormat = keyFormat.replace("id", keyName);
+    readChange("c", 2, 20, formatPosition(shape, 1));
+    partition = 1;
+    readChange("c", 1, 10, formatPosition(shape, 2));
+    keyFormat = WIDENED_KEY.replace("id", keyName);
+    partition = 0;
+    readChange("r", 1, 11, formatReadPosition(shape, 4));
+    recordIdle();
+    assertRows("1=11 2=20");
+    readChange("d", 1, 11, formatPosition(shape, 5));
+    assertRows("2=20");
   }
 
   /** The same two records follow an insert at a free key, which the delete must remove. */
@@ -311,19 +450,32 @@ final class DebeziumKeyTest extends DebeziumFixture {
     assertRows("1=11 2=20");
   }
 
-  @Test
-  @ExpectedFailure("1=10 2=20")
-  void appliesANewRunsReadAfterTheKeyTypeHasReturned() {
-    partitionCount = 2;
-    String firstFormat = keyFormat;
-    readChange("c", 1, 10, formatWal(1, 50, 100));
-    keyFormat = WIDENED_KEY;
-    readChange("c", 2, 20, formatWal(2, 150, 200));
-    keyFormat = firstFormat;
-    headers.put(RUN_ID_HEADER, "second");
-    readChange("r", 1, 11, "'snapshot':'incremental'");
+  @ParameterizedTest
+  @ValueSource(strings = {"sequence", "binlog", "gtid"})
+  void appliesANewRunsReadAfterTheKeyTypeHasReturned(String shape) {
+    restartWithTheFirstKeyType(shape);
+    readChange("r", 1, 11, formatReadPosition(shape, 3));
     recordIdle();
     assertRows("1=11 2=20");
+  }
+
+  @Test
+  void stopsAtAReadOfAnotherGtidOriginAfterTheKeyTypeHasReturned() {
+    restartWithTheFirstKeyType("gtid");
+    String source = formatReadPosition("gtid", 3).replace("a:", "b:");
+    assertStopAndSkip("has returned", () -> readChange("r", 1, 11, source));
+    recordIdle();
+    assertRows("1=11 2=20");
+  }
+
+  private void restartWithTheFirstKeyType(String shape) {
+    partitionCount = 2;
+    String firstFormat = keyFormat;
+    readChange("c", 1, 10, formatPosition(shape, 1));
+    keyFormat = WIDENED_KEY;
+    readChange("c", 2, 20, formatPosition(shape, 2));
+    keyFormat = firstFormat;
+    headers.put(RUN_ID_HEADER, "second");
   }
 
   /** The leaf tables of a partitioned table each have a key schema of their own name. */

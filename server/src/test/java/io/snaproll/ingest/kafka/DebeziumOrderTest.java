@@ -113,6 +113,28 @@ final class DebeziumOrderTest extends DebeziumFixture {
   }
 
   @Test
+  void followsTheGtidBlocksOfAReplicationGroupThroughRestarts() {
+    readGroupChange(1, 7, 1);
+    readGroupChange(2, 1_000_001, 2);
+    readGroupChange(1, 8, 3);
+    assertRows("1=8");
+    readGroupChange(2, 1_000_001, 2);
+    assertRows("1=8");
+    readGroupChange(1, 8, 3);
+    // The primary's clock has stepped back.
+    readGroupChange(1, 12, 2);
+    assertRows("1=12");
+    assertStop("log went back", () -> readGroupChange(1, 10, 5));
+  }
+
+  /** Each change is its run's first. */
+  private void readGroupChange(int serverId, int number, long timeMillis) {
+    headers.put(RUN_ID_HEADER, "run" + recordTimeMillis);
+    String source = formatBinlog("a:" + number, 1, 100 * timeMillis, timeMillis);
+    readChange("u", 1, number, source + ",'server_id':" + serverId);
+  }
+
+  @Test
   void keepsARowWhoseRecordKeyChanges() {
     for (int i = 0; i < 2; i++) {
       keyFormat = "{'seller':1,'id':%d}";
