@@ -9,7 +9,8 @@ On Debezium 3.7.1 it has that of its run's stream: PostgreSQL's last commit in `
 
 ## Fix
 
-A read whose position follows the partition's latest change, and every other run's read, is current, whichever run sent it: that run has sent all earlier changes, and nobody a later one.
+A read whose position follows the partition's latest change, and every other run's read, is current: its run has sent all earlier changes, and nobody a later one.
+Only a run that appeared before its successor stays fenced.
 If the position is of another GTID origin or log, the partition stops. An incremental read that a concurrent run has overtaken gets its position's version.
 `DebeziumFaultTest` and `DebeziumKeyTest` have the cases; their two expected failures lacked the positions, and now have them. `DebeziumFaultModelTest` runs with and without positions.
 

@@ -26,6 +26,7 @@ In each row, two sources with different contents give the same records, so no co
 | case | the other source |
 | --- | --- |
 | A skipped truncate; a cascade that InnoDB does not log; a commit that a failover lost | One in which another table's transaction took those positions, and the rows remain |
+| MySQL's `TRUNCATE PARTITION`, or an update that `binlog_row_value_options=PARTIAL_JSON` logs in part; a later model tester found that Debezium sends neither | One without that statement |
 | `XA ROLLBACK` after `XA PREPARE` | One with `XA COMMIT`: MySQL logs the rows at the prepare, and Debezium sends neither statement |
 | A failed conversion; a zero date that becomes NULL or a default; an adjusted year; a skipped hour | One that has the value that was sent |
 | A key update or a custom placeholder, if the identity was never `FULL` | One with the default identity, in which the new key's row existed, or has that text |

@@ -12,3 +12,9 @@ A read got the highest version of its key's new partition, which can be below th
 A read raises its partition's versions to [its position](debezium-read-positions.md), and has its layout checked like a change. A replaced run's blocking read gets its position's version.
 `DebeziumKeyTest.appliesAReadOfAKeyThatItsNewTypeMovesToAQuietPartition` shows it, and the model has those seeds.
 The first attempt also raised the version of a replaced run's later reads, which reverted a row at seed 1254.
+
+## What remains
+
+A replaced run's incremental read keeps a low version, so its row can show an earlier state until the lagging partition has caught up, or replace a blocking snapshot's later value until the waiting changes are written.
+Those are 3 of 6,000 seeds, and the model has two as expected failures. Its position's version would be higher than an operator's delete after a truncate, which is a lasting error.
+Without the positions of reads, which Debezium always sends, the model still fails at seed 2262.

@@ -93,6 +93,25 @@ class KafkaFaultTest {
     }
   }
 
+  /** A stopped partition is not fetched, so the consumer does not notice its topic's deletion. */
+  @Test
+  void deletedTopicDoesNotStallAnother() throws IOException {
+    broker.createTopic("deleted", 1, Map.of());
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of());
+        Cluster cluster =
+            createBuilder("--kafka-json=rows=t")
+                .addNodeArguments("--kafka-json=deleted=t")
+                .startCluster()) {
+      KafkaBroker.await(producer.send(new ProducerRecord<>("deleted", "invalid")));
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      KafkaBroker.await(broker.getAdmin().deleteTopics(Set.of("deleted")).all());
+      for (int id = 0; id < 3; id++) {
+        produceRows(id, id + 1, "");
+        waitForMetric(cluster, "snaproll_events_total", id + 1);
+      }
+    }
+  }
+
   @Test
   void expiredTombstoneStopsThePartition() throws IOException {
     broker.createTopic(

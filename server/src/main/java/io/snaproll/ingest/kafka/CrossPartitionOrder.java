@@ -78,6 +78,27 @@ final class CrossPartitionOrder {
     }
   }
 
+  /**
+   * Records the first read of a run's initial snapshot of movable rows. It must win over the rows
+   * that earlier runs sent to other partitions.
+   */
+  void recordSnapshotStart(SourcePosition position, String runId, DebeziumState state) {
+    VersionSequence versions = state.sequencer.versions;
+    long version = state.sequencer.runs.getNewestRunId().isEmpty() && versions.getHighestVersion() == 0 ? 0 : versions.getHighestVersion() + 1;
+    for (Cursor other : loadAllCursors(topic::equals)) {
+      version =
+          Math.max(
+              version,
+              other.state.runId == null || other.state.sequencer.runs.isKnown(runId) || other.state.sequencer.runs.isReplaced(runId)
+                  ? other.state.restartVersion
+                  : other.state.sequencer.versions.getHighestVersion() + 1);
+    }
+    if (version > 0) {
+      state.restartVersion = Math.max(version, position.computeSnapshotFineVersion());
+      versions.raiseVersions(state.restartVersion);
+    }
+  }
+
   /** A truncate has no key, so its repeat may be in any partition of the topic. */
   boolean hasSkippedTruncate(SourcePosition position, DebeziumState state) {
     return state.hasSkippedTruncate(position)
@@ -219,6 +240,12 @@ final class CrossPartitionOrder {
 
   /** Returns the table's other cursors that have assigned a version. */
   private List<Cursor> loadCursors(Predicate<String> topics) {
+    return loadAllCursors(topics).stream()
+        .filter(cursor -> cursor.state.sequencer.versions.getHighestVersion() > 0)
+        .toList();
+  }
+
+  private List<Cursor> loadAllCursors(Predicate<String> topics) {
     String prefix = KafkaPosition.formatCursorPrefix(table);
     List<Cursor> cursors = new ArrayList<>();
     positionsByPrefix
@@ -230,7 +257,7 @@ final class CrossPartitionOrder {
                   name.equals(cursorName) || !topics.test(otherTopic)
                       ? null
                       : KafkaPosition.decode(position).debezium;
-              if (state != null && state.sequencer.versions.getHighestVersion() > 0) {
+              if (state != null) {
                 cursors.add(new Cursor(otherTopic, state));
               }
             });

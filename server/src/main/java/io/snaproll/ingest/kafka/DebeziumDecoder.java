@@ -287,7 +287,7 @@ final class DebeziumDecoder {
     }
     if (state.isFenced(runId, keyEncoding)) {
       Relation readRelation =
-          operation.equals("r") ? classifyRead(message, runId, state.sequencer.order) : null;
+          operation.equals("r") ? classifyRead(message, runId, state.sequencer) : null;
       if (readRelation == Relation.UNKNOWN) {
         state.checkUnorderedRead(runId, keyEncoding);
       }
@@ -299,6 +299,14 @@ final class DebeziumDecoder {
     state.recordKeyEncoding(keyEncoding);
     if (operation.equals("r")) {
       checkSnapshotStart(table, record, source, state);
+      SourcePosition position = SourcePosition.find(source, false);
+      if (state.runId == null
+          && position != null
+          && mayChangePartition(keyEncoding)
+          && !isIncremental(message)
+          && !continuesStream(source, position)) {
+        crossPartitionOrder.recordSnapshotStart(position, runId, state);
+      }
     }
     recordEnvelope(record, message.payload(), state);
     switch (operation) {
@@ -314,12 +322,17 @@ final class DebeziumDecoder {
   }
 
   /** Like {@link ChangeOrder#classifyRead}, but returns null if the read has no position. */
-  private @Nullable Relation classifyRead(Message message, String runId, ChangeOrder order) {
+  private @Nullable Relation classifyRead(Message message, String runId, RowSequencer sequencer) {
     JsonNode source = message.payload().path("source");
     SourcePosition position = SourcePosition.findForRead(source);
     if (position == null) {
       return null;
     }
+    // The partition has shown this run's replacement, and a truncate in another may follow the read.
+    if (sequencer.runs.isReplaced(runId) && sequencer.runs.isKnown(runId)) {
+      return Relation.EARLIER;
+    }
+    ChangeOrder order = sequencer.order;
     Relation relation = order.classifyRead(position, runId);
     // Compaction may have removed a later change, and an initial snapshot may be of another log.
     boolean unordered =
@@ -349,7 +362,7 @@ final class DebeziumDecoder {
       state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER), false);
       long version = state.getFencedVersion(readHeader(record, RUN_ID_HEADER), keyEncoding);
       if (change != null && !isIncremental(message)) {
-        if (continuesStream(message.payload().path("source"), change.position())) {
+        if (state.hasChangedEncoding() && continuesStream(message.payload().path("source"), change.position())) {
           version = Math.max(version, state.sequencer.findLateReadVersion(change.position()));
         }
         state.sequencer.recordSnapshotTime(

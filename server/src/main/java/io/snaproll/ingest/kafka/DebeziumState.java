@@ -53,6 +53,9 @@ final class DebeziumState {
   /** The highest version of an earlier layout, if that was ahead of the positions. */
   long earlierLayoutVersion;
 
+  /** The version of the last snapshot of movable rows with which a restarted connector began. */
+  long restartVersion;
+
   /** The topic's partition count at the last change, or 0. */
   int partitionCount;
 
@@ -161,6 +164,10 @@ final class DebeziumState {
     if (keyEncodings.size() > MAX_KEY_ENCODING_COUNT) {
       keyEncodings.removeFirst();
     }
+  }
+
+  boolean hasChangedEncoding() {
+    return keyEncodings.size() > 1;
   }
 
   boolean isOtherEncoding(int keyEncoding) {

@@ -2,6 +2,7 @@ package io.snaproll.ingest.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Futures;
@@ -34,6 +35,7 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,6 +75,9 @@ final class Partitions {
 
   /** Each topic as it was when its first current reader was opened. */
   private final Map<String, Topic> topicsByName = new HashMap<>();
+
+  /** Their partitions stay assigned until a poll notices the deletion. */
+  private final Set<String> deletedTopics = new HashSet<>();
 
   /** The next offset that the consumer returns, which may be before a reader's position. */
   private final Map<TopicPartition, Long> fetchOffsets = new HashMap<>();
@@ -129,6 +134,7 @@ final class Partitions {
     boolean checksStates = nowMillis >= nextStateCheckMillis;
     if (checksStates) {
       nextStateCheckMillis = nowMillis + RETRY_INTERVAL_MILLIS;
+      deletedTopics.clear();
     }
     for (TopicPartition partition : assigned) {
       Stop stop = stops.get(partition);
@@ -161,7 +167,10 @@ final class Partitions {
     KafkaSettings.Source source = requireNonNull(settings.sourcesByTopic().get(partition.topic()));
     String cursorName =
         KafkaPosition.formatCursorName(source.table(), partition.topic(), partition.partition());
-    Topic topic = topicsByName.computeIfAbsent(partition.topic(), this::fetchTopic);
+    Topic topic = findTopic(partition.topic());
+    if (topic == null) {
+      return;
+    }
     String stored = cluster.state().findCursorPosition(cursorName);
     KafkaPosition position =
         stored == null
@@ -200,6 +209,19 @@ final class Partitions {
         });
     if (!consumer.paused().contains(partition)) {
       checkState(partition, cluster.lake().schema());
+    }
+  }
+
+  /** Returns null for a deleted topic, which must not keep the others from being polled. */
+  private @Nullable Topic findTopic(String name) {
+    try {
+      return deletedTopics.contains(name) ? null : topicsByName.computeIfAbsent(name, this::fetchTopic);
+    } catch (KafkaException e) {
+      if (!(Throwables.getRootCause(e) instanceof UnknownTopicOrPartitionException)) {
+        throw e;
+      }
+      deletedTopics.add(name);
+      return null;
     }
   }
 

@@ -179,6 +179,14 @@ record SourcePosition(
         : 0;
   }
 
+  /** Returns a fine version between the transactions before and after an initial snapshot. */
+  long computeSnapshotFineVersion() {
+    long snapshotSegment = database == Database.POSTGRESQL ? offset : segment;
+    return new SourcePosition(database, snapshotSegment, offset, step, transaction, timeMicros)
+            .computeFirstFineVersion()
+        - 1;
+  }
+
   boolean hasDistinctFineVersion() {
     return database == Database.MYSQL || segment - offset <= MAX_FINE_DISTANCE_BYTES;
   }

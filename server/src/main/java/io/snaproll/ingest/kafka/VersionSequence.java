@@ -58,6 +58,9 @@ final class VersionSequence {
   /** By how much reads have raised {@link #nextVersion} since the latest change. */
   private long readDistance;
 
+  /** Of the position of the last such read; the rows of a snapshot's chunk share it. */
+  private long readPositionVersion;
+
   private long earlyVersion;
   private boolean sharesGtidBase;
   private @Nullable GtidRange gtids;
@@ -137,14 +140,21 @@ final class VersionSequence {
     return Math.addExact(gtids.baseVersion, offset);
   }
 
-  /** Records a new read, which must win over the earlier changes of its key in any partition. */
+  /**
+   * Records a new read, which must win over the earlier changes of its key in any partition, and
+   * over an operator's delete of their rows.
+   */
   void advanceToRead(SourcePosition position) {
-    // These versions count GTIDs from a base of their own, and the topic has no other partition.
-    if (gtids != null && !sharesGtidBase) {
-      return;
-    }
     long version =
         (hasFineScale() ? position.computeFirstFineVersion() : computeSharedVersion(position)) - 1;
+    if (version == readPositionVersion) {
+      return;
+    }
+    readPositionVersion = version;
+    if (!hasFineScale()) {
+      // A lone partition counts GTIDs from a base of its own, which no binlog position is related to.
+      version = Math.max(getHighestVersion() + 2, gtids != null && !sharesGtidBase ? 0 : version);
+    }
     readDistance += Math.max(0, version - nextVersion);
     raiseVersions(version);
   }

@@ -94,7 +94,7 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
       Source nextSource, boolean nextCompacts, int nextPartitionCount) {
     sendsReadPositions = true;
     selectFaults(nextCompacts, nextPartitionCount);
-    runSeeds(nextSource);
+    runSeeds(nextSource, 0, Integer.getInteger("debezium.seeds", 50));
   }
 
   @ParameterizedTest
@@ -132,6 +132,16 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
     sendsReadPositions = true;
     selectFaults(false, 2);
     runSeeds(nextSource, seed, seed + 1);
+  }
+
+  /** Its version is below that of a lagging partition, or above that of a later snapshot. */
+  @ParameterizedTest
+  @CsvSource({"2,5276", "1,4119"})
+  @ExpectedFailure("to be less than or equal to")
+  void noKeyReturnsToAnEarlierStateAtAReplacedRunsRead(int nextPartitionCount, int seed) {
+    sendsReadPositions = true;
+    selectFaults(false, nextPartitionCount);
+    runSeeds(Source.POSTGRESQL, seed, seed + 1);
   }
 
   /** The paused run has the later id, so its unfinished replay passes for a restart's. */

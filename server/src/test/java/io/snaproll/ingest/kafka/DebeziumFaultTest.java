@@ -85,6 +85,18 @@ final class DebeziumFaultTest extends DebeziumFixture {
     assertRows("1=10 3=30");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sequence", "binlog", "gtid"})
+  void restoresARowThatAnOperatorHasDeletedByAnIncrementalSnapshot(String shape) {
+    readChange("c", 1, 10, formatPosition(shape, 1));
+    for (int i = 2; i <= 3; i++) {
+      deleteRow(1);
+      readChange("r", 1, 10, formatReadPosition(shape, i));
+      recordIdle();
+      assertRows("1=10");
+    }
+  }
+
   @Test
   void winsOverAnOperatorsDeleteAfterTheSourceWasRestored() {
     readChange("c", 1, 10, formatWal(1, 800, 900));

@@ -363,6 +363,28 @@ final class DebeziumKeyTest extends DebeziumFixture {
     }
   }
 
+  /** Row 1 has moved while no connector ran; an LSN of 60 is that of a restored source. */
+  @ParameterizedTest
+  @CsvSource({"true,900", "false,900", "true,60", "false,60"})
+  void appliesANewSnapshotOfARowThatHasMovedToAnotherPartition(boolean wasEmpty, long lsn) {
+    keyFormat = "{'seller':%d}";
+    partitionCount = 2;
+    headers.put(RUN_ID_HEADER, "first");
+    partition = wasEmpty ? 1 : 0;
+    readChange("c", 2, 20, formatWal(1, 50, 100));
+    partition = 1;
+    readChange("c", 1, 10, formatWal(2, 150, 200));
+    headers.put(RUN_ID_HEADER, "second");
+    partition = 0;
+    Runnable read = () -> readChange("r", 1, 11, formatWal(3, 0, lsn));
+    if (wasEmpty) {
+      read.run();
+    } else {
+      assertStopAndSkip("a new snapshot", read);
+    }
+    assertRows("1=11 2=20");
+  }
+
   /** Under the default replica identity, the delete's record key has 0 cents. */
   @Test
   void stopsAtADeleteWithoutItsRecordKeyInALongTransaction() {
