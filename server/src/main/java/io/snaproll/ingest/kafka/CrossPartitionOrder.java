@@ -84,12 +84,17 @@ final class CrossPartitionOrder {
    */
   void recordSnapshotStart(SourcePosition position, String runId, DebeziumState state) {
     VersionSequence versions = state.sequencer.versions;
-    long version = state.sequencer.runs.getNewestRunId().isEmpty() && versions.getHighestVersion() == 0 ? 0 : versions.getHighestVersion() + 1;
+    long version =
+        state.sequencer.runs.getNewestRunId().isEmpty() && versions.getHighestVersion() == 0
+            ? 0
+            : versions.getHighestVersion() + 1;
     for (Cursor other : loadAllCursors(topic::equals)) {
       version =
           Math.max(
               version,
-              other.state.runId == null || other.state.sequencer.runs.isKnown(runId) || other.state.sequencer.runs.isReplaced(runId)
+              other.state.runId == null
+                      || other.state.sequencer.runs.isKnown(runId)
+                      || other.state.sequencer.runs.isReplaced(runId)
                   ? other.state.restartVersion
                   : other.state.sequencer.versions.getHighestVersion() + 1);
     }

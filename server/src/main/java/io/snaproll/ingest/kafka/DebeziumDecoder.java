@@ -328,7 +328,8 @@ final class DebeziumDecoder {
     if (position == null) {
       return null;
     }
-    // The partition has shown this run's replacement, and a truncate in another may follow the read.
+    // The partition has shown this run's replacement, and a truncate in another may follow the
+    // read.
     if (sequencer.runs.isReplaced(runId) && sequencer.runs.isKnown(runId)) {
       return Relation.EARLIER;
     }
@@ -362,7 +363,8 @@ final class DebeziumDecoder {
       state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER), false);
       long version = state.getFencedVersion(readHeader(record, RUN_ID_HEADER), keyEncoding);
       if (change != null && !isIncremental(message)) {
-        if (state.hasChangedEncoding() && continuesStream(message.payload().path("source"), change.position())) {
+        if (state.hasChangedEncoding()
+            && continuesStream(message.payload().path("source"), change.position())) {
           version = Math.max(version, state.sequencer.findLateReadVersion(change.position()));
         }
         state.sequencer.recordSnapshotTime(

@@ -215,7 +215,9 @@ final class Partitions {
   /** Returns null for a deleted topic, which must not keep the others from being polled. */
   private @Nullable Topic findTopic(String name) {
     try {
-      return deletedTopics.contains(name) ? null : topicsByName.computeIfAbsent(name, this::fetchTopic);
+      return deletedTopics.contains(name)
+          ? null
+          : topicsByName.computeIfAbsent(name, this::fetchTopic);
     } catch (KafkaException e) {
       if (!(Throwables.getRootCause(e) instanceof UnknownTopicOrPartitionException)) {
         throw e;

@@ -152,7 +152,8 @@ final class VersionSequence {
     }
     readPositionVersion = version;
     if (!hasFineScale()) {
-      // A lone partition counts GTIDs from a base of its own, which no binlog position is related to.
+      // A lone partition counts GTIDs from a base of its own, which no binlog position is related
+      // to.
       version = Math.max(getHighestVersion() + 2, gtids != null && !sharesGtidBase ? 0 : version);
     }
     readDistance += Math.max(0, version - nextVersion);
