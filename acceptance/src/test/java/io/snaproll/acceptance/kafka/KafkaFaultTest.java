@@ -104,8 +104,11 @@ class KafkaFaultTest {
                 .startCluster()) {
       KafkaBroker.await(producer.send(new ProducerRecord<>("deleted", "invalid")));
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
-      KafkaBroker.await(broker.getAdmin().deleteTopics(Set.of("deleted")).all());
-      for (int id = 0; id < 3; id++) {
+      for (int id = 0; id < 6; id++) {
+        // The first rows end the fetches that still include the stopped partition.
+        if (id == 3) {
+          KafkaBroker.await(broker.getAdmin().deleteTopics(Set.of("deleted")).all());
+        }
         produceRows(id, id + 1, "");
         waitForMetric(cluster, "snaproll_events_total", id + 1);
       }

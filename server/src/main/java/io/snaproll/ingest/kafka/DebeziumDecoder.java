@@ -363,7 +363,7 @@ final class DebeziumDecoder {
       state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER), false);
       long version = state.getFencedVersion(readHeader(record, RUN_ID_HEADER), keyEncoding);
       if (change != null && !isIncremental(message)) {
-        if (state.hasChangedEncoding()
+        if (state.hasChangedEncoding(keyEncoding)
             && continuesStream(message.payload().path("source"), change.position())) {
           version = Math.max(version, state.sequencer.findLateReadVersion(change.position()));
         }

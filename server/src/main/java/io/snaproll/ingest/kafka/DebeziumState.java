@@ -166,8 +166,8 @@ final class DebeziumState {
     }
   }
 
-  boolean hasChangedEncoding() {
-    return keyEncodings.size() > 1;
+  boolean hasChangedEncoding(int keyEncoding) {
+    return keyEncodings.size() > 1 || isOtherEncoding(keyEncoding);
   }
 
   boolean isOtherEncoding(int keyEncoding) {
