@@ -87,6 +87,9 @@ final class UpstreamSelector {
     Member upstream =
         findFirst(relays, this::isPreferred)
             .or(() -> findFirst(core, member -> isRootCandidate && isUsable(member)))
+            // A standby has a penalty if it was fed by the relay that is now degraded.
+            .or(() -> findFirst(retained, member -> !topology.isCore(member) && isHealthy(member)))
+            .or(() -> findFirst(relays, this::isHealthy))
             .or(() -> findFirst(retained, member -> !topology.isCore(member) && isUsable(member)))
             .or(() -> findFirst(relays, this::isUsable))
             .or(() -> findFirst(core, m -> usableCoreTickCount > RECONNECT_TICKS && isUsable(m)))
@@ -126,6 +129,10 @@ final class UpstreamSelector {
 
   private boolean isPreferred(Member relay) {
     return penaltyEndTicks.getOrDefault(relay, Long.MAX_VALUE) <= tickCount;
+  }
+
+  private boolean isHealthy(Member member) {
+    return states.apply(member) == FeedState.HEALTHY;
   }
 
   private boolean isUsable(Member member) {
