@@ -5,6 +5,7 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
  * refusal or a proxy's 404 is a failure. Thread-safe.
  */
 record S3Bucket(S3Traffic traffic, S3Location location) {
+  /** The metadata key of a random id by which a write recognizes its own object. */
+  static final String WRITE_ID = "write-id";
+
   record Upload(String key, String id) {}
 
   /** Sends live and background requests through one connection pool. */
@@ -76,6 +80,11 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
     return send("read", key, () -> traffic.getClient().headObject(request));
   }
 
+  /** Returns whether an object, which must exist, was written with {@code writeId}. */
+  boolean hasWriteId(String key, String writeId) throws IOException {
+    return writeId.equals(headObject(key).metadata().get(WRITE_ID));
+  }
+
   /** Sends a request for each 1,000 keys. */
   List<String> listKeys(String prefix, Predicate<String> filter) throws IOException {
     var pages =
@@ -105,7 +114,7 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
                     request -> request.bucket(location.bucket()).key(location.toObjectKey(key))));
   }
 
-  Upload createUpload(String key) throws IOException {
+  Upload createUpload(String key, String writeId) throws IOException {
     var response =
         send(
             "write",
@@ -118,6 +127,7 @@ record S3Bucket(S3Traffic traffic, S3Location location) {
                             request
                                 .bucket(location.bucket())
                                 .key(location.toObjectKey(key))
+                                .metadata(Map.of(WRITE_ID, writeId))
                                 .checksumAlgorithm(ChecksumAlgorithm.CRC32)));
     return new Upload(key, response.uploadId());
   }

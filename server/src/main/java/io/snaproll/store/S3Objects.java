@@ -1,5 +1,6 @@
 package io.snaproll.store;
 
+import static io.snaproll.store.S3Bucket.WRITE_ID;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -22,7 +23,6 @@ final class S3Objects {
   record StoredObject(byte[] content, @Nullable String eTag) {}
 
   private static final int ESTIMATED_OBJECT_BYTES = 128 << 10;
-  private static final String WRITE_ID = "write-id";
 
   private final S3Bucket bucket;
   private final S3DirectRequests directRequests;
@@ -88,7 +88,7 @@ final class S3Objects {
     var request = PutObjectRequest.builder().ifNoneMatch("*").metadata(Map.of(WRITE_ID, writeId));
     return directRequests.tryWrite(bucket.location().toObjectKey(key), headers, content, () -> {})
         || bucket.putObject(key, request, content)
-        || writeId.equals(bucket.headObject(key).metadata().get(WRITE_ID));
+        || bucket.hasWriteId(key, writeId);
   }
 
   private SdkHttpResponse sendHead(String key) throws IOException {

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -55,9 +56,10 @@ record S3Transfers(S3Bucket bucket, S3Objects objects) {
               });
       return;
     }
-    Upload upload = bucket.createUpload(key);
+    String writeId = UUID.randomUUID().toString();
+    Upload upload = bucket.createUpload(key, writeId);
     try {
-      bucket.completeUpload(upload, uploadParts(upload, firstPart, content));
+      completeUpload(upload, uploadParts(upload, firstPart, content), writeId);
     } catch (IOException e) {
       try {
         bucket.abortUpload(upload);
@@ -86,6 +88,23 @@ record S3Transfers(S3Bucket bucket, S3Objects objects) {
       }
     }
     return isComplete;
+  }
+
+  /** The retry of a completion whose response was lost can fail, as with NoSuchUpload. */
+  private void completeUpload(Upload upload, List<CompletedPart> parts, String writeId)
+      throws IOException {
+    try {
+      bucket.completeUpload(upload, parts);
+    } catch (IOException e) {
+      try {
+        if (bucket.hasWriteId(upload.key(), writeId)) {
+          return;
+        }
+      } catch (IOException headFailure) {
+        e.addSuppressed(headFailure);
+      }
+      throw e;
+    }
   }
 
   private List<CompletedPart> uploadParts(Upload upload, byte[] firstPart, InputStream remainder)

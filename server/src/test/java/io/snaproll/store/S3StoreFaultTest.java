@@ -347,6 +347,29 @@ class S3StoreFaultTest {
   }
 
   @Test
+  void uploadSucceedsIfTheResponseToItsCompletionIsLost() throws IOException {
+    byte[] content = createContent(PART_BYTES + 1);
+    proxy.inject("^POST .*\\?uploadId", 1, LOST_RESPONSE);
+
+    store.putFile("data/1", Files.write(directory.resolve("source"), content));
+
+    assertThat(peer.get("data/1")).isEqualTo(content);
+  }
+
+  @Test
+  void abortedUploadFailsEvenIfAnotherUploadCreatedItsKey() throws IOException {
+    Path source = Files.write(directory.resolve("source"), createContent(PART_BYTES + 1));
+    peer.putFile("data/1", source);
+    proxy.inject("^POST .*\\?uploadId", ALWAYS, respondWithError(404, "NoSuchUpload"));
+
+    for (String key : List.of("data/1", "data/2")) {
+      assertThatIOException()
+          .isThrownBy(() -> store.putFile(key, source))
+          .withMessageContaining("NoSuchUpload");
+    }
+  }
+
+  @Test
   void delayedMarkerDoesNotLowerTheLastOne() throws IOException {
     assertThat(peer.findLastMarker("boundary/")).isEmpty();
     for (int number : new int[] {10, 20}) {

@@ -62,8 +62,8 @@ class S3StoreTest extends ObjectStoreContract {
   @Test
   void keepsForeignUploadsBelowItsPrefix() throws IOException {
     S3Bucket own = new S3Bucket(server.getClient(), location);
-    own.createUpload("videos/launch.mp4");
-    own.createUpload("backup/manifests/0000000000000001");
+    own.createUpload("videos/launch.mp4", "id");
+    own.createUpload("backup/manifests/0000000000000001", "id");
     openStore().abortUploadsBefore(Instant.MAX);
     assertThat(own.listUploadsBefore(Instant.MAX)).hasSize(2);
   }
@@ -73,8 +73,8 @@ class S3StoreTest extends ObjectStoreContract {
     S3Bucket own = new S3Bucket(server.getClient(), location);
     S3Bucket other = new S3Bucket(server.getClient(), MinioServer.allocateLocation());
     String key = "manifests/0000000000000001";
-    S3Bucket.Upload ownUpload = own.createUpload(key);
-    other.createUpload(key);
+    S3Bucket.Upload ownUpload = own.createUpload(key, "id");
+    other.createUpload(key, "id");
 
     store.discardIncompleteWrites();
     assertThat(own.listUploadsBefore(Instant.MAX)).hasSize(1);
