@@ -12,6 +12,7 @@ import io.snaproll.runtime.RequestContext;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,10 +21,10 @@ import java.util.concurrent.Executor;
 
 /**
  * Reads a query with format=csv, of any size. If its rows do not fit in memory, it is divided by
- * the hash of their keys until each partition does. The partitions are read in turn at the snapshot
- * of the first, each on whichever nodes have the shards, and are sorted through a {@link
- * SpillFile}. Rows that the shards can stream are also copied to that file first, so a slow client
- * retains no rollups. State belongs to the caller's single-threaded executor.
+ * the hash of their keys and times until each partition does. The partitions are read in turn at
+ * the snapshot of the first, each on whichever nodes have the shards, and are sorted through a
+ * {@link SpillFile}. Rows that the shards can stream are also copied to that file first, so a slow
+ * client retains no rollups. State belongs to the caller's single-threaded executor.
  */
 final class Export {
   /** The rows of a stream that one task copies, after which other scans get a turn. */
@@ -108,7 +109,7 @@ final class Export {
   }
 
   private void splitPartition(KeyPartition partition) {
-    partition.split().forEach(remainingPartitions::push);
+    partition.split(query).forEach(remainingPartitions::push);
     readPartition(remainingPartitions.pop());
   }
 
@@ -119,7 +120,8 @@ final class Export {
   }
 
   /**
-   * Partitions replace a stream that has lost a shard, because each of them finds its shards anew.
+   * Partitions replace a stream that has an oversized part, or that has lost a shard, because each
+   * of them finds its shards anew.
    */
   private void spillStream(
       Answer answer, RowSource source, long maxRowCount, RequestContext streamContext) {
@@ -136,7 +138,8 @@ final class Export {
                   streamContext.close();
                   if (failure == null) {
                     completeFromSpillFile(answer);
-                  } else if (RequestException.from(failure).code() == ErrorCode.UNAVAILABLE) {
+                  } else if (EnumSet.of(ErrorCode.UNAVAILABLE, ErrorCode.UNPROCESSABLE)
+                      .contains(RequestException.from(failure).code())) {
                     // The partitions have the rows that were streamed, too.
                     spillFile.close();
                     spillFile = createSpillFile(query, spillDirectory, context);

@@ -5,6 +5,7 @@ import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.RowOrder;
+import io.snaproll.rollup.CellConsumer;
 import io.snaproll.rollup.LeaderSelector;
 import io.snaproll.rollup.ScanMemory;
 import io.snaproll.rollup.SeriesFilter;
@@ -417,8 +418,12 @@ final class QueryExecutor {
     reader.scan(
         series,
         true,
-        (position, startTime, slotMask, addends, _) ->
-            rows.addRows(firstKeyIndex + position, startTime, slotMask, addends));
+        query
+            .partition()
+            .filterTimes(
+                query.view(),
+                (position, startTime, slotMask, addends, _) ->
+                    rows.addRows(firstKeyIndex + position, startTime, slotMask, addends)));
   }
 
   private void aggregateSeries(TableReader reader, SeriesSource series, Aggregator aggregator) {
@@ -429,16 +434,15 @@ final class QueryExecutor {
     int[] keyIndexes = findKeys(reader, series, aggregator);
     boolean byTime = query.isByTime();
 
-    reader.scan(
-        series,
-        byTime,
+    CellConsumer consumer =
         (position, startTime, slotMask, addends, shift) ->
             aggregator.addTerms(
                 keyIndexes[position],
                 byTime ? startTime : 0,
                 byTime ? slotMask : 1,
                 addends,
-                shift));
+                shift);
+    reader.scan(series, byTime, query.partition().filterTimes(query.view(), consumer));
   }
 
   private int[] findKeys(TableReader reader, int[] series, Aggregator aggregator) {

@@ -32,6 +32,9 @@ public final class Rows {
   private static final int MAX_RECYCLED_ROW_COUNT = 1_024;
   private static final long MAX_EXPORT_PARTITION_BYTES = 96 << 20;
 
+  /** With fewer rows, the excess may be the key itself, which a split by time only copies. */
+  private static final int MAX_UNDIVIDED_TIME_COUNT = 10_000;
+
   /**
    * A partition is in memory as encoded parts, as decoded parts and merged, beside other exports.
    */
@@ -80,7 +83,7 @@ public final class Rows {
   /**
    * Accounts for memory that these rows, or an index of them, are about to take.
    *
-   * @throws RequestException UNPROCESSABLE if an export should be divided by its keys
+   * @throws RequestException UNPROCESSABLE if an export should be divided by its keys or times
    */
   void addSizeBytes(long byteCount) {
     sizeBytes += byteCount;
@@ -88,7 +91,7 @@ public final class Rows {
       return;
     }
     if (query.options().csv()
-        && keyCount > 1
+        && (keyCount > 1 || size > MAX_UNDIVIDED_TIME_COUNT)
         && sizeBytes
             > Math.min(
                 MAX_EXPORT_PARTITION_BYTES, limits.getMaxBytes() / EXPORT_PARTITION_DIVISOR)) {

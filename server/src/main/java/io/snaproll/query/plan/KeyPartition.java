@@ -2,31 +2,67 @@ package io.snaproll.query.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.snaproll.change.DimensionValue;
+import io.snaproll.rollup.CellConsumer;
 import io.snaproll.rollup.TableReader;
+import io.snaproll.schema.View;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The result rows whose key has a hash of {@code index} modulo {@code count}, a power of 2. */
-public record KeyPartition(int index, int count) {
-  public static final KeyPartition WHOLE = new KeyPartition(0, 1);
+/**
+ * The result rows whose key has a hash of {@code index} modulo {@code count}, and whose time has a
+ * hash of {@code timeIndex} modulo {@code timeCount}. Both counts are powers of 2.
+ */
+public record KeyPartition(int index, int count, int timeIndex, int timeCount) {
+  public static final KeyPartition WHOLE = new KeyPartition(0, 1, 0, 1);
   private static final int SPLIT_FACTOR = 8;
+
+  /** Splits by key come first, because each part of a split by time scans all of the series. */
+  private static final int KEY_PARTS_PER_TIME_PART = 512;
 
   @JsonIgnore
   public boolean isWhole() {
-    return count == 1;
+    return count == 1 && timeCount == 1;
   }
 
   public boolean canSplit() {
-    return count <= Integer.MAX_VALUE / SPLIT_FACTOR;
+    return Math.max(count, timeCount) <= Integer.MAX_VALUE / SPLIT_FACTOR;
   }
 
-  /** Returns disjoint partitions that together have the rows of this one. */
-  public List<KeyPartition> split() {
+  /** Returns disjoint partitions that together have this one's rows of {@code query}. */
+  public List<KeyPartition> split(Query query) {
+    boolean splitsByTime =
+        query.isByTime()
+            && (count / timeCount >= KEY_PARTS_PER_TIME_PART || query.keyDimensions().length == 0);
     return IntStream.range(0, SPLIT_FACTOR)
-        .mapToObj(part -> new KeyPartition(index + part * count, count * SPLIT_FACTOR))
+        .mapToObj(
+            part ->
+                splitsByTime
+                    ? new KeyPartition(
+                        index, count, timeIndex + part * timeCount, timeCount * SPLIT_FACTOR)
+                    : new KeyPartition(
+                        index + part * count, count * SPLIT_FACTOR, timeIndex, timeCount))
         .toList();
+  }
+
+  /** Returns a consumer that passes to {@code target} the terms whose time is in the partition. */
+  public CellConsumer filterTimes(View view, CellConsumer target) {
+    if (timeCount == 1) {
+      return target;
+    }
+    int width = view.accumulatorCount();
+    long bucketWidth = view.timeBucketWidth();
+    long[] term = new long[width];
+    return (position, startTime, slotMask, addends, shift) -> {
+      for (int slots = slotMask, offset = 0; slots != 0; slots &= slots - 1, offset += width) {
+        long time = startTime + Integer.numberOfTrailingZeros(slots) * bucketWidth;
+        if ((HashCommon.murmurHash3(time) & (timeCount - 1)) == timeIndex) {
+          System.arraycopy(addends, offset, term, 0, width);
+          target.accept(position, time, 1, term, shift);
+        }
+      }
+    };
   }
 
   /** Returns those of {@code series} whose values of {@code keyDimensions} are in the partition. */

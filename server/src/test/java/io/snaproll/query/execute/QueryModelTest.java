@@ -268,13 +268,29 @@ final class QueryModelTest {
   private void checkPartitionedExport(String text, long snapshotId) {
     Query query = fixture.parser.parse(text + "&format=csv");
     try (SpillFile file = new SpillFile(query, spillDirectory, NONE)) {
-      for (KeyPartition partition : KeyPartition.WHOLE.split()) {
+      for (KeyPartition partition : splitRecursively(query, KeyPartition.WHOLE, snapshotId, 5)) {
         file.appendRun(fixture.runQuery(query.restrictTo(partition), snapshotId).getOrderedRows());
       }
       assertThat(RollupFixture.formatCsv(QueryResult.ofSource(query, file)))
           .as("%s at snapshot %d", text, snapshotId)
           .isEqualTo(RollupFixture.formatCsv(fixture.runQuery(query, snapshotId)));
     }
+  }
+
+  /** Splits {@code partition}, and then its first nonempty part, {@code depth} times in all. */
+  private List<KeyPartition> splitRecursively(
+      Query query, KeyPartition partition, long snapshotId, int depth) {
+    List<KeyPartition> parts = new ArrayList<>();
+    boolean splitsAgain = depth > 1 && query.isByTime();
+    for (KeyPartition part : partition.split(query)) {
+      if (splitsAgain && fixture.runQuery(query.restrictTo(part), snapshotId).rowCount() > 0) {
+        parts.addAll(splitRecursively(query, part, snapshotId, depth - 1));
+        splitsAgain = false;
+      } else {
+        parts.add(part);
+      }
+    }
+    return parts;
   }
 
   private void countPaths(Query query, long snapshotId) {
