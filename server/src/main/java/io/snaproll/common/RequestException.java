@@ -5,10 +5,13 @@ import org.slf4j.LoggerFactory;
 
 /** A refusal that is reported to the caller. It has no stack trace, so overload stays cheap. */
 public final class RequestException extends RuntimeException {
+  /** A detail may list all tables or views, and is sent without a memory reservation. */
+  private static final int MAX_DETAIL_LENGTH = 16_000;
+
   private final ErrorCode code;
 
   public RequestException(ErrorCode code, String detail) {
-    super(detail, null, false, false);
+    super(truncateDetail(detail), null, false, false);
     this.code = code;
   }
 
@@ -44,5 +47,11 @@ public final class RequestException extends RuntimeException {
 
   public String detail() {
     return String.valueOf(getMessage());
+  }
+
+  private static String truncateDetail(String detail) {
+    return detail.codePointCount(0, detail.length()) <= MAX_DETAIL_LENGTH
+        ? detail
+        : detail.substring(0, detail.offsetByCodePoints(0, MAX_DETAIL_LENGTH)) + "...";
   }
 }

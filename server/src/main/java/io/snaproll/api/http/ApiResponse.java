@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 record ApiResponse(
     HttpResponseStatus status, String headerLines, ByteBuf body, @Nullable BodyStream stream) {
   static final String JSON_TYPE = "application/json";
+  static final int CHUNK_BYTES = 32 * 1024;
 
   /** A chunk, its copy in the socket's queue, and the buffer of its formatter. */
   private static final long STREAM_BYTES = 256 * 1024;
@@ -36,11 +37,49 @@ record ApiResponse(
   }
 
   static ApiResponse ofStream(String contentType, BodyStream stream, WorkLimits limits) {
-    limits.reserve(STREAM_BYTES);
+    reserveStream(limits);
     return new ApiResponse(
         HttpResponseStatus.OK, formatContentType(contentType), Unpooled.EMPTY_BUFFER, stream);
   }
 
+  /** A handler calls this before a commit, after which its response must not be refused. */
+  static void reserveStream(WorkLimits limits) {
+    limits.reserve(STREAM_BYTES);
+  }
+
+  /**
+   * Streams {@code value}, unless its JSON takes less memory than a stream.
+   *
+   * @param retainedBytes the heap that only {@code value} keeps reachable
+   */
+  static ApiResponse ofUnboundedJson(Record value, long retainedBytes, WorkLimits limits) {
+    ByteBuf body = Unpooled.buffer();
+    BodyStream stream = new RecordJsonStream(value);
+    while (stream.writeChunk(body)) {
+      if (body.readableBytes() > STREAM_BYTES) {
+        limits.reserve(retainedBytes);
+        return ofStream(JSON_TYPE, new RecordJsonStream(value), limits);
+      }
+    }
+    return of(HttpResponseStatus.OK, JSON_TYPE, body.capacity(body.writerIndex()));
+  }
+
+  /** Like {@link #ofUnboundedJson}, for a body that is already encoded. */
+  static ApiResponse ofUnboundedBytes(String contentType, byte[] content, WorkLimits limits) {
+    ByteBuf body = Unpooled.wrappedBuffer(content);
+    if (content.length <= STREAM_BYTES) {
+      return of(HttpResponseStatus.OK, contentType, body);
+    }
+    limits.reserve(content.length);
+    BodyStream stream =
+        target -> {
+          target.writeBytes(body, Math.min(CHUNK_BYTES, body.readableBytes()));
+          return body.isReadable();
+        };
+    return ofStream(contentType, stream, limits);
+  }
+
+  /** For a {@code value} of a small, bounded size. */
   static ApiResponse ofJson(HttpResponseStatus status, Object value) {
     return of(status, JSON_TYPE, encodeJson(value));
   }

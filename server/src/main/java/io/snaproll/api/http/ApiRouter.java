@@ -130,7 +130,9 @@ public final class ApiRouter {
                 "/v1/tables/*",
                 WRITE_EVENTS,
                 readCurrent(
-                    (_, name) -> TableEndpoint.describeTable(cluster.lake().schema(), name))),
+                    (request, name) ->
+                        TableEndpoint.describeTable(
+                            cluster.lake().schema(), name, request.context().get()))),
             new Route(
                 GET,
                 "/v1/tables/*/rows",
@@ -159,7 +161,11 @@ public final class ApiRouter {
             new Route(POST, "/v1/pins", PIN, (request, _) -> snapshots.createPin(request)),
             new Route(PUT, "/v1/pins/*", PIN, snapshots::renewPin),
             new Route(DELETE, "/v1/pins/*", PIN, snapshots::deletePin),
-            new Route(GET, "/v1/tags", LIST_TAGS, (_, _) -> snapshots.listTags()),
+            new Route(
+                GET,
+                "/v1/tags",
+                LIST_TAGS,
+                (request, _) -> snapshots.listTags(request.context().get())),
             new Route(PUT, "/v1/tags/*", ADMINISTER, snapshots::createTag),
             new Route(DELETE, "/v1/tags/*", ADMINISTER, (_, name) -> snapshots.deleteTag(name)),
             new Route(GET, "/v1/snapshots", QUERY, (request, _) -> snapshots.findAsOf(request)),
@@ -180,7 +186,11 @@ public final class ApiRouter {
                 afterSync((request, _) -> erasures.stagePart(request))),
             new Route(
                 GET, "/v1/erasure", ADMINISTER, readCurrent((_, _) -> erasures.getProgress())),
-            new Route(GET, "/v1/schema", ADMINISTER, readCurrent((_, _) -> schemas.getSchema())),
+            new Route(
+                GET,
+                "/v1/schema",
+                ADMINISTER,
+                readCurrent((request, _) -> schemas.getSchema(request.context().get()))),
             new Route(
                 POST, "/v1/schema", ADMINISTER, (request, _) -> schemas.changeSchema(request)),
             new Route(
@@ -191,11 +201,22 @@ public final class ApiRouter {
                 ADMINISTER,
                 readCurrent((_, id) -> drains.getProgress(id))),
             new Route(
-                GET, "/v1/placement", READ_STATUS, (_, _) -> placement.getPlacement().toFuture()),
+                GET,
+                "/v1/placement",
+                READ_STATUS,
+                (request, _) -> placement.getPlacement(request.context().get()).toFuture()),
             new Route(
                 PUT, "/v1/placement", ADMINISTER, (request, _) -> placement.setReplicas(request)),
-            new Route(GET, "/v1/status", READ_STATUS, (_, _) -> status.getStatus().toFuture()),
-            new Route(GET, "/metrics", READ_METRICS, (_, _) -> metrics.scrape()));
+            new Route(
+                GET,
+                "/v1/status",
+                READ_STATUS,
+                (request, _) -> status.getStatus(request.context().get()).toFuture()),
+            new Route(
+                GET,
+                "/metrics",
+                READ_METRICS,
+                (request, _) -> metrics.scrape(request.context().get())));
   }
 
   /** For a handler that decides from the log's state what to write. */

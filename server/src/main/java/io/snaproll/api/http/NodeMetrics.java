@@ -1,7 +1,5 @@
 package io.snaproll.api.http;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -20,6 +18,7 @@ import io.snaproll.merge.MergeService;
 import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.View;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
@@ -88,19 +87,18 @@ public final class NodeMetrics {
     return requestMetrics;
   }
 
-  CompletableFuture<ApiResponse> scrape() {
-    return CompletableFuture.supplyAsync(this::formatMetrics, executor);
+  CompletableFuture<ApiResponse> scrape(WorkLimits limits) {
+    return CompletableFuture.supplyAsync(() -> formatMetrics(limits), executor);
   }
 
-  private ApiResponse formatMetrics() {
+  private ApiResponse formatMetrics(WorkLimits limits) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       writer.write(text, registry.scrape());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return ApiResponse.of(
-        HttpResponseStatus.OK, writer.getContentType(), Unpooled.wrappedBuffer(text.toByteArray()));
+    return ApiResponse.ofUnboundedBytes(writer.getContentType(), text.toByteArray(), limits);
   }
 
   private void addMembershipMetrics() {

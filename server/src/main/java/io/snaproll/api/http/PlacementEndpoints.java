@@ -1,12 +1,13 @@
 package io.snaproll.api.http;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
+import com.google.common.collect.Lists;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.LakeConfig;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Membership;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.View;
 import java.util.ArrayList;
@@ -51,11 +52,12 @@ final class PlacementEndpoints {
       throw RequestException.invalid(
           "replicas=" + replicas + " must be a positive integer or \"all\"");
     }
+    ApiResponse.reserveStream(request.context().get());
     return Proposals.propose(cluster.proposer(), new Command.SetReplicas(replicaCount))
-        .thenApply(_ -> getPlacement());
+        .thenApply(_ -> getPlacement(WorkLimits.NONE));
   }
 
-  ApiResponse getPlacement() {
+  ApiResponse getPlacement(WorkLimits limits) {
     Membership membership = cluster.state().getMembership();
     List<NodeBody> nodes = new ArrayList<>();
     int pendingCopyCount = 0;
@@ -70,14 +72,15 @@ final class PlacementEndpoints {
       }
     }
     LakeConfig config = cluster.lake().config();
-    return ApiResponse.ofJson(
-        HttpResponseStatus.OK,
+    return ApiResponse.ofUnboundedJson(
         new PlacementBody(
             LakeConfig.formatReplicas(membership.resolveReplicaCount(config)),
             config.shardCount(),
             pendingCopyCount,
-            cluster.lake().schema().views().stream().map(PlacementEndpoints::describeView).toList(),
-            nodes));
+            Lists.transform(cluster.lake().schema().views(), PlacementEndpoints::describeView),
+            nodes),
+        (long) nodes.size() * config.shardCount() * Integer.BYTES,
+        limits);
   }
 
   private static ViewBody describeView(View view) {

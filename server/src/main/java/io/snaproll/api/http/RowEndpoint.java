@@ -1,6 +1,5 @@
 package io.snaproll.api.http;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
@@ -8,6 +7,7 @@ import io.snaproll.merge.RowLookups.FoundRow;
 import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.SnapshotSelector;
 import io.snaproll.query.plan.ReadOptions;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.RowBatch;
@@ -66,18 +66,19 @@ final class RowEndpoint {
     } catch (IllegalArgumentException e) {
       throw RequestException.invalid(String.valueOf(e.getMessage()));
     }
+    WorkLimits limits = request.context().get();
     return node.getRowLookups()
         .lookUpRow(key, options.minSnapshot())
-        .thenCompose(row -> respondOrRefresh(node, key, options, row));
+        .thenCompose(row -> respondOrRefresh(node, key, options, row, limits));
   }
 
   /** The replica may lag, or this node may not know that its snapshot is still the newest. */
   private static CompletableFuture<ApiResponse> respondOrRefresh(
-      Node node, RowBatch key, ReadOptions options, FoundRow row) {
+      Node node, RowBatch key, ReadOptions options, FoundRow row, WorkLimits limits) {
     Cluster cluster = node.getCluster();
     try {
       return CompletableFuture.completedFuture(
-          createResponse(cluster, key.table().id(), options, row));
+          createResponse(cluster, key.table().id(), options, row, limits));
     } catch (RequestException _) {
       return cluster
           .confirmState()
@@ -85,7 +86,7 @@ final class RowEndpoint {
               _ ->
                   node.getRowLookups()
                       .lookUpRow(key, Math.max(row.snapshotId(), cluster.state().getLatest().id())))
-          .thenApply(newer -> createResponse(cluster, key.table().id(), options, newer));
+          .thenApply(newer -> createResponse(cluster, key.table().id(), options, newer, limits));
     }
   }
 
@@ -113,7 +114,7 @@ final class RowEndpoint {
   }
 
   private static ApiResponse createResponse(
-      Cluster cluster, int tableId, ReadOptions options, FoundRow row) {
+      Cluster cluster, int tableId, ReadOptions options, FoundRow row, WorkLimits limits) {
     Schema schema = cluster.lake().catalog().getVersions().findSchema(row.snapshotId());
     long stalenessMillis = SnapshotSelector.checkStaleness(cluster, options, row.snapshotId());
     List<Column> columns = schema.tables().get(tableId).columns();
@@ -122,7 +123,9 @@ final class RowEndpoint {
           "this node lacks the schema of snapshot " + row.snapshotId());
     }
     List<@Nullable Object> values = new ArrayList<>();
+    long textLength = 0;
     for (String text : row.values()) {
+      textLength += text == null ? 0 : text.length();
       values.add(text == null ? null : toJsonValue(columns.get(values.size()).type(), text));
     }
     RowBody body =
@@ -131,7 +134,7 @@ final class RowEndpoint {
             stalenessMillis,
             columns.stream().map(Column::name).toList(),
             values.isEmpty() ? List.of() : List.of(values));
-    return ApiResponse.ofJson(HttpResponseStatus.OK, body)
+    return ApiResponse.ofUnboundedJson(body, textLength, limits)
         .withHeader("snapshot-id", Long.toString(row.snapshotId()));
   }
 

@@ -1,6 +1,6 @@
 package io.snaproll.api.http;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
+import com.google.common.collect.Lists;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
@@ -9,6 +9,7 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.SchemaCatalog;
 import io.snaproll.lake.SchemaHistory;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.DdlLimits;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
@@ -32,6 +33,8 @@ import tools.jackson.databind.JsonNode;
 final class SchemaEndpoints {
   /** Above the largest of the platforms' libraries. */
   private static final long DUCKDB_LIBRARY_BYTES = 112L << 20;
+
+  private static final long LIST_ELEMENT_BYTES = 64;
 
   record SchemaBody(
       int version,
@@ -68,8 +71,8 @@ final class SchemaEndpoints {
     executor = cluster.environment().createExecutor("schema", 1);
   }
 
-  ApiResponse getSchema() {
-    return describeSchema(List.of());
+  ApiResponse getSchema(WorkLimits limits) {
+    return describeSchema(List.of(), limits);
   }
 
   CompletableFuture<ApiResponse> changeSchema(ApiRequest request) {
@@ -80,6 +83,9 @@ final class SchemaEndpoints {
           "the body needs ddl, a string, and base_version, the version that GET /v1/schema"
               + " returns");
     }
+    WorkLimits limits = request.context().get();
+    ApiResponse.reserveStream(limits);
+    limits.reserve(estimateRetainedBytes(cluster.lake().schema()));
     return cluster
         .log()
         .syncOrFail()
@@ -127,7 +133,7 @@ final class SchemaEndpoints {
               case Outcome.Unknown(String detail) ->
                   throw RequestException.unavailable(
                       "the outcome is unknown: " + detail + "; send the same request again");
-              default -> describeSchema(warnings);
+              default -> describeSchema(warnings, WorkLimits.NONE);
             },
         executor);
   }
@@ -142,7 +148,7 @@ final class SchemaEndpoints {
     }
   }
 
-  private ApiResponse describeSchema(List<String> warnings) {
+  private ApiResponse describeSchema(List<String> warnings, WorkLimits limits) {
     SchemaCatalog.Versions versions = cluster.lake().catalog().getVersions();
     Schema schema = versions.getLatest();
     List<ChangeBody> changes = new ArrayList<>();
@@ -150,26 +156,29 @@ final class SchemaEndpoints {
     for (SchemaHistory.Change change : versions.history().changes()) {
       changes.add(new ChangeBody(changes.size(), change.snapshotId(), change.definition().ddl()));
     }
-    List<TableBody> tables = schema.tables().stream().map(SchemaEndpoints::describeTable).toList();
-    return ApiResponse.ofJson(
-        HttpResponseStatus.OK,
+    return ApiResponse.ofUnboundedJson(
         new SchemaBody(
             schema.version(),
-            tables,
+            Lists.transform(schema.tables(), SchemaEndpoints::describeTable),
             describeViews(versions),
             schema.sellerViews().stream().map(View::name).toList(),
             changes,
-            warnings));
+            warnings),
+        estimateRetainedBytes(schema),
+        limits);
+  }
+
+  /** The tables are described lazily, and the DDL is shared with the catalog. */
+  private static long estimateRetainedBytes(Schema schema) {
+    return (schema.views().size() + schema.version()) * LIST_ELEMENT_BYTES;
   }
 
   private static TableBody describeTable(Table table) {
     return new TableBody(
         table.name(),
-        table.columns().stream()
-            .map(
-                column ->
-                    new ColumnBody(column.name(), column.type().toString(), column.nullable()))
-            .toList());
+        Lists.transform(
+            table.columns(),
+            column -> new ColumnBody(column.name(), column.type().toString(), column.nullable())));
   }
 
   /** A view that failed is dropped, but is listed until another one takes its name. */

@@ -15,6 +15,7 @@ import io.snaproll.lake.Outcome;
 import io.snaproll.lake.PinLimits;
 import io.snaproll.lake.Rebuild;
 import io.snaproll.lake.SnapshotTimeline;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ColumnType;
 import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
@@ -33,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Pins, tags, reports of {@code verify} and the lookup of a snapshot by time, on any node. */
 final class SnapshotEndpoints {
+  private static final long TAG_BODY_BYTES = 112;
   private static final long DEFAULT_TTL_SECONDS = 600;
 
   /** A caller's clock may be this far ahead of the commit times when it sends its current time. */
@@ -49,6 +51,8 @@ final class SnapshotEndpoints {
   /** {@code state} is ready or rebuilding. */
   record TagBody(
       String name, long snapshotId, String committedAt, String state, int rebuildPercent) {}
+
+  record TagListBody(List<TagBody> tags) {}
 
   record SnapshotBody(long snapshotId, String committedAt) {
     SnapshotBody(SnapshotTimeline.Commit commit) {
@@ -171,13 +175,16 @@ final class SnapshotEndpoints {
     return propose(new Command.DeleteTag(name), this::describeTag);
   }
 
-  CompletableFuture<ApiResponse> listTags() {
+  CompletableFuture<ApiResponse> listTags(WorkLimits limits) {
     return cluster
         .log()
         .syncOrFail()
         .thenApply(
             _ -> cluster.state().getRetention().tags().stream().map(this::describeTag).toList())
-        .thenApply(tags -> ApiResponse.ofJson(HttpResponseStatus.OK, Map.of("tags", tags)));
+        .thenApply(
+            tags ->
+                ApiResponse.ofUnboundedJson(
+                    new TagListBody(tags), tags.size() * TAG_BODY_BYTES, limits));
   }
 
   CompletableFuture<ApiResponse> recordVerification(ApiRequest request) {

@@ -10,6 +10,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.lake.Verification;
 import io.snaproll.node.Node;
 import io.snaproll.query.coordinate.ServeService;
+import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.ValueText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/status} and the health checks. */
 final class StatusEndpoints {
+  private static final long SHARD_STATUS_BYTES = 40;
+
   record NodeStatus(
       String nodeId,
       String url,
@@ -69,7 +72,7 @@ final class StatusEndpoints {
     return leader != null && cluster.peers().canLead(leader) ? leader.nodeId() : null;
   }
 
-  ApiResponse getStatus() {
+  ApiResponse getStatus(WorkLimits limits) {
     List<Member> members = cluster.state().getMembership().members();
     List<ShardStatus> shards = new ArrayList<>();
     for (Member member : members) {
@@ -84,8 +87,7 @@ final class StatusEndpoints {
     long committedId = cluster.state().getLatest().id();
     Member upstream = cluster.relayLinks().findUpstream();
     Verification verification = cluster.state().getLastVerification();
-    return ApiResponse.ofJson(
-        HttpResponseStatus.OK,
+    return ApiResponse.ofUnboundedJson(
         new Status(
             cluster.lake().config().lakeId(),
             cluster.self().nodeId(),
@@ -98,7 +100,9 @@ final class StatusEndpoints {
             verification == null ? null : new VerificationStatus(verification),
             members.stream().map(this::describe).toList(),
             cluster.state().getMembership().missingMembers().stream().map(Member::nodeId).toList(),
-            shards));
+            shards),
+        shards.size() * SHARD_STATUS_BYTES,
+        limits);
   }
 
   ApiResponse getReadiness(HttpRequest head) {
