@@ -3,6 +3,7 @@ package io.snaproll.store;
 import java.net.URI;
 import java.time.Duration;
 import java.util.function.Consumer;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -149,6 +150,8 @@ final class S3Clients {
         .throttlingBackoffStrategy(
             BackoffStrategy.exponentialDelay(BASE_THROTTLED_RETRY_DELAY, MAX_RETRY_DELAY))
         .retryOnException(failure -> S3Errors.hasCode(failure, "ConditionalRequestConflict"))
+        // The XML parser hides the IOException of a truncated response.
+        .retryOnException(failure -> failure.getCause() instanceof XMLStreamException)
         .build();
   }
 }

@@ -301,6 +301,14 @@ class S3StoreFaultTest {
   }
 
   @Test
+  void truncatedListingIsReadAgain() throws IOException {
+    peer.put("data/1", new byte[1]);
+    proxy.inject("list-type", 1, TRUNCATED_RESPONSE);
+
+    assertThat(store.list("data/")).containsExactly("data/1");
+  }
+
+  @Test
   void truncatedResponseIsReadAgain() throws IOException {
     byte[] content = createContent(PART_BYTES + 100);
     peer.put("data/1", content);
