@@ -128,6 +128,9 @@ final class HoldClients {
         isTag
             ? createTagCommand(name, snapshotId)
             : new Command.CreatePin(name, snapshotId, ttlMillis, Caller.LOCAL.getPrincipal());
+    Erasures erasures = simulation.history.getState().getErasures();
+    int completedErasureCount =
+        erasures.count() - (erasures.phase() == Erasures.Phase.COMPLETE ? 0 : 1);
     Machine machine = scheduler.drawElement(simulation.machines);
     machine.proposeForState(
         state -> preventRebuildOfErasedView(command, state.getErasures()),
@@ -148,6 +151,7 @@ final class HoldClients {
             if (code == ErrorCode.SNAPSHOT_EXPIRED && snapshotId != null) {
               checkExpired(snapshotId, sendMicros);
             } else if (!(command instanceof Command.CreatePastTag
+                && simulation.history.getState().getErasures().count() > completedErasureCount
                 && detail.matches("erasure \\d+ is running.*"))) {
               scheduler.check(code == ErrorCode.UNAVAILABLE, "%s was refused: %s", name, detail);
             }
