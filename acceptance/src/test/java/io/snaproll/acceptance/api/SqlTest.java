@@ -89,6 +89,7 @@ class SqlTest {
           transaction.setAutoCommit(false);
           List<Long> held = query(transaction);
           cluster.getNode(1).pauseProcess();
+          commitUntilUnreadable(cluster.getClient(0), held.getFirst());
           long snapshotId = waitForExpiry(cluster.getClient(0), held.getFirst());
           cluster.getNode(1).resumeProcess();
           queryTotal(observer, snapshotId);
@@ -121,6 +122,16 @@ class SqlTest {
       waitForExpiry(client, held.getFirst());
       assertThat(query(transaction)).isEqualTo(held);
     }
+  }
+
+  /** Commits until a read at {@code snapshotId} gets 410, or for 30 s if it is pinned. */
+  private static void commitUntilUnreadable(ApiClient client, long snapshotId) {
+    long deadlineMillis = Waiting.getMonotonicMillis() + 30_000;
+    do {
+      Waiting.sleepMillis(500);
+      Fixtures.commitOrders(client, Fixtures.formatOrder("o", 1, 1, 100));
+    } while (Fixtures.querySellerTotal(client, 1, "snapshot=" + snapshotId).status() != 410
+        && Waiting.getMonotonicMillis() < deadlineMillis);
   }
 
   /** Commits until {@code snapshotId} is beyond the retention, and returns the last commit's id. */
