@@ -37,7 +37,7 @@ For the first, two designs were rejected by reasoning:
 | Keep an arrival in the cursor until its transaction ends, and drop it with its delete | Right in both histories. But a resent create relies on losing to that delete in the lake, so rows of ordinary keys could return. Each key change in a quiet table would also hide its row for 3 s. |
 | Stop at such a pair once an exchange has shown that the key is `DEFERRABLE` | Stops every later temporary key, and misses a table's first such transaction. |
 
-Two needless stops under `message.key.columns` and an identity index on that key were a tester's leads. By reading, both are real, and each has the records of a loss:
+Two needless stops under `message.key.columns` and an identity index on that key were a tester's leads. `DebeziumKeyTest` has both as expected failures, and each has the records of a loss:
 
 | stop | the other source |
 | --- | --- |

@@ -12,7 +12,7 @@ On Debezium 3.7.1 it has that of its run's stream: PostgreSQL's last commit in `
 A read whose position follows the partition's latest change, and every other run's read, is current: its run has sent all earlier changes, and nobody a later one.
 Only a run that appeared before its successor stays fenced.
 If the position is of another GTID origin or log, the partition stops. An incremental read that a concurrent run has overtaken gets its position's version.
-`DebeziumFaultTest` and `DebeziumKeyTest` have the cases; their two expected failures lacked the positions, and now have them. `DebeziumFaultModelTest` runs with and without positions.
+`DebeziumFaultTest` and `DebeziumKeyTest` have the cases; without the positions, two of them remain expected failures. `DebeziumFaultModelTest` runs with and without positions.
 
 A first version gave every read before the latest change its position's version. By reading, that would have ignored the snapshot after a restore of the source.
 The model found two more holes: such a read replaced a blocking snapshot's later value, and a MySQL snapshot counted the distance to its position twice, which caused a false stop.

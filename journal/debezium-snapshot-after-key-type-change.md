@@ -16,5 +16,5 @@ The first attempt also raised the version of a replaced run's later reads, which
 ## What remains
 
 A replaced run's incremental read keeps a low version, so its row can show an earlier state until the lagging partition has caught up, or replace a blocking snapshot's later value until the waiting changes are written.
-Those are 4 of 6,000 seeds, all of which failed before too, and the model has two as expected failures. Its position's version would be higher than an operator's delete after a truncate, which is a lasting error.
-Without the positions of reads, which Debezium always sends, the model still fails at seed 2262.
+Those are 4 of 6,000 seeds, all of which failed before too, and the model has each as an expected failure. Its position's version would be higher than an operator's delete after a truncate, which is a lasting error.
+Without the positions of reads, which Debezium 3.7.1 sends, at least seven more seeds fail; 2262 and 3219 are expected failures.

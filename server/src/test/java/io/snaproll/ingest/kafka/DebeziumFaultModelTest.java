@@ -136,12 +136,27 @@ final class DebeziumFaultModelTest extends DebeziumFixture {
 
   /** Its version is below that of a lagging partition, or above that of a later snapshot. */
   @ParameterizedTest
-  @CsvSource({"2,5276", "1,4119"})
+  @CsvSource({
+    "POSTGRESQL,2,5276",
+    "POSTGRESQL,1,4119",
+    "POSTGRESQL,2,5232",
+    "MYSQL_WITH_GTIDS,1,4905"
+  })
   @ExpectedFailure("to be less than or equal to")
-  void noKeyReturnsToAnEarlierStateAtAReplacedRunsRead(int nextPartitionCount, int seed) {
+  void noKeyReturnsToAnEarlierStateAtAReplacedRunsRead(
+      Source nextSource, int nextPartitionCount, int seed) {
     sendsReadPositions = true;
     selectFaults(false, nextPartitionCount);
-    runSeeds(Source.POSTGRESQL, seed, seed + 1);
+    runSeeds(nextSource, seed, seed + 1);
+  }
+
+  /** A read has the versions of its new partition, and the key's earlier one is still behind. */
+  @ParameterizedTest
+  @CsvSource({"3219", "2262"})
+  @ExpectedFailure("to be less than or equal to")
+  void noReadWithoutAPositionLosesToALaggingPartition(int seed) {
+    selectFaults(false, 2);
+    runSeeds(Source.MYSQL, seed, seed + 1);
   }
 
   /** The paused run has the later id, so its unfinished replay passes for a restart's. */

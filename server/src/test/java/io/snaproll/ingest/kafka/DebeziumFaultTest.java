@@ -328,6 +328,20 @@ final class DebeziumFaultTest extends DebeziumFixture {
     assertRows("1=12 2=20");
   }
 
+  /** The records equal those of a paused worker that resumes. */
+  @Test
+  @ExpectedFailure("1=10")
+  void appliesAReadWithoutAPositionOfANewRunWhoseClockIsBehind() {
+    selectRun(10_000);
+    recordTimeMillis = 10_001;
+    readChange("c", 1, 10, formatWal(10_001, 50, 100));
+    selectRun(1_000);
+    recordTimeMillis = 1_001;
+    readChange("r", 1, 11, INCREMENTAL);
+    recordIdle();
+    assertRows("1=11");
+  }
+
   @Test
   void stopsAtTheInitialSnapshotOfANewRunWhoseClockIsBehind() {
     restartWithAnEarlierClock("sequence");

@@ -225,9 +225,7 @@ final class DebeziumKeyTest extends DebeziumFixture {
   void appliesTheChangesOfArrivedRowsAfterAColumnWasAdded() {
     moveRow(1, 2, 10, 300);
     readWithSchema("c", 3, 30, formatWal(2, 250, 400));
-    schema =
-        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN fee BIGINT;")
-            .compileChange(schema);
+    addFeeColumn();
     String format =
         "{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'cents'},"
             + "{'field':'fee','optional':true}]}]},'payload':{'op':'%s','before':"
@@ -359,7 +357,8 @@ final class DebeziumKeyTest extends DebeziumFixture {
     readMovableChange(false, 0, 7, 70, formatWal(1, 90_000, 200));
     readMovableChange(false, 7, 5, 70, formatWal(2, 91_000, 300));
     for (int id = 10; id < 110; id++) {
-      readMovableChange(false, 0, id, 51 + partitionCount * id, formatWal(2, 91_000, 100L * id));
+      readMovableChange(
+          false, 0, id, 51 + partitionCount * (75 + id), formatWal(2, 91_000, 100L * id));
     }
   }
 
@@ -482,6 +481,15 @@ final class DebeziumKeyTest extends DebeziumFixture {
   }
 
   @Test
+  @ExpectedFailure("1=10 2=20")
+  void appliesANewRunsReadWithoutAPositionAfterTheKeyTypeHasReturned() {
+    restartWithTheFirstKeyType("sequence");
+    readChange("r", 1, 11, "'snapshot':'incremental'");
+    recordIdle();
+    assertRows("1=11 2=20");
+  }
+
+  @Test
   void stopsAtAReadOfAnotherGtidOriginAfterTheKeyTypeHasReturned() {
     restartWithTheFirstKeyType("gtid");
     String source = formatReadPosition("gtid", 3).replace("a:", "b:");
@@ -513,6 +521,50 @@ final class DebeziumKeyTest extends DebeziumFixture {
     readRecord(1, null);
     recordIdle();
     assertRows("2=20");
+  }
+
+  /** An identity of cents alone gives the same delete for a row with any id. */
+  @Test
+  @ExpectedFailure("key column id is '0' in the old row")
+  void deletesAZeroKeyUnderAnIdentityIndexOnTheRecordKey() {
+    addFeeColumn();
+    readUnderIdentityIndex("c", 0, formatWal(1, 50, 100));
+    readUnderIdentityIndex("d", 0, formatWal(2, 150, 200));
+    assertRows("");
+  }
+
+  /** Under FULL, a displaced row whose fee is 0 gives the same delete. */
+  @Test
+  @ExpectedFailure("DEFERRABLE")
+  void deletesAMovedRowUnderAnIdentityIndexOnTheRecordKey() {
+    addFeeColumn();
+    readUnderIdentityIndex("c", 1, formatWal(1, 50, 100));
+    readUnderIdentityIndex("d", 1, formatWal(2, 150, 200));
+    readRecord(1, null);
+    headers.put("__debezium.oldkey", keyFormat.formatted(1).replace('\'', '"'));
+    readUnderIdentityIndex("c", 2, formatWal(2, 150, 200));
+    headers.clear();
+    readUnderIdentityIndex("d", 2, formatWal(2, 150, 300));
+    assertRows("");
+  }
+
+  /** The record key and the identity are cents and id, so a delete has the placeholder 0 as fee. */
+  private void readUnderIdentityIndex(String operation, int id, String source) {
+    keyFormat = "{'cents':10,'id':%d}";
+    readRecord(
+        id,
+        ("{'schema':{'fields':[{'field':'after','fields':[{'field':'id'},{'field':'cents'},"
+                + "{'field':'fee'}]}]},'payload':%s}")
+            .formatted(
+                formatChange(operation, id, 10, source)
+                    .replace(
+                        "'cents'", "'fee':%d,'cents'".formatted(operation.equals("d") ? 0 : 7))));
+  }
+
+  private void addFeeColumn() {
+    schema =
+        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN fee BIGINT;")
+            .compileChange(schema);
   }
 
   /** An id of 0 stands for no row. The record key is cents, or cents and id. */
