@@ -58,7 +58,10 @@ final class EngineExecution {
   }
 
   private record EnginePlan(
-      EngineConnection.Binding binding, List<ViewScan> scans, boolean hasFollowedEquality) {}
+      EngineConnection.Binding binding,
+      List<ViewScan> scans,
+      boolean hasFollowedEquality,
+      boolean keepsJoinOrder) {}
 
   private final Prepared prepared;
   private final Statement.Read statement;
@@ -145,7 +148,7 @@ final class EngineExecution {
       }
       var binding =
           new EngineConnection.Binding(parsed.sql(), parsed.description().parameterOids(), values);
-      assignSession(connection, 0);
+      assignSession(connection, 0, false);
       QueryTree tree = parsed.description().tree();
       EngineCatalog objects =
           EngineCatalog.read(connection, tree, name -> catalog.getRelation(name).view(), planning);
@@ -175,7 +178,8 @@ final class EngineExecution {
                   List.of())
               : binding,
           scans,
-          conditions.hasFollowedEquality());
+          conditions.hasFollowedEquality(),
+          tree.countOuterJoins() > 1);
     }
   }
 
@@ -265,7 +269,7 @@ final class EngineExecution {
       SqlService.checkSameView(scan.view(), catalog.getRelation(scan.view().name()).view());
       scan.writeRows(inputs.get(i), engine, context);
     }
-    assignSession(connection, answer.snapshotId());
+    assignSession(connection, answer.snapshotId(), plan.keepsJoinOrder());
     return new Result(readRows(connection, plan.binding(), isBinary), answer, context);
   }
 
@@ -287,13 +291,16 @@ final class EngineExecution {
     return rows;
   }
 
-  private void assignSession(EngineConnection connection, long snapshotId) throws IOException {
+  /** PostgreSQL 18.6 can lose an equality when it reorders outer joins on a constant column. */
+  private void assignSession(EngineConnection connection, long snapshotId, boolean keepsJoinOrder)
+      throws IOException {
     connection.runScript(
-        "SET snaproll.time = '%s'; SET snaproll.principal = '%s'; SET snaproll.version = 'PostgreSQL %s'; SET snaproll.snapshot_id = '%d'"
+        "SET snaproll.time = '%s'; SET snaproll.principal = '%s'; SET snaproll.version = 'PostgreSQL %s'; SET snaproll.snapshot_id = '%d'; SET join_collapse_limit = %s"
             .formatted(
                 ValueText.format(ColumnType.TIMESTAMPTZ, frame.timeMicros),
                 frame.caller.getPrincipal().toString().replace("'", "''"),
                 Settings.SERVER_VERSION,
-                snapshotId));
+                snapshotId,
+                keepsJoinOrder ? "1" : "DEFAULT"));
   }
 }

@@ -202,6 +202,11 @@ public final class QueryTree {
     return getInt("jointype") >= LEFT_JOIN;
   }
 
+  /** Includes those of subqueries and CTEs. */
+  public long countOuterJoins() {
+    return findAll("JOINEXPR").stream().filter(QueryTree::isOuterJoin).count();
+  }
+
   boolean isFullJoin() {
     return getInt("jointype") == FULL_JOIN;
   }

@@ -130,6 +130,21 @@ class SqlPushdownTest {
     assertRefused(connection, sql.replace("(3)", "(77)"), "22012", "division by zero");
   }
 
+  /** No row of c matches, so none of d does. PostgreSQL 18.6 may drop the condition of d. */
+  @Test
+  void keepsTheConditionsOfChainedOuterJoins() throws SQLException {
+    String sql =
+        """
+        SELECT COUNT(d.seller_id) FROM revenue a
+        LEFT JOIN revenue b ON b.seller_id = a.seller_id
+        LEFT JOIN revenue c ON c.seller_id = b.seller_id AND c.currency = 'CHF'
+        LEFT JOIN revenue d ON d.seller_id = c.seller_id
+        WHERE a.seller_id = 1
+        """;
+    assertThat(query(connection, sql)).containsExactly("0");
+    assertThat(query(connection, sql.replace("= 1", "= 9"))).containsExactly("1");
+  }
+
   @Test
   void boundsTheAnalysisOfChainedCtes() throws SQLException {
     StringBuilder sql = new StringBuilder("WITH t0 AS (SELECT seller_id, 1 AS n FROM revenue)");
