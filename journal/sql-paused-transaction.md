@@ -15,6 +15,8 @@ These pins have no owner, last 10 minutes, and have a limit of their own, 1,000.
 about 97 pins, and `erase` refuses a column of a view that they have, as with any pin.
 
 **Limits.** A transaction still gets 72000 after a pause that outlasts the pins, or if it began outside that range while its node reached no other.
+The leader cannot tell such a node from a killed one, so covering them would keep history without bound. `TransactionPinsTest.pinsForAsLongAsThePauseLasts` and
+`pinsWhatAPeerReadsWhileItIsCutOff` are expected failures.
 
 **Failed attempt.** The range first ended at the snapshot at which the silence was detected. A node that resumed, began a transaction and was paused again before
 a heartbeat's round trip lost that snapshot.

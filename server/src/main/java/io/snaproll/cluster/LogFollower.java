@@ -151,6 +151,14 @@ public final class LogFollower {
         : environment.monotonicMillis() - observedMillis;
   }
 
+  /** Returns whether {@code snapshotId} is retained, but for less than {@code millis} more. */
+  public boolean isExpiringWithin(long snapshotId, long millis) {
+    LakeState current = getState();
+    return snapshotId >= current.getOldestRetainedSnapshotId()
+        && current.getExpiryLogTime(snapshotId)
+            < toLogTimeMillis(environment.monotonicMillis()) + millis;
+  }
+
   /** Returns whether {@code snapshotId} was seen to be the newest in the last {@code millis}. */
   public boolean wasNewestWithin(long snapshotId, long millis) {
     return environment.monotonicMillis() - freshness.getLastTimeAsNewest(snapshotId) <= millis;

@@ -2,7 +2,12 @@ package io.snaproll.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.snaproll.access.Principal;
+import io.snaproll.lake.LogRules;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -17,7 +22,9 @@ public final class OpenTransactions {
     static final Summary NONE = new Summary(false, List.of());
   }
 
-  private final Multiset<Long> snapshotIds = ConcurrentHashMultiset.create();
+  private record Transaction(Principal owner, long snapshotId) {}
+
+  private final Multiset<Transaction> transactions = ConcurrentHashMultiset.create();
   private final AtomicBoolean servesSql = new AtomicBoolean();
   private final Runnable sendHeartbeat;
 
@@ -31,20 +38,29 @@ public final class OpenTransactions {
     }
   }
 
-  public void addTransaction(long snapshotId) {
-    snapshotIds.add(snapshotId);
+  public void addTransaction(Principal owner, long snapshotId) {
+    transactions.add(new Transaction(owner, snapshotId));
   }
 
-  public void removeTransaction(long snapshotId) {
-    snapshotIds.remove(snapshotId);
+  public void removeTransaction(Principal owner, long snapshotId) {
+    transactions.remove(new Transaction(owner, snapshotId));
   }
 
+  /** Lists the oldest snapshots of each owner, up to the owner's limit of pins. */
   Summary summarize() {
+    List<Transaction> oldestFirst = new ArrayList<>(transactions.elementSet());
+    oldestFirst.sort(Comparator.comparingLong(Transaction::snapshotId));
+    Multiset<Principal> owners = HashMultiset.create();
+    List<Long> snapshotIds = new ArrayList<>();
+    for (Transaction transaction : oldestFirst) {
+      Principal owner = transaction.owner();
+      owners.add(owner);
+      if (owners.count(owner) <= LogRules.CURRENT.getPinLimits(owner.role()).maxCallerPinCount()) {
+        snapshotIds.add(transaction.snapshotId());
+      }
+    }
     return new Summary(
         servesSql.get(),
-        List.copyOf(snapshotIds.elementSet()).stream()
-            .sorted()
-            .limit(TransactionPins.MAX_PIN_COUNT)
-            .toList());
+        snapshotIds.stream().distinct().limit(TransactionPins.MAX_PIN_COUNT).toList());
   }
 }

@@ -199,10 +199,9 @@ final class Sequencer {
   private void append(List<Proposal> requested) {
     LakeState state = follower.getState();
     LogEntry emptyEntry = clock.createEmptyEntry();
-    Command pinCommand = transactionPins.findCommand(emptyEntry.logTimeMillis());
     List<Proposal> proposals = new ArrayList<>(requested);
-    if (pinCommand != null) {
-      proposals.add(createProposal(pinCommand));
+    for (Command command : transactionPins.listCommands(emptyEntry.logTimeMillis())) {
+      proposals.add(createProposal(command));
     }
     long startMillis = environment.monotonicMillis();
     writing = true;

@@ -6,9 +6,11 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Membership;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets the leader pin an expiring snapshot whose SQL transaction could not request its own pin,
  * because its node was paused or cut off. Every node keeps the last reports, since it may lead by
- * then. Runs on the log executor.
+ * then, and the log keeps those of silent processes, since every other node may restart. Runs on
+ * the log executor.
  */
 final class TransactionPins {
   /** Of the whole lake. These pins have no owner, so they count toward no caller's limit. */
@@ -70,22 +73,44 @@ final class TransactionPins {
                             state.getMembership(), last.received().report().incarnation())));
   }
 
-  /** Returns the command that the next entry needs if it has {@code logTimeMillis}, or null. */
-  @Nullable Command findCommand(long logTimeMillis) {
+  /** Returns the commands that the next entry needs if it has {@code logTimeMillis}. */
+  List<Command> listCommands(long logTimeMillis) {
+    recordReports();
     LakeState state = states.get();
+    Map<Long, List<Long>> silentTransactions = new TreeMap<>(state.getSilentTransactions());
+    silentTransactions
+        .keySet()
+        .removeIf(incarnation -> !mayResume(state.getMembership(), incarnation));
+    List<Long> neededIds = new ArrayList<>(ownTransactions.summarize().snapshotIds());
+    lastReportsByIncarnation.forEach(
+        (incarnation, last) -> {
+          if (isSilent(last.received())) {
+            silentTransactions.put(incarnation, listPossibleSnapshotIds(last));
+          } else {
+            silentTransactions.remove(incarnation);
+            neededIds.addAll(last.received().report().transactions().snapshotIds());
+          }
+        });
+    long oldestId = state.getOldestRetainedSnapshotId();
+    silentTransactions.values().removeIf(ids -> ids.stream().allMatch(id -> id < oldestId));
+    silentTransactions.values().forEach(neededIds::addAll);
+    List<Command> commands = new ArrayList<>();
+    Command pinCommand = findPinCommand(state, neededIds, logTimeMillis);
+    if (pinCommand != null) {
+      commands.add(pinCommand);
+    }
+    if (!silentTransactions.equals(state.getSilentTransactions())) {
+      commands.add(new Command.SetSilentTransactions(silentTransactions));
+    }
+    return commands;
+  }
+
+  private static @Nullable Command findPinCommand(
+      LakeState state, List<Long> neededIds, long logTimeMillis) {
     long startId = state.getOldestRetainedSnapshotId();
     long endId = state.findOldestRetainedSnapshotId(logTimeMillis);
-    if (startId == endId) {
-      return null;
-    }
-    recordReports();
     List<Long> snapshotIds =
-        Stream.concat(
-                ownTransactions.summarize().snapshotIds().stream(),
-                lastReportsByIncarnation.values().stream().flatMap(this::streamSnapshotIds))
-            .filter(id -> id >= startId && id < endId)
-            .distinct()
-            .toList();
+        neededIds.stream().filter(id -> id >= startId && id < endId).distinct().toList();
     if (snapshotIds.isEmpty()) {
       return null;
     }
@@ -100,18 +125,16 @@ final class TransactionPins {
    * A silent process may also have begun transactions after its last report, before or after it
    * caught up with the log.
    */
-  private Stream<Long> streamSnapshotIds(LastReport last) {
+  private static List<Long> listPossibleSnapshotIds(LastReport last) {
     Report report = last.received().report();
-    Stream<Long> reportedIds = report.transactions().snapshotIds().stream();
-    if (!isSilent(last.received())) {
-      return reportedIds;
-    }
     return Stream.concat(
-        reportedIds,
-        LongStream.of(report.serve().snapshotId(), last.logEndId())
-            .filter(id -> id >= 0)
-            .flatMap(id -> LongStream.rangeClosed(id - MAX_READ_LAG, id + MAX_UNREPORTED_COUNT))
-            .boxed());
+            report.transactions().snapshotIds().stream(),
+            LongStream.of(report.serve().snapshotId(), last.logEndId())
+                .filter(id -> id >= 0)
+                .flatMap(id -> LongStream.rangeClosed(id - MAX_READ_LAG, id + MAX_UNREPORTED_COUNT))
+                .boxed())
+        .distinct()
+        .toList();
   }
 
   /** A node that was paused itself receives old reports, which complete no round trip. */

@@ -5,6 +5,7 @@ import io.snaproll.access.Principal;
 import io.snaproll.store.ObjectStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,7 @@ public record Backup(LakeConfig config, Manifest manifest, List<String> derivedK
         manifest.expiredSegments(),
         null,
         membership,
+        Map.of(),
         Stream.concat(manifest.pins().stream(), Stream.of(pin)).toList(),
         manifest.tags(),
         manifest.rebuilds(),

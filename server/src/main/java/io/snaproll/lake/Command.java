@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.RenewPin.class, name = "renew_pin"),
   @JsonSubTypes.Type(value = Command.DeletePin.class, name = "delete_pin"),
   @JsonSubTypes.Type(value = Command.PinBeforeExpiry.class, name = "pin_before_expiry"),
+  @JsonSubTypes.Type(value = Command.SetSilentTransactions.class, name = "set_silent_transactions"),
   @JsonSubTypes.Type(value = Command.CreateTag.class, name = "create_tag"),
   @JsonSubTypes.Type(value = Command.CreatePastTag.class, name = "create_past_tag"),
   @JsonSubTypes.Type(value = Command.ReportRebuild.class, name = "report_rebuild"),
@@ -111,6 +112,12 @@ public sealed interface Command {
    * own entry, so it is never repeated.
    */
   record PinBeforeExpiry(List<Long> snapshotIds, long ttlMillis) implements Command {}
+
+  /**
+   * Stores the snapshots that the SQL transactions of each silent process may read, for a later
+   * leader. The leader adds it to its own entry.
+   */
+  record SetSilentTransactions(Map<Long, List<Long>> snapshotIdsByIncarnation) implements Command {}
 
   /** Tags {@code snapshotId}, or the newest snapshot if it is null. */
   record CreateTag(String name, @Nullable Long snapshotId) implements Command {}

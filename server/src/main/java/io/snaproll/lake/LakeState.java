@@ -44,6 +44,7 @@ public final class LakeState {
   private volatile Snapshot latest;
   private volatile @Nullable Member leader;
   private volatile Membership membership;
+  private volatile Map<Long, List<Long>> silentTransactions;
   private volatile @Nullable Verification lastVerification;
 
   public LakeState(LakeConfig config, SchemaCatalog catalog, Manifest manifest) {
@@ -71,6 +72,7 @@ public final class LakeState {
             : manifest.commitTimes();
     leader = manifest.leader();
     membership = manifest.membership();
+    silentTransactions = manifest.silentTransactions();
     lastVerification = manifest.lastVerification();
   }
 
@@ -87,6 +89,7 @@ public final class LakeState {
         expiredSegments,
         leader,
         membership,
+        silentTransactions,
         pins.list(),
         tags.list(),
         rebuilds.listRebuilds(),
@@ -139,6 +142,11 @@ public final class LakeState {
 
   public Membership getMembership() {
     return membership;
+  }
+
+  /** Returns the content of the last {@link Command.SetSilentTransactions}. */
+  public Map<Long, List<Long>> getSilentTransactions() {
+    return silentTransactions;
   }
 
   public @Nullable Verification getLastVerification() {
@@ -194,6 +202,10 @@ public final class LakeState {
 
   public synchronized boolean isTagged(long snapshotId) {
     return tags.findBySnapshot(snapshotId) != null;
+  }
+
+  public synchronized boolean isHeld(long snapshotId) {
+    return pins.findBySnapshot(snapshotId) != null || isTagged(snapshotId);
   }
 
   public Rebuilds getRebuilds() {
@@ -365,7 +377,10 @@ public final class LakeState {
     idempotencyKeys.expire(logTimeMillis, rules.idempotencyKeyLifetimeMillis());
   }
 
-  private long getExpiryLogTime(long snapshotId) {
+  /**
+   * Returns when the retention of a retained snapshot ends; {@code Long.MAX_VALUE} for the newest.
+   */
+  public synchronized long getExpiryLogTime(long snapshotId) {
     RetainedSnapshots.Times successor = snapshots.findTimes(snapshotId + 1);
     return successor == null
         ? Long.MAX_VALUE
@@ -398,6 +413,10 @@ public final class LakeState {
         yield new Outcome.Applied();
       }
       case Command.Barrier _, Command.PinBeforeExpiry _ -> new Outcome.Applied();
+      case Command.SetSilentTransactions update -> {
+        silentTransactions = update.snapshotIdsByIncarnation();
+        yield new Outcome.Applied();
+      }
       case Command.ClaimLeadership(Member member) -> {
         leader = member;
         yield new Outcome.Applied();

@@ -63,7 +63,7 @@ public record LogRules(
         .findExcess(owner, snapshotId, pins, getPinLimits(firstPinRole).maxRoleSnapshotCount());
   }
 
-  private PinLimits getPinLimits(AccessRole role) {
+  public PinLimits getPinLimits(AccessRole role) {
     return pinLimits.stream()
         .filter(limits -> limits.role() == role)
         .findFirst()

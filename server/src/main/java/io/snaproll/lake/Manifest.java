@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     3
  * @param snapshots consecutive and never empty: the others that are retained or not yet packed.
  *     Those up to the last pack's end still list their replaced files, which must not be read.
+ * @param silentTransactions of the last {@link Command.SetSilentTransactions}; absent below feature
+ *     level 3
  * @param cursors the position of each cursor, from the least to the most recently moved
  * @param appliedProposals the base snapshot id of each proposal id that could be sent again
  */
@@ -28,6 +30,7 @@ public record Manifest(
     ExpiredSegments expiredSegments,
     @Nullable Member leader,
     Membership membership,
+    Map<Long, List<Long>> silentTransactions,
     List<Hold> pins,
     List<Hold> tags,
     List<Rebuild> rebuilds,
@@ -42,6 +45,7 @@ public record Manifest(
 
   public Manifest {
     snapshotTimes = Objects.requireNonNullElse(snapshotTimes, List.of());
+    silentTransactions = Objects.requireNonNullElse(silentTransactions, Map.of());
     loadHistory = Objects.requireNonNullElse(loadHistory, LoadHistory.EMPTY);
     erasures = Objects.requireNonNullElse(erasures, Erasures.NONE);
     erasureParts = Objects.requireNonNullElse(erasureParts, List.of());
@@ -65,6 +69,7 @@ public record Manifest(
         ExpiredSegments.NONE,
         null,
         Membership.createEmpty(config),
+        Map.of(),
         List.of(),
         List.of(),
         List.of(),

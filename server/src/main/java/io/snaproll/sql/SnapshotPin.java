@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the snapshot of a transaction queryable. It proposes a pin only once the snapshot nears its
  * expiry, so a short transaction writes nothing to the log. Until the log has granted or refused
- * the pin, the transaction is among the node's {@link OpenTransactions}. Owned by the session's
- * executor.
+ * the pin, the transaction is among the node's {@link OpenTransactions}, unless it began just
+ * before the expiry. Owned by the session's executor.
  */
 final class SnapshotPin {
   private static final long MIN_DELAY_MILLIS = 1_000;
@@ -29,20 +29,29 @@ final class SnapshotPin {
   private boolean isHeld;
   private boolean isProposing;
   private boolean isReleased;
-  private boolean isReported = true;
+  private boolean isReported;
 
   SnapshotPin(Cluster cluster, Caller caller, long snapshotId, Executor executor) {
     this.cluster = cluster;
     this.caller = caller;
     this.executor = executor;
     this.snapshotId = snapshotId;
-    cluster.peers().getOpenTransactions().addTransaction(snapshotId);
     // A tag or another pin holds an old snapshot, which leaves time for a short transaction.
     long retentionMillis = getRetentionMillis();
     long minDelayMillis = Math.min(MIN_DELAY_MILLIS, retentionMillis / 4);
     postpone(
         Math.max(
             minDelayMillis, retentionMillis / 2 - cluster.log().getStalenessMillis(snapshotId)));
+    // The leader's pins count toward no caller's limit, so a healthy node must not need them. The
+    // margin covers minDelayMillis, the session's maintenance interval and the commit.
+    long marginMillis = Math.max(3 * minDelayMillis, retentionMillis / 8);
+    if (!cluster.log().isExpiringWithin(snapshotId, marginMillis)) {
+      isReported = true;
+      cluster.peers().getOpenTransactions().addTransaction(caller.getPrincipal(), snapshotId);
+    } else if (!cluster.state().isHeld(snapshotId)) {
+      postpone(0);
+      maintain();
+    }
   }
 
   long snapshotId() {
@@ -94,7 +103,7 @@ final class SnapshotPin {
   private void stopReporting() {
     if (isReported) {
       isReported = false;
-      cluster.peers().getOpenTransactions().removeTransaction(snapshotId);
+      cluster.peers().getOpenTransactions().removeTransaction(caller.getPrincipal(), snapshotId);
     }
   }
 

@@ -6,6 +6,7 @@ import io.snaproll.access.AccessRole;
 import io.snaproll.access.Principal;
 import io.snaproll.cluster.ProgressReports.Received;
 import io.snaproll.cluster.ProgressReports.Report;
+import io.snaproll.common.Json;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Hold;
@@ -14,14 +15,16 @@ import io.snaproll.lake.LakeConfigs;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.LogRules;
+import io.snaproll.lake.Manifest;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.lake.Proposal;
 import io.snaproll.store.DirectoryStore;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,18 +33,20 @@ import org.junit.jupiter.api.io.TempDir;
 /** Which expiring snapshots the leader pins. Each test starts at snapshot 100. */
 class TransactionPinsTest {
   private static final Member PEER = createPeer(1);
+  private static final Principal ADMIN = new Principal(AccessRole.ADMIN, "finance");
   private static final long BEYOND_RETENTION_MILLIS = 70_000;
 
   private final OpenTransactions ownTransactions = new OpenTransactions(() -> {});
   private List<Received> reports = List.of();
+  private Lake lake;
   private LakeState state;
   private long nowMillis;
-  private final TransactionPins pins =
-      new TransactionPins(() -> nowMillis, () -> state, () -> reports, ownTransactions);
+  private long proposalCount;
+  private TransactionPins pins = createTransactionPins();
 
   @BeforeEach
   void createLake(@TempDir Path directory) throws IOException {
-    Lake lake = Lake.create(DirectoryStore.create(directory), LakeConfigs.create(1));
+    lake = Lake.create(DirectoryStore.create(directory), LakeConfigs.create(1));
     state = new CommitLog(lake).loadLatestState();
     applyCommand(new Command.SetRules(LogRules.CURRENT));
     applyCommand(new Command.AddMember(PEER));
@@ -100,13 +105,87 @@ class TransactionPinsTest {
   @Test
   void limitsItsPinsSeparatelyFromThoseOfCallers() {
     commitUpTo(2 * TransactionPins.MAX_PIN_COUNT);
-    LongStream.rangeClosed(1, state.getLatest().id()).forEach(ownTransactions::addTransaction);
+    LongStream.rangeClosed(1, state.getLatest().id())
+        .forEach(id -> ownTransactions.addTransaction(ADMIN, id));
     listPinnedIdsAfter(BEYOND_RETENTION_MILLIS);
 
     assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).hasSize(TransactionPins.MAX_PIN_COUNT);
-    Principal admin = new Principal(AccessRole.ADMIN, "finance");
-    assertThat(applyCommand(new Command.CreatePin("close", null, 1_000, admin)))
+    assertThat(applyCommand(new Command.CreatePin("close", null, 1_000, ADMIN)))
         .isInstanceOf(Outcome.Held.class);
+  }
+
+  @Test
+  void pinsNoMoreForACallerThanItsOwnLimit() {
+    Principal seller = new Principal(AccessRole.SELLER, "seller_id=1");
+    LongStream.rangeClosed(1, 40).forEach(id -> ownTransactions.addTransaction(seller, id));
+    ownTransactions.addTransaction(ADMIN, 50);
+
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).containsExactly(1, 2, 3, 4, 50);
+  }
+
+  @Test
+  void aRestartedLeaderPinsWhatASilentPeerHadReported() throws IOException {
+    receiveReport(100, new OpenTransactions.Summary(true, List.of(7L)));
+    assertThat(listPinnedIdsAfter(600)).isEmpty();
+    restartLeader();
+
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).contains(7, 100).doesNotContain(8);
+    commitUpTo(200);
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).contains(164).doesNotContain(165);
+    commitUpTo(202);
+    assertThat(state.getSilentTransactions()).isEmpty();
+  }
+
+  @Test
+  void aRestartedLeaderPinsNothingForAPeerThatHadResumed() throws IOException {
+    receiveReport(100, new OpenTransactions.Summary(true, List.of(7L)));
+    listPinnedIdsAfter(600);
+    receiveReport(101, new OpenTransactions.Summary(true, List.of()));
+    listPinnedIdsAfter(100);
+    restartLeader();
+
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("pinned snapshots.*could not find.*7L")
+  void pinsAfterARestartAtTheStartOfThePause() throws IOException {
+    receiveReport(100, new OpenTransactions.Summary(true, List.of(7L)));
+    restartLeader();
+
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).as("pinned snapshots").contains(7);
+  }
+
+  @Test
+  @ExpectedFailure("pinned snapshots.*could not find.*7L")
+  void pinsForAsLongAsThePauseLasts() {
+    receiveReport(100, new OpenTransactions.Summary(true, List.of(7L)));
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).contains(7);
+
+    assertThat(listPinnedIdsAfter(Hold.SQL_PIN_TTL_MILLIS)).as("pinned snapshots").contains(7);
+  }
+
+  /** A peer that reaches only the lake still applies new snapshots, and reads at them. */
+  @Test
+  @ExpectedFailure("pinned snapshots.*could not find.*200L")
+  void pinsWhatAPeerReadsWhileItIsCutOff() {
+    receiveReport(100, new OpenTransactions.Summary(true, List.of()));
+    commitUpTo(300);
+
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).as("pinned snapshots").contains(200);
+  }
+
+  private TransactionPins createTransactionPins() {
+    return new TransactionPins(() -> nowMillis, () -> state, () -> reports, ownTransactions);
+  }
+
+  private void restartLeader() throws IOException {
+    byte[] manifest = Json.MAPPER.writeValueAsBytes(state.toManifest());
+    state =
+        new LakeState(
+            lake.config(), lake.catalog(), Json.MAPPER.readValue(manifest, Manifest.class));
+    reports = List.of();
+    pins = createTransactionPins();
   }
 
   private void receiveReport(long servedId, OpenTransactions.Summary transactions) {
@@ -128,7 +207,7 @@ class TransactionPinsTest {
 
   private long[] listPinnedIdsAfter(long delayMillis) {
     nowMillis += delayMillis;
-    applyCommand(Objects.requireNonNullElse(pins.findCommand(nowMillis), new Command.Barrier()));
+    applyCommand(new Command.Barrier());
     return state.getRetention().listHeldSnapshotIds();
   }
 
@@ -140,8 +219,12 @@ class TransactionPinsTest {
 
   private Outcome applyCommand(Command command) {
     long id = state.getLatest().id() + 1;
-    List<Proposal> proposals = List.of(new Proposal(id, id - 1, command));
-    return state.apply(new LogEntry(id, nowMillis, nowMillis, proposals)).get(id);
+    List<Proposal> proposals = new ArrayList<>();
+    for (Command added : pins.listCommands(nowMillis)) {
+      proposals.add(new Proposal(++proposalCount, id - 1, added));
+    }
+    proposals.add(new Proposal(++proposalCount, id - 1, command));
+    return state.apply(new LogEntry(id, nowMillis, nowMillis, proposals)).get(proposalCount);
   }
 
   private static Member createPeer(long incarnation) {

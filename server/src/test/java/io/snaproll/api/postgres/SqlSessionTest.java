@@ -110,6 +110,34 @@ class SqlSessionTest {
     }
   }
 
+  /** On a loaded machine, the snapshot may expire before the transaction has read or pinned it. */
+  @Test
+  void aTransactionAtAnExpiringSnapshotLeavesNoPin() throws Exception {
+    try (SqlNode node = new SqlNode(directory, 4_000, 50);
+        Connection connection = node.connect()) {
+      query(connection, COUNT_SQL);
+      long startId = node.addSales(1);
+      commitUntilExpiry(node, startId);
+      connection.setAutoCommit(false);
+      for (int offset = 2; offset <= 6; offset += 2) {
+        long snapshotId = node.getCluster().state().getOldestRetainedSnapshotId() + offset;
+        while (node.getCluster().state().getLatest().id() < snapshotId) {
+          node.addSales(1);
+        }
+        query(connection, "SET LOCAL snaproll.snapshot = " + snapshotId);
+        try {
+          query(connection, COUNT_SQL);
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).isEqualTo("72000");
+        }
+        commitUntilExpiry(node, snapshotId);
+        connection.rollback();
+        assertThat(listPins(node)).filteredOn(pin -> pin.owner() == null).isEmpty();
+      }
+      waitUntil(() -> listPins(node).isEmpty(), TIMEOUT);
+    }
+  }
+
   @Test
   void aPreparedStatementFollowsTheSchema() throws Exception {
     try (SqlNode node = new SqlNode(directory, 600_000, 50);
@@ -146,6 +174,13 @@ class SqlSessionTest {
     try (RawHttpClient client = new RawHttpClient(node.httpPort)) {
       client.send(RawHttpClient.formatGet("/v1/rollups/" + view));
       return client.readResponse().status() == 200;
+    }
+  }
+
+  private static void commitUntilExpiry(SqlNode node, long snapshotId) throws Exception {
+    while (node.getCluster().state().getOldestRetainedSnapshotId() <= snapshotId) {
+      Thread.sleep(100);
+      node.addSales(1);
     }
   }
 
