@@ -24,4 +24,24 @@ Up to 5,000 more cursors, and one more status request for each new file. A chang
 ## A repeated file of a moved directory
 
 The same tester moved a directory whose load had stopped, and `--resume` skipped an unloaded file because it equalled an earlier one: 10, 99 and 10 left 99. The check for a repeat compared paths, which had changed.
-It now compares values. Such a file is sent if the continued position already covers its original, and is otherwise never skipped. Test: `resumeLoadsARepeatedFileOfAMovedDirectory`.
+It now compares values. Such a file is sent if the continued position already covers its original and the table has no other writer, and is otherwise never skipped. Test: `resumeLoadsARepeatedFileOfAMovedDirectory`.
+
+## What the first fix broke or missed
+
+Another independent model tester found these. The tests are `resumeContinuesAReloadOfRelease2Files` and the six after it.
+
+| case | fix |
+| --- | --- |
+| `--resume` skipped the start of a grown part beside a changed one, which lost a row. | It is sent or refused, like a rewritten part. |
+| The rerun of an interrupted resend sent grown files after other writes. | It is refused. |
+| `--resume` after an interrupted `--reload` skipped [files of release 2](legacy-file-loaded-again.md). | They count as pending resends. |
+| A repeated file of a moved directory was sent although it was loaded. | The condition of no other writer, above. |
+| A `--resume` that sent nothing left no cursor, so the moved file was new once it grew. | It records its position. |
+| A grown file was missed after a change of its header, notation or options, or if it was compressed. | Its start is also compared by values, and bytes are hashed after decompression. |
+| `10` that became `100` at the end of a file counted as growth. | The loaded bytes must end a line. |
+
+## Still open
+
+- A file that has both grown and moved has no cursor in common with its original. Naming one by its first rows would join the many exports that start alike. `recognizesAFileThatHasGrownAndMoved` is expected to fail.
+- That a load is its table's only writer is checked when it plans, so a resend reverts a correction that commits meanwhile. A check in the log would stop the load, but its earlier files may already have replaced rows of its later ones,
+  and only `--reload` could finish it. That was not built. `noticesACorrectionDuringAResend` is expected to fail.

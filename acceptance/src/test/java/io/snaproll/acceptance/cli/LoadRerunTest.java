@@ -21,6 +21,7 @@ import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.Response;
 import io.snaproll.acceptance.harness.Waiting;
 import io.snaproll.acceptance.upgrade.Release2Lake;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,7 +32,6 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -521,44 +521,128 @@ class LoadRerunTest {
     assertThat(assertLoaded("--resume", directory)).startsWith("an earlier run").contains("2.csv");
   }
 
-  /** The lookups of the files end a plan, so the other run precedes the request after them. */
   @Test
-  void commitsNothingAfterAnotherRunHasOutdatedItsPlan() throws Exception {
+  void commitsNothingAfterAnotherRunHasOutdatedItsPlan() throws IOException {
     Path file = writeOrder("orders.csv", "a", 10);
-    AtomicBoolean hasLookedUpFiles = new AtomicBoolean();
-    AtomicBoolean hasOtherRun = new AtomicBoolean();
-    CompletableFuture<Integer> firstWriteStatus = new CompletableFuture<>();
-    HttpServer proxy =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    proxy.createContext(
-        "/",
-        exchange -> {
-          if (exchange.getRequestURI().getPath().startsWith("/v1/loads/file.")) {
-            hasLookedUpFiles.set(true);
-          } else if (hasLookedUpFiles.get() && !hasOtherRun.getAndSet(true)) {
-            assertLoaded(file);
-            correctOrder("a", 99);
-          }
-          int status = forwardRequest(exchange);
-          if (exchange.getRequestMethod().equals("POST") && (status == 200 || status == 409)) {
-            firstWriteStatus.complete(status);
-          }
-        });
-    proxy.start();
-    String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
-    Process load =
-        Launcher.startCommand(
-            Launcher.SMALL_JVM_OPTIONS,
-            directory.resolve("load.log"),
-            List.of("load", "--url", url, "--table", "orders", file));
-    try {
-      Waiting.waitUntil("the first write", firstWriteStatus::isDone);
-      assertThat(firstWriteStatus.get()).isEqualTo(409);
-      assertSellerTotal(1, 99);
-    } finally {
-      Launcher.killProcessTree(load);
-      proxy.stop(0);
-    }
+    Runnable otherWrites =
+        () -> {
+          assertLoaded(file);
+          correctOrder("a", 99);
+        };
+    assertThat(loadWithOutdatedPlan(file, otherWrites)).isTrue();
+    assertSellerTotal(1, 99);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*a conflict with the correction.*")
+  void noticesACorrectionDuringAResend() throws IOException {
+    Path first = writeOrder("in/1.csv", "a", 1);
+    writeOrder("in/2.csv", "b", 2);
+    assertLoaded(first.getParent());
+    Files.writeString(first, formatRow("c", 10), APPEND);
+
+    assertThat(loadWithOutdatedPlan(first.getParent(), () -> correctOrder("b", 3)))
+        .as("a conflict with the correction")
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the rotated file.*")
+  void recognizesAFileThatHasGrownAndMoved() throws IOException {
+    Path file = writeOrder("orders.csv", "a", 1);
+    assertLoaded(directory);
+    correctOrder("a", 2);
+    Files.move(
+        Files.writeString(file, formatRow("b", 10), APPEND), directory.resolve("orders.csv.1"));
+
+    assertThat(runLoad(directory.resolve("orders.csv.1")).getOutput())
+        .as("the load of the rotated file")
+        .contains("an earlier");
+  }
+
+  @Test
+  void resumeContinuesAReloadOfRelease2Files() throws IOException {
+    writeOrder("1.csv", "a", 10);
+    Path invalid = writeInvalidFile("2.csv");
+    Path last = directory.resolve("3.csv");
+    Files.writeString(last, HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n");
+    Files.setLastModifiedTime(last, BEFORE_UPGRADE);
+    assertRefused("continues from there", "--reload", directory);
+
+    // The rerun goes on to the invalid row; other tests need 3.csv to stay without a cursor.
+    assertRefused(invalid + ": line 2", "--resume", directory);
+  }
+
+  @Test
+  void resumeRefusesAnInterruptedResendOfGrownFilesAfterACorrection() throws IOException {
+    Path first = writeOrder("1.csv", "a", 1);
+    Path last = writeOrder("3.csv", "c", 2);
+    assertLoaded(directory);
+    Files.writeString(first, formatRow("d", 10), APPEND);
+    Files.writeString(last, formatRow("e", 20), APPEND);
+    Path invalid = writeInvalidFile("2.csv");
+    assertRefused("continues from there", directory);
+    Files.delete(invalid);
+    correctOrder("c", 3);
+
+    assertRefused("an interrupted load", "--resume", directory);
+    assertSellerTotal(3, 14);
+  }
+
+  @Test
+  void resumeSkipsNoRowOfAGrownPartOfANewExport() throws IOException {
+    Path first = writeOrder("1.csv", "a", 10);
+    writeOrder("2.csv", "a", 99);
+    assertLoaded(directory);
+    Files.writeString(first, formatRow("b", 100), APPEND);
+    writeOrder("2.csv", "c", 1);
+
+    assertLoaded("--resume", directory);
+    assertSellerTotal(3, 111);
+  }
+
+  @Test
+  void resumeSendsNoRepeatedFileThatMayBeLoaded() throws IOException {
+    assertLoaded(writeOrder("in/1.csv", "a", 10));
+    assertLoaded(writeOrder("in/2.csv", "a", 99));
+    assertLoaded("--reload", writeOrder("in/3.csv", "a", 10));
+    correctOrder("a", 7);
+
+    Path moved = Files.move(directory.resolve("in"), directory.resolve("moved"));
+    assertRefused("name only the new files", "--resume", moved);
+    assertSellerTotal(1, 7);
+  }
+
+  @Test
+  void resumeRecordsAMovedFileThatGrowsLater() throws IOException {
+    Path file = writeOrder("1.csv", "a", 10);
+    assertLoaded(file);
+    correctOrder("a", 7);
+    Path moved = Files.move(file, directory.resolve("2.csv"));
+    assertLoaded("--resume", moved);
+
+    assertLoaded("--resume", Files.writeString(moved, formatRow("b", 100), APPEND));
+    assertSellerTotal(2, 107);
+  }
+
+  @Test
+  void resumeSkipsTheLoadedValuesOfAGrownFileInAnotherNotation() throws IOException {
+    Path file = writeOrder("1.csv", "a", 10);
+    assertLoaded(file);
+    correctOrder("a", 7);
+    Files.writeString(file, Files.readString(file).replace("USD", "\"USD\"") + formatRow("b", 100));
+
+    assertLoaded("--resume", "--null=NA", file);
+    assertSellerTotal(2, 107);
+  }
+
+  @Test
+  void resumeLoadsAFileWhoseLastValueGainsADigit() throws IOException {
+    Path file = Files.writeString(directory.resolve("1.csv"), HEADER + formatRow("a", 10).strip());
+    assertLoaded(file);
+    correctOrder("b", 7);
+
+    assertThat(assertLoaded("--resume", Files.writeString(file, "5", APPEND))).startsWith("loaded");
   }
 
   @Test
@@ -633,6 +717,44 @@ class LoadRerunTest {
     assertRefused("continues from there", directory);
     assertSellerTotal(1, 10);
     writeOrder("2.csv", "b", 200);
+  }
+
+  /**
+   * Runs {@code otherWrites} after the lookups that end a plan; returns whether the load got 409.
+   */
+  private boolean loadWithOutdatedPlan(Path path, Runnable otherWrites) throws IOException {
+    AtomicBoolean hasLookedUpFiles = new AtomicBoolean();
+    AtomicBoolean hasOtherWrites = new AtomicBoolean();
+    AtomicBoolean hasConflict = new AtomicBoolean();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/",
+        exchange -> {
+          if (exchange.getRequestURI().getPath().startsWith("/v1/loads/file.")) {
+            hasLookedUpFiles.set(true);
+          } else if (hasLookedUpFiles.get() && !hasOtherWrites.getAndSet(true)) {
+            otherWrites.run();
+          }
+          int status = forwardRequest(exchange);
+          if (exchange.getRequestMethod().equals("POST") && status == 409) {
+            hasConflict.set(true);
+          }
+        });
+    proxy.start();
+    String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+    Process load =
+        Launcher.startCommand(
+            Launcher.SMALL_JVM_OPTIONS,
+            directory.resolve("load.log"),
+            List.of("load", "--url", url, "--table", "orders", path));
+    try {
+      Waiting.waitUntil("a conflict or the load's end", () -> hasConflict.get() || !load.isAlive());
+      return hasConflict.get();
+    } finally {
+      Launcher.killProcessTree(load);
+      proxy.stop(0);
+    }
   }
 
   private static int forwardRequest(HttpExchange exchange) throws IOException {

@@ -7,6 +7,7 @@ import dev.hardwood.reader.ParquetReadException;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.TableDescription;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -17,14 +18,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names two cursors of a {@link FileLink}: one by a file's bytes and the values that its
- * directories and {@code --set} supply, and one by the values of its rows. The ids are a stored
+ * Names two cursors of a {@link FileLink}: one by a file's decompressed bytes and the values that
+ * its directories and {@code --set} supply, and one by the values of its rows. The ids are a stored
  * format. One thread uses it.
  */
 final class FileLinkIds {
+  private record Digest(String id, long sizeBytes, boolean endsLine) {}
+
   private final TableDescription table;
   private final LoadOptions options;
-  private final Map<SourceFile, String> idsByFile = new HashMap<>();
+  private final Map<SourceFile, Digest> digestsByFile = new HashMap<>();
   private final Map<SourceFile, Optional<String>> valueIdsByFile = new HashMap<>();
   private final Map<String, SourceFile> firstFilesByValueId = new HashMap<>();
   private final ValueHasher valueHasher;
@@ -37,7 +40,7 @@ final class FileLinkIds {
 
   /** Is empty for a file that is invalid, or has changed since it was listed. */
   Optional<String> computeValueId(SourceFile file) {
-    return valueIdsByFile.computeIfAbsent(file, this::hashValues);
+    return valueIdsByFile.computeIfAbsent(file, _ -> computeValueId(file, Long.MAX_VALUE));
   }
 
   /**
@@ -52,11 +55,18 @@ final class FileLinkIds {
     return computeValueId(file).filter(id -> !file.equals(firstFilesByValueId.get(id))).isPresent();
   }
 
-  private Optional<String> hashValues(SourceFile file) {
+  /** Returns the id that the first {@code maxRowCount} rows would have as a file. */
+  Optional<String> computeValueId(SourceFile file, long maxRowCount) {
+    long remainingCount = maxRowCount;
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
     try (ChunkReader reader = ChunkReader.open(file, table, options)) {
       for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+        if (chunk.countRows() >= remainingCount) {
+          valueHasher.hashRows(chunk.sliceRows(0, (int) remainingCount), hash);
+          break;
+        }
         valueHasher.hashRows(chunk, hash);
+        remainingCount -= chunk.countRows();
       }
       return file.hasChanged()
           ? Optional.empty()
@@ -83,27 +93,61 @@ final class FileLinkIds {
   }
 
   String computeId(SourceFile file) throws IOException {
-    String id = idsByFile.get(file);
-    if (id == null) {
-      id = CursorUpdate.FILE_ID_PREFIX + "link." + hashFile(file);
-      idsByFile.put(file, id);
-    }
-    return id;
+    return digestFile(file).id;
   }
 
-  private String hashFile(SourceFile file) throws IOException {
+  /** Returns the size after decompression. */
+  long countContentBytes(SourceFile file) throws IOException {
+    return digestFile(file).sizeBytes;
+  }
+
+  /** Returns the id that the first {@code sizeBytes} would have as a file, if they end a line. */
+  Optional<String> computePrefixId(SourceFile file, long sizeBytes) {
+    try {
+      return Optional.of(digestPrefix(file, sizeBytes)).filter(Digest::endsLine).map(Digest::id);
+    } catch (IOException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Digest digestFile(SourceFile file) throws IOException {
+    Digest digest = digestsByFile.get(file);
+    if (digest == null) {
+      digest = digestPrefix(file, Long.MAX_VALUE);
+      digestsByFile.put(file, digest);
+    }
+    return digest;
+  }
+
+  private Digest digestPrefix(SourceFile file, long maxSizeBytes) throws IOException {
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
     for (TargetColumn target : new ColumnMapping(table, options, file.directories()).getTargets()) {
       if (target.defaultText != null) {
         hash.putString(target.getField().name()).putString(target.defaultText);
       }
     }
-    try (InputStream input = ByteStreams.limit(file.openStream(), file.sizeBytes())) {
+    try (BufferedInputStream stored =
+            new BufferedInputStream(ByteStreams.limit(file.openStream(), file.sizeBytes()));
+        InputStream content = Compression.detectCompression(stored).openContent(stored)) {
+      InputStream prefix = ByteStreams.limit(content, maxSizeBytes);
       byte[] buffer = new byte[ChunkReader.BUFFER_BYTES];
-      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+      long sizeBytes = 0;
+      int lastByte = 0;
+      for (int count = prefix.read(buffer); count > 0; count = prefix.read(buffer)) {
         hash.putBytes(buffer, 0, count);
+        sizeBytes += count;
+        lastByte = Byte.toUnsignedInt(buffer[count - 1]);
       }
+      return new Digest(
+          CursorUpdate.FILE_ID_PREFIX
+              + "link."
+              + HexFormat.of().formatHex(hash.get().toByteArray()),
+          sizeBytes,
+          isLineEnd(lastByte) || isLineEnd(content.read()));
     }
-    return HexFormat.of().formatHex(hash.get().toByteArray());
+  }
+
+  private static boolean isLineEnd(int character) {
+    return character < 0 || character == '\n' || character == '\r';
   }
 }

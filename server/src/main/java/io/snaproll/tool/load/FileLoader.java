@@ -48,17 +48,27 @@ public final class FileLoader {
       try (ChunkSequence chunks = plan.chunks()) {
         FileLinkIds linkIds = new FileLinkIds(table, request.options());
         StatusSource statuses = id -> LoadPlanner.fetchStatus(client, id);
-        if (status.upgradeTimeMillis() != null && request.mode() != Mode.RELOAD) {
-          new LegacyFiles(request, table, chunks, statuses)
-              .applyToPlan(status.upgradeTimeMillis(), linkIds);
+        LegacyFiles legacyFiles = new LegacyFiles(request, table, chunks, statuses);
+        Long upgradeTimeMillis = status.upgradeTimeMillis();
+        boolean isReload = request.mode() == Mode.RELOAD || plan.continuesReload();
+        if (upgradeTimeMillis != null && !isReload) {
+          legacyFiles.applyToPlan(upgradeTimeMillis, linkIds);
         }
         PendingResends resends = new LoadedFiles(request, plan, linkIds, statuses).applyToPlan();
+        if (upgradeTimeMillis != null && isReload) {
+          legacyFiles.addResends(upgradeTimeMillis, resends);
+        }
         lastSkipped = chunks.getLastSkipped();
         if (lastSkipped != null) {
           progressListener.accept(lastSkipped.fileOffset());
         }
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
+          if (request.mode() == Mode.RESUME && status.position() == null && lastSkipped != null) {
+            // The next run of this command must know these rows, also if their files have grown.
+            createSender(request.computeCommandId(), null)
+                .moveCursor(chunks.getPosition().formatPosition());
+          }
         } else {
           sendRows(chunks, status, plan.continued(), contentId, linkIds, resends);
         }
@@ -133,7 +143,8 @@ public final class FileLoader {
               .put(request.computeFileId(file), filePosition.formatPosition())
               .put(
                   request.computePathId(file),
-                  new PathLink(request.computeFileId(file), file.sizeBytes()).formatPosition())
+                  new PathLink(request.computeFileId(file), linkIds.countContentBytes(file))
+                      .formatPosition())
               .put(linkIds.computeId(file), link);
       linkIds.computeValueId(file).ifPresent(id -> fileCursors.put(id, link));
       sender.send(

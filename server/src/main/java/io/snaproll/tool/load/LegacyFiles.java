@@ -54,6 +54,15 @@ final class LegacyFiles {
     }
   }
 
+  /** Lets the rerun of an interrupted {@code --reload} send the files that it would refuse. */
+  void addResends(long upgradeTimeMillis, PendingResends resends) throws IOException {
+    if (chunks.peekRows() != null) {
+      chunks.listPendingFiles().stream()
+          .filter(file -> file.modifiedMillis() <= upgradeTimeMillis && chunks.mayHaveRows(file))
+          .forEach(resends::addUnrecordedFile);
+    }
+  }
+
   private @Nullable Match findMatch(List<SourceFile> files)
       throws IOException, InterruptedException {
     if (statuses.fetchStatus(request.computeFileId(files.getFirst())).position() != null

@@ -22,7 +22,11 @@ final class LoadPlanner {
    * @param chunks is behind the rows that are skipped; the caller closes it
    * @param continued null for a new load, and for one that an earlier release began
    */
-  record Plan(ChunkSequence chunks, @Nullable EarlierLoad continued) {}
+  record Plan(ChunkSequence chunks, @Nullable EarlierLoad continued) {
+    boolean continuesReload() {
+      return continued != null && PendingResends.isReload(continued.position.resendDigest());
+    }
+  }
 
   private final NodeClient client;
   private final LoadRequest request;

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,7 @@ final class LoadedFiles {
   private final StatusSource statuses;
   private final Map<String, LoadStatus> statusesById = new HashMap<>();
   private final Map<String, Integer> indexesByFileId = new HashMap<>();
+  private int unchangedFileCount;
 
   LoadedFiles(LoadRequest request, Plan plan, FileLinkIds linkIds, StatusSource statuses) {
     this.request = request;
@@ -97,7 +99,11 @@ final class LoadedFiles {
     if (!resent.isEmpty() && !revertsNothing(resent)) {
       LoadedFile refused = findRefusedFile(resent);
       if (refused.hasGrown) {
-        throw createRefusal(refused, "load that file alone with --resume to send its new rows");
+        throw createRefusal(
+            refused,
+            refused.file.entryName() == null
+                ? "load that file alone with --resume to send its new rows"
+                : "load its new rows from another file");
       }
       boolean isFirst = refused.file().equals(chunks.listPendingFiles().getFirst());
       throw createRefusal(
@@ -130,7 +136,9 @@ final class LoadedFiles {
       return interrupted.commandId().equals(request.computeCommandId())
           && ((isReload && onlyWriter) || hasOnlyOwnWritesSince(remaining));
     }
-    return isReload || onlyWriter || remaining.stream().allMatch(LoadedFile::isRewritten);
+    return isReload
+        || onlyWriter
+        || remaining.stream().allMatch(loaded -> loaded.isRewritten() && !loaded.hasGrown);
   }
 
   /** Returns whether a file has new rows, or was rewritten to others than this command last had. */
@@ -152,7 +160,8 @@ final class LoadedFiles {
 
   /** Returns whether a file lacks the rows that were last loaded from its path. */
   private boolean hasChangedFile() throws IOException, InterruptedException {
-    for (SourceFile file : request.files()) {
+    for (; unchangedFileCount < request.files().size(); unchangedFileCount++) {
+      SourceFile file = request.files().get(unchangedFileCount);
       if (fetchStatus(request.computePathId(file)).position() != null
           && findGrownFile(file) == null) {
         return true;
@@ -170,7 +179,7 @@ final class LoadedFiles {
   private boolean isReplacement(LoadedFile loaded, boolean hasChangedFile)
       throws IOException, InterruptedException {
     if (loaded.hasGrown) {
-      return hasChangedFile && request.mode() != Mode.RESUME;
+      return hasChangedFile && (request.mode() != Mode.RESUME || isOfOnlyWriter(loaded.position));
     }
     if (request.mode() == Mode.RESUME) {
       return loaded.isRewritten()
@@ -225,7 +234,7 @@ final class LoadedFiles {
       if (followsEqualFile(next)) {
         return;
       }
-      if (isNewLoad && next.isRewritten() && !next.hasGrown) {
+      if (isNewLoad && next.isRewritten() && (!next.hasGrown || hasChangedFile())) {
         // Any command may have loaded other rows from this path in between.
         return;
       }
@@ -249,7 +258,7 @@ final class LoadedFiles {
       }
       chunks.skipRows(
           chunks.getPosition().rowCount() + loaded.rowCount() - chunks.countConsumedFileRows());
-      if (!loaded.hasSameRows(chunks.getFilePosition())) {
+      if (!loaded.hasSameRows(chunks.getFilePosition()) && !startsWithValues(next.file, loaded)) {
         throw new IllegalArgumentException(
             "an earlier load committed rows of %s, with other options or columns; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
                 .formatted(next.describeFile()));
@@ -323,9 +332,9 @@ final class LoadedFiles {
       return null;
     }
     LoadedFile loaded = new LoadedFile(file, position, original);
-    return isAppendedAgain(loaded) || (isInContinuedRows(position) && followsEqualFile(loaded))
-        ? null
-        : loaded;
+    boolean isUnloadedRepeat =
+        isInContinuedRows(position) && followsEqualFile(loaded) && isOfOnlyWriter(position);
+    return isAppendedAgain(loaded) || isUnloadedRepeat ? null : loaded;
   }
 
   private @Nullable LoadedFile findGrownFile(SourceFile file)
@@ -337,20 +346,29 @@ final class LoadedFiles {
     PathLink last = PathLink.parsePosition(link);
     FilePosition position = fetchPosition(last.fileId());
     return position != null
-            && (startsWithBytes(file, last) || chunks.startsWithRows(file, position))
+            && (startsWithBytes(file, last, position)
+                || chunks.startsWithRows(file, position)
+                || startsWithValues(file, position))
         ? new LoadedFile(file, position, FileLink.createLink(request, file), true)
         : null;
   }
 
   /** Unlike the hash of the rows, this does not depend on the options and the table's columns. */
-  private boolean startsWithBytes(SourceFile file, PathLink last)
+  private boolean startsWithBytes(SourceFile file, PathLink last, FilePosition position)
       throws IOException, InterruptedException {
-    String linkId =
-        last.sizeBytes() > file.sizeBytes()
-            ? null
-            : linkIds.tryComputeId(file.withSizeBytes(last.sizeBytes()));
-    String link = linkId == null ? null : fetchStatus(linkId).position();
-    return link != null && FileLink.parsePosition(link).fileId().equals(last.fileId());
+    return leadsToPosition(linkIds.computePrefixId(file, last.sizeBytes()), position);
+  }
+
+  /** Unlike the hash of the rows, this does not depend on the header and the notations. */
+  private boolean startsWithValues(SourceFile file, FilePosition position)
+      throws IOException, InterruptedException {
+    return leadsToPosition(linkIds.computeValueId(file, position.rowCount()), position);
+  }
+
+  private boolean leadsToPosition(Optional<String> linkId, FilePosition position)
+      throws IOException, InterruptedException {
+    String link = linkId.isEmpty() ? null : fetchStatus(linkId.get()).position();
+    return link != null && position.equals(fetchPosition(FileLink.parsePosition(link).fileId()));
   }
 
   /**

@@ -3,6 +3,8 @@ package io.snaproll.tool.load;
 /**
  * The file that was last loaded from a path. Its text is the position of the cursor that the path
  * names, so it is a stored format.
+ *
+ * @param sizeBytes after decompression
  */
 record PathLink(String fileId, long sizeBytes) {
   static PathLink parsePosition(String text) {

@@ -36,6 +36,10 @@ final class PendingResends {
     }
   }
 
+  void addUnrecordedFile(SourceFile file) {
+    hashesByFile.putIfAbsent(file, 0L);
+  }
+
   void removeFile(SourceFile file) {
     Long hash = hashesByFile.remove(file);
     if (hash != null) {

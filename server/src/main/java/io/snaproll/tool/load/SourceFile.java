@@ -129,10 +129,6 @@ public record SourceFile(
     };
   }
 
-  SourceFile withSizeBytes(long otherSizeBytes) {
-    return new SourceFile(path, entryName, directories, otherSizeBytes, modifiedMillis);
-  }
-
   boolean hasChanged() throws IOException {
     return readModifiedMillis(path) != modifiedMillis
         || (entryName == null && Files.size(path) != sizeBytes);
