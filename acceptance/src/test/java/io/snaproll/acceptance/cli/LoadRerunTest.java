@@ -720,12 +720,14 @@ class LoadRerunTest {
   }
 
   /**
-   * Runs {@code otherWrites} after the lookups that end a plan; returns whether the load got 409.
+   * Runs {@code otherWrites} after the lookups that end a plan; returns whether the load got 409
+   * before any of its writes committed.
    */
   private boolean loadWithOutdatedPlan(Path path, Runnable otherWrites) throws IOException {
     AtomicBoolean hasLookedUpFiles = new AtomicBoolean();
     AtomicBoolean hasOtherWrites = new AtomicBoolean();
     AtomicBoolean hasConflict = new AtomicBoolean();
+    AtomicBoolean hasEarlierCommit = new AtomicBoolean();
     HttpServer proxy =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext(
@@ -737,8 +739,9 @@ class LoadRerunTest {
             otherWrites.run();
           }
           int status = forwardRequest(exchange);
-          if (exchange.getRequestMethod().equals("POST") && status == 409) {
-            hasConflict.set(true);
+          if (exchange.getRequestMethod().equals("POST") && !hasConflict.get()) {
+            hasEarlierCommit.compareAndSet(false, status == 200);
+            hasConflict.set(status == 409);
           }
         });
     proxy.start();
@@ -750,7 +753,7 @@ class LoadRerunTest {
             List.of("load", "--url", url, "--table", "orders", path));
     try {
       Waiting.waitUntil("a conflict or the load's end", () -> hasConflict.get() || !load.isAlive());
-      return hasConflict.get();
+      return hasConflict.get() && !hasEarlierCommit.get();
     } finally {
       Launcher.killProcessTree(load);
       proxy.stop(0);
