@@ -40,9 +40,13 @@ final class RowCodec {
   private final Table table;
   private final Field[] fields;
   private final boolean[] varchars;
-  private final ByteWriter writer = new ByteWriter();
+  private ByteWriter writer = new ByteWriter();
   private final byte[] packedUuid = new byte[UuidText.PACKED_BYTES];
-  private final RowBatch decoded;
+
+  /** The buffers of a larger value are not reused, because the cache does not count them. */
+  private final long maxRetainedBytes;
+
+  private RowBatch decoded;
   private Erasure.@Nullable Mask mask;
 
   /** Creates a codec that continues the values of {@code source}. */
@@ -71,8 +75,14 @@ final class RowCodec {
         field.dictionary().load(source);
       }
     }
-    decoded = new RowBatch(table, 1);
-    decoded.addRow();
+    decoded = createRow(table);
+    maxRetainedBytes = estimateMaxSizeBytes() / 2;
+  }
+
+  private static RowBatch createRow(Table table) {
+    RowBatch row = new RowBatch(table, 1);
+    row.addRow();
+    return row;
   }
 
   /**
@@ -143,7 +153,11 @@ final class RowCodec {
         }
       }
     }
-    return writer;
+    ByteWriter encoded = writer;
+    if (encoded.size() > maxRetainedBytes) {
+      writer = new ByteWriter();
+    }
+    return encoded;
   }
 
   /**
@@ -172,7 +186,11 @@ final class RowCodec {
         decoded.setNull(fields[i].columnIndex(), 0);
       }
     }
-    return decoded;
+    RowBatch row = decoded;
+    if (value.length > maxRetainedBytes) {
+      decoded = createRow(table);
+    }
+    return row;
   }
 
   /** Returns whether each column of {@code table} is a VARCHAR. */

@@ -224,6 +224,9 @@ final class ViewProjector {
       Target target, RowBatch rows, int rowIndex, boolean retraction, ChunkWriter changes) {
     try {
       if (target.view.evaluate(rows, rowIndex, target.contribution)) {
+        if (target.mayOverflow && target.view.hasGroupLimit()) {
+          target.contribution.checkTextSize();
+        }
         changes.append(target.view, target.contribution, retraction);
       }
     } catch (ArithmeticException e) {
@@ -232,6 +235,8 @@ final class ViewProjector {
       } else if (!target.readsErasedColumn) {
         throw e;
       }
+    } finally {
+      target.contribution.releaseTexts();
     }
   }
 }

@@ -1,10 +1,15 @@
 package io.snaproll.schema;
 
+import java.util.Arrays;
+
 /**
  * What one row adds to a view: the dimension values of its group and one addend for each
  * accumulator. {@link View#evaluate} overwrites it, so one thread owns it and reuses it.
  */
 public final class Contribution {
+  /** Each bucket and each spill thread has several copies of a group's key at once. */
+  private static final int MAX_TEXT_BYTES = 1 << 18;
+
   private static final byte[] EMPTY = new byte[0];
 
   final Register register = new Register();
@@ -52,6 +57,29 @@ public final class Contribution {
   /** Returns the addends. Index 0 is the row count, 1; a NULL argument adds 0. */
   public long[] accumulators() {
     return accumulators;
+  }
+
+  /**
+   * Treats a group with too much text as an overflow, which refuses an event and fails a backfill.
+   *
+   * @throws ArithmeticException if the text exceeds {@link #MAX_TEXT_BYTES}
+   */
+  public void checkTextSize() {
+    long textBytes = 0;
+    for (byte[] text : bytes) {
+      textBytes += text.length;
+    }
+    if (textBytes > MAX_TEXT_BYTES) {
+      throw new ArithmeticException(
+          "the text dimensions of a group have %d bytes, above the limit of %d"
+              .formatted(textBytes, MAX_TEXT_BYTES));
+    }
+  }
+
+  /** Drops the references to the last row's texts, which no memory pool counts. */
+  public void releaseTexts() {
+    Arrays.fill(bytes, EMPTY);
+    register.bytes = EMPTY;
   }
 
   void setDimension(int dimensionIndex, boolean present) {

@@ -32,6 +32,12 @@ public final class DdlLimits {
 
   private static final int MAX_CHECK_TOKEN_COUNT = 200_000;
 
+  /** Each of up to 1,000 schema versions has a reference to each table. */
+  private static final int MAX_TABLE_COUNT = 5_000;
+
+  /** A column takes about 150 bytes of heap on every node. */
+  private static final int MAX_COLUMN_COUNT = 500_000;
+
   private static final long MAX_HISTORY_LENGTH = 16 << 20;
 
   /**
@@ -148,6 +154,22 @@ public final class DdlLimits {
       requireAtMost(
           tokenCount, MAX_CHECK_TOKEN_COUNT, "tokens in all CHECKs of a lake; shorten their lists");
     }
+  }
+
+  /** A lake that exceeds the limits may keep {@code previousTables}. */
+  static void checkTableSizes(List<Table> previousTables, List<Table> tables) {
+    if (tables.size() > previousTables.size()) {
+      requireAtMost(tables.size(), MAX_TABLE_COUNT, "tables in a lake; use another lake");
+    }
+    long columnCount = countColumns(tables);
+    if (columnCount > countColumns(previousTables)) {
+      requireAtMost(
+          columnCount, MAX_COLUMN_COUNT, "columns in all tables of a lake; use another lake");
+    }
+  }
+
+  private static long countColumns(List<Table> tables) {
+    return tables.stream().mapToLong(table -> table.columns().size()).sum();
   }
 
   private static long countCheckTokens(List<Table> tables) {

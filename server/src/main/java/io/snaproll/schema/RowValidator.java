@@ -90,9 +90,13 @@ public final class RowValidator {
   private void validateViews(RowBatch rows, int rowIndex) {
     for (int i = 0; i < contributions.length; i++) {
       try {
-        views[i].evaluate(rows, rowIndex, contributions[i]);
+        if (views[i].evaluate(rows, rowIndex, contributions[i])) {
+          contributions[i].checkTextSize();
+        }
       } catch (ArithmeticException e) {
         throw new IllegalArgumentException("view " + views[i] + ": " + e.getMessage(), e);
+      } finally {
+        contributions[i].releaseTexts();
       }
     }
   }

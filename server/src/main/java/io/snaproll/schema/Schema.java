@@ -1,5 +1,8 @@
 package io.snaproll.schema;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import java.lang.ref.SoftReference;
 import java.util.HashSet;
 import java.util.List;
@@ -15,10 +18,14 @@ import org.jspecify.annotations.Nullable;
  * is compiled only for a replay of its time. Immutable.
  */
 public final class Schema {
-  private record CompiledViews(List<View> all, List<View> granted, List<List<View>> byTableId) {}
+  private record CompiledViews(
+      List<View> all, List<View> granted, ListMultimap<Integer, View> byTableId) {}
 
   private final int version;
-  private final List<Table> tables;
+
+  /** The versions share these instances, whose {@link Table#schemaVersion} is 0. */
+  private final List<Table> declaredTables;
+
   private final List<DeclaredView> declaredViews;
   private final Set<DeclaredView> declaredSellerViews;
   private final int nextViewId;
@@ -38,14 +45,14 @@ public final class Schema {
     this.nextViewId = nextViewId;
     this.zones = Map.copyOf(zones.getZones());
     zoneDatabase = zones.findDatabase();
-    this.tables = List.copyOf(tables);
+    declaredTables = List.copyOf(tables);
     declaredViews = List.copyOf(views);
     declaredSellerViews = Set.copyOf(sellerViews);
   }
 
   private Schema(Schema other, Set<DeclaredView> sellerViews) {
     version = other.version;
-    tables = other.tables;
+    declaredTables = other.declaredTables;
     declaredViews = other.declaredViews;
     declaredSellerViews = Set.copyOf(sellerViews);
     nextViewId = other.nextViewId;
@@ -75,7 +82,7 @@ public final class Schema {
   }
 
   public List<Table> tables() {
-    return tables;
+    return Lists.transform(declaredTables, table -> table.withSchemaVersion(version));
   }
 
   /** Returns the views that are not dropped, by ascending id. */
@@ -93,7 +100,10 @@ public final class Schema {
   }
 
   public Optional<Table> findTable(String name) {
-    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+    return declaredTables.stream()
+        .filter(table -> table.name().equals(name))
+        .findFirst()
+        .map(table -> table.withSchemaVersion(version));
   }
 
   public Optional<View> findView(String name) {
@@ -141,6 +151,10 @@ public final class Schema {
     return new Schema(this, granted);
   }
 
+  List<Table> declaredTables() {
+    return declaredTables;
+  }
+
   List<DeclaredView> declaredViews() {
     return declaredViews;
   }
@@ -176,8 +190,6 @@ public final class Schema {
             .filter(declaredSellerViews::contains)
             .map(DeclaredView::compileView)
             .toList(),
-        tables.stream()
-            .map(table -> all.stream().filter(view -> view.table().id() == table.id()).toList())
-            .toList());
+        Multimaps.index(all, view -> view.table().id()));
   }
 }

@@ -1,7 +1,9 @@
 package io.snaproll.schema;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Lists;
 import io.snaproll.schema.syntax.Lexer;
 import io.snaproll.schema.syntax.StatementText;
@@ -29,6 +31,8 @@ final class SchemaCompiler {
     LAKE
   }
 
+  private static final Splitter WORD_SPLITTER = Splitter.onPattern("[^\\w\\p{L}]+");
+
   private final Origin origin;
   private final int version;
   private final int ddlVersion;
@@ -47,7 +51,7 @@ final class SchemaCompiler {
     version = base == null ? 0 : base.version() + 1;
     this.zones = zones;
     if (base != null) {
-      tables.addAll(base.tables());
+      tables.addAll(base.declaredTables());
       views.addAll(base.declaredViews());
       sellerViews.addAll(base.declaredSellerViews());
 
@@ -59,7 +63,9 @@ final class SchemaCompiler {
     ZoneResolver zones = new ZoneResolver(base, null);
     SchemaCompiler compiler =
         new SchemaCompiler(Origin.USER, base, SchemaDefinition.CURRENT_DDL_VERSION, zones);
-    CompilerThread.runCompiler(() -> compiler.compileScript(ddl));
+    Schema schema = CompilerThread.runCompiler(() -> compiler.compileScript(ddl));
+    DdlLimits.checkTableSizes(
+        base == null ? List.of() : base.declaredTables(), schema.declaredTables());
     return zones.createDefinition(ddl);
   }
 
@@ -100,7 +106,6 @@ final class SchemaCompiler {
     if (statements.isEmpty()) {
       throw new SchemaException("the schema change has no statement");
     }
-    tables.replaceAll(table -> table.withSchemaVersion(version));
     return new Schema(version, tables, views, sellerViews, nextViewId, zones);
   }
 
@@ -188,9 +193,9 @@ final class SchemaCompiler {
       zones.releaseUnusedRules(Lists.transform(views, DeclaredView::compileView));
     }
     int viewId = nextViewId++;
-    List<Table> visibleTables = List.copyOf(tables);
     // The text takes less memory than its tokens until the view is needed.
     String sql = statement.toString();
+    List<Table> visibleTables = listNamedTables(sql);
     Supplier<View> compiler =
         () ->
             compileInGrammar(
@@ -210,6 +215,13 @@ final class SchemaCompiler {
     if (isFromRelease1()) {
       sellerViews.add(view);
     }
+  }
+
+  /** Returns the tables that {@code sql} may read, so that a view retains no list of all. */
+  private List<Table> listNamedTables(String sql) {
+    Set<String> words =
+        ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, WORD_SPLITTER.split(sql));
+    return tables.stream().filter(table -> words.contains(table.name())).toList();
   }
 
   /** Refuses any privilege but SELECT, any role but seller, and any option. */

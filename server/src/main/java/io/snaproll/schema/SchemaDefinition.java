@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ddlVersion fixes the meaning of {@code ddl}. Version 1 was stored without this field; it
  *     has no GRANT, and its CREATE MATERIALIZED VIEW grants the view to sellers. Version 3 ignores
- *     trailing spaces beside a CHAR(n), refuses an ambiguous zone in a column, and may replace the
- *     rules that no view uses.
+ *     trailing spaces beside a CHAR(n), refuses an ambiguous zone in a column, limits the text of a
+ *     group, and may replace the rules that no view uses.
  * @param zoneDatabase an encoded {@link ZoneDatabase}, if {@code ddl} is the first to need one
  */
 public record SchemaDefinition(
@@ -24,6 +24,7 @@ public record SchemaDefinition(
   static final int IMPLICIT_GRANT_DDL_VERSION = 1;
   static final int EXPLICIT_GRANT_DDL_VERSION = 2;
   static final int POSTGRES_TEXT_DDL_VERSION = 3;
+  static final int GROUP_LIMIT_DDL_VERSION = 3;
   static final int CURRENT_DDL_VERSION = 3;
 
   public SchemaDefinition {

@@ -1,6 +1,7 @@
 package io.snaproll.schema;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** A table of keyed, versioned rows. Key and version columns are NOT NULL. Immutable. */
@@ -104,6 +105,20 @@ public final class Table {
   /** Returns the index of the column, or -1. */
   public int findColumnIndex(String columnName) {
     return Column.findIndex(columns, columnName);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Only the copies of one declaration share the instance.
+  public boolean equals(Object other) {
+    return other instanceof Table table
+        && id == table.id
+        && constraints == table.constraints
+        && schemaVersion == table.schemaVersion;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(id, schemaVersion);
   }
 
   @Override

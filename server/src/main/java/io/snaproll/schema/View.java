@@ -40,13 +40,21 @@ public final class View {
   private final int shardDimensionIndex;
   private final int unitDimensionIndex;
   private final int timeDimensionIndex;
+  private final boolean hasGroupLimit;
   private final Evaluator[] dimensionEvaluators;
   private final Evaluator[] accumulatorEvaluators;
 
-  View(int id, String name, Query query, int shardDimensionIndex, int unitDimensionIndex) {
+  View(
+      int id,
+      String name,
+      Query query,
+      int shardDimensionIndex,
+      int unitDimensionIndex,
+      boolean hasGroupLimit) {
     this.id = id;
     this.name = name;
     this.query = query;
+    this.hasGroupLimit = hasGroupLimit;
     this.shardDimensionIndex = shardDimensionIndex;
     this.unitDimensionIndex = unitDimensionIndex;
     this.timeDimensionIndex = findTimeDimension(query.dimensions(), shardDimensionIndex);
@@ -82,6 +90,11 @@ public final class View {
 
   public TextType getTextType(int dimensionIndex) {
     return query.dimensionTextTypes().get(dimensionIndex);
+  }
+
+  /** Returns false if the view may have rows that precede {@link Contribution#checkTextSize}. */
+  public boolean hasGroupLimit() {
+    return hasGroupLimit;
   }
 
   public ZoneUsage getZoneUsage() {

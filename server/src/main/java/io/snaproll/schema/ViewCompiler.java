@@ -83,7 +83,8 @@ final class ViewCompiler {
         name,
         query,
         Math.max(0, resolveOption(options, SHARD_OPTION, query.dimensions())),
-        resolveOption(options, UNIT_OPTION, query.dimensions()));
+        resolveOption(options, UNIT_OPTION, query.dimensions()),
+        ddlVersion >= SchemaDefinition.GROUP_LIMIT_DDL_VERSION);
   }
 
   private static Table resolveTable(List<Table> tables, String name) {
