@@ -86,7 +86,7 @@ public final class RowLookups {
             minSnapshotId);
     CompletableFuture<FoundRow> result = new CompletableFuture<>();
     resultsById.put(request.requestId, result);
-    sendAttempt(request, result, 0);
+    sendAttempt(request, 0);
     return result.whenComplete((_, _) -> resultsById.remove(request.requestId));
   }
 
@@ -96,8 +96,10 @@ public final class RowLookups {
         KeyBatch.computeHash(key, 0, key.length), layout.countActiveBuckets(snapshotId));
   }
 
-  private void sendAttempt(LookUpRow request, CompletableFuture<FoundRow> result, int index) {
-    if (result.isDone()) {
+  /** The timer does not refer to the result, whose row it would keep on the heap. */
+  private void sendAttempt(LookUpRow request, int index) {
+    CompletableFuture<FoundRow> result = resultsById.get(request.requestId);
+    if (result == null || result.isDone()) {
       return;
     }
     if (index == MAX_ATTEMPT_COUNT) {
@@ -115,8 +117,7 @@ public final class RowLookups {
     }
     cluster
         .environment()
-        .schedule(
-            ATTEMPT_TIMEOUT_MILLIS, Runnable::run, () -> sendAttempt(request, result, index + 1));
+        .schedule(ATTEMPT_TIMEOUT_MILLIS, Runnable::run, () -> sendAttempt(request, index + 1));
   }
 
   /** This node is a candidate too: it merges all buckets if it started on a read-only lake. */

@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.snaproll.lake.Member;
 import io.snaproll.merge.MergeFixture.Subscriber;
 import io.snaproll.runtime.FailureLog;
+import io.snaproll.schema.RowBatch;
+import io.snaproll.schema.RowText;
+import io.snaproll.schema.Table;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +112,22 @@ final class MergeGuardTest {
     fixture.commitRandomRows(10);
     fixture.cluster.runFor(1_000);
     assertThat(lookUpCommonRow(fixture, commonId, timeMillis, leader)).isEmpty();
+  }
+
+  @Test
+  void timerOfAFinishedLookupRetainsNoRow() throws IOException {
+    MergeFixture fixture = new MergeFixture(1, "a");
+    Table table = fixture.lake.schema().tables().getFirst();
+    RowBatch key =
+        RowText.parseKey(table, Collections.nCopies(table.keyColumnIndexes().size(), "1"));
+    var result =
+        new RowLookups(fixture.client.cluster).lookUpRow(key, 0).thenApply(WeakReference::new);
+    fixture.cluster.waitUntil(result::isDone);
+
+    System.gc();
+
+    assertThat(result.join().get()).isNull();
+    fixture.cluster.runFor(1_000);
   }
 
   /** Returns the snapshot id of each reply. */
