@@ -10,4 +10,4 @@
 
 **Limit.** A larger group that an earlier release stored can still need a larger heap. A fix for that would have to stream a key through the dictionaries and segments, and was not attempted.
 
-**Test.** `GroupSizeTest`, and `LongTextMemoryTest` for a view of an earlier release.
+**Test.** `GroupSizeTest`, and `LongTextMemoryTest` for a view of an earlier release, with an expected failure for the limit.

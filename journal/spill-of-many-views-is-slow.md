@@ -8,4 +8,4 @@
 
 **Not tried.** Sorting a shard's spilled records by view should give each run few tables, and the writers could reuse their buffers.
 
-**Test.** None: the case takes minutes, and its time depends on the machine's load.
+**Test.** `SegmentAllocationTest`, an expected failure, measures those buffers. The delay itself takes minutes and depends on the machine's load.

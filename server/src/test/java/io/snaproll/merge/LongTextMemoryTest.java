@@ -14,6 +14,7 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.RowValidator;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,27 @@ final class LongTextMemoryTest {
       validateRow(definition.compile());
       assertThat(mergeRow(definition)).isPositive();
     }
+  }
+
+  static final class StoredLargeGroup {
+    public static void main(String[] arguments) throws IOException {
+      List<Integer> positions = IntStream.rangeClosed(1, 400).boxed().toList();
+      String view =
+          "CREATE MATERIALIZED VIEW w AS SELECT %s COUNT(*) AS n FROM t GROUP BY %s"
+              .formatted(
+                  positions.stream()
+                      .map("COALESCE(a, '%1$d') AS a%1$d,"::formatted)
+                      .collect(joining()),
+                  positions.stream().map(String::valueOf).collect(joining(",")));
+      assertThat(mergeRow(new SchemaDefinition(TABLE_DDL + view, Map.of()))).isPositive();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("OutOfMemoryError")
+  void mergesAGroupOfMegabytesThatAnEarlierReleaseStored()
+      throws IOException, InterruptedException {
+    SmallHeapJvm.assertSucceeds(HEAP_MIB, StoredLargeGroup.class);
   }
 
   @Test
