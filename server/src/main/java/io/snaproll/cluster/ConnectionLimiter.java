@@ -39,7 +39,7 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private static final long PAUSE_MILLIS = 2;
 
   /** Descriptors belong to the process, so all its listeners share one limiter. */
-  static final ConnectionLimiter PROCESS = new ConnectionLimiter();
+  static final ConnectionLimiter PROCESS = new ConnectionLimiter(Runtime.getRuntime().maxMemory());
 
   /** The handler of a client protocol. A connection without one has not authenticated. */
   public interface Client extends ChannelHandler {
@@ -65,13 +65,16 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   private final AtomicInteger closingCount = new AtomicInteger();
   private final RateLimiter warningLimiter = RateLimiter.create(0.1);
 
+  private final long heapBytes;
   private volatile int maxCount;
 
-  private ConnectionLimiter() {}
+  ConnectionLimiter(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
 
   /** An operator can change the limit of a running process. */
   private int computeMaxCount() {
-    long count = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
+    long count = heapBytes / HEAP_BYTES_PER_CONNECTION;
     if (system != null) {
       long freeCount = system.getMaxFileDescriptorCount() - initialDescriptorCount;
       count = Math.min(count, freeCount - Math.min(freeCount / 2, MAX_RESERVED_DESCRIPTOR_COUNT));
@@ -82,16 +85,20 @@ public final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** Counts a connection in its listener's thread, before that accepts more. */
   @Override
   public void channelRead(ChannelHandlerContext context, Object connection) {
-    openCount.incrementAndGet();
-    context.fireChannelRead(connection);
+    addChannel(context, (Channel) connection);
     if (context.channel().config().isAutoRead()) {
       pauseWhileFull(context.channel());
     }
   }
 
-  /** Adds a counted connection that has been given its event loop. */
-  void addChannel(Channel channel) {
+  /**
+   * Makes a connection a candidate for closing at once, since its event loop may be busy. The lock
+   * keeps other listeners from closing it before {@code fireChannelRead} has assigned that loop.
+   */
+  private synchronized void addChannel(ChannelHandlerContext context, Channel channel) {
+    openCount.incrementAndGet();
     acceptNanosByChannel.put(channel, System.nanoTime());
+    context.fireChannelRead(channel);
     channel.closeFuture().addListener(_ -> removeChannel(channel));
   }
 

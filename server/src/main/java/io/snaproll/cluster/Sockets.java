@@ -69,7 +69,7 @@ public final class Sockets {
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .handler(ConnectionLimiter.PROCESS)
-            .childHandler(toHandler(initializer.andThen(ConnectionLimiter.PROCESS::addChannel)))
+            .childHandler(toHandler(initializer))
             .bind(address, port)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {

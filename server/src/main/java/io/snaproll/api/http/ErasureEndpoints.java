@@ -7,6 +7,7 @@ import io.snaproll.lake.Command;
 import io.snaproll.lake.Erasure;
 import io.snaproll.lake.ErasurePart;
 import io.snaproll.lake.Erasures;
+import io.snaproll.lake.Hold;
 import io.snaproll.lake.LakeState;
 import io.snaproll.lake.Retention;
 import io.snaproll.lake.SchemaCatalog;
@@ -115,10 +116,27 @@ final class ErasureEndpoints {
         .ifPresent(
             view -> {
               throw RequestException.invalid(
-                  "column %s cannot be erased: view %s reads it at a retained, pinned or tagged snapshot"
-                      .formatted(name, view));
+                  "column %s cannot be erased: view %s reads it at a retained, pinned or tagged snapshot%s"
+                      .formatted(name, view, describePins(versions, retention, view.id())));
             });
     return index;
+  }
+
+  /** Names the pins whose snapshots have {@code viewId}, since no route lists pins. */
+  private static String describePins(
+      SchemaCatalog.Versions versions, Retention retention, int viewId) {
+    List<String> pinIds =
+        retention.pins().stream()
+            .filter(
+                pin ->
+                    versions.findSchema(pin.snapshotId()).views().stream()
+                        .anyMatch(view -> view.id() == viewId))
+            .map(Hold::name)
+            .toList();
+    return pinIds.isEmpty()
+        ? ""
+        : "; these pins keep the view until they expire or are deleted: "
+            + String.join(", ", pinIds);
   }
 
   private static List<List<String>> readKeys(JsonNode body, Table table) {

@@ -7,6 +7,8 @@ import static io.snaproll.cluster.LocalCluster.commit;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.Caller;
+import io.snaproll.access.Principal;
 import io.snaproll.api.http.RawHttpClient;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
@@ -135,6 +137,25 @@ class SqlSessionTest {
         assertThat(listPins(node)).filteredOn(pin -> pin.owner() == null).isEmpty();
       }
       waitUntil(() -> listPins(node).isEmpty(), TIMEOUT);
+    }
+  }
+
+  @Test
+  void aRefusedErasureNamesThePinsOfTransactions() throws Exception {
+    try (SqlNode node = new SqlNode(directory, 600_000, 1);
+        RawHttpClient client = new RawHttpClient(node.httpPort)) {
+      Principal owner = Caller.LOCAL.getPrincipal();
+      commit(node.getCluster(), new Command.CreatePin("sql-before", null, 600_000, owner));
+      node.changeSchema("DROP MATERIALIZED VIEW shipments");
+      node.addSales(1);
+      commit(node.getCluster(), new Command.CreatePin("sql-after", null, 600_000, owner));
+
+      client.send(
+          RawHttpClient.formatPost(
+              "/v1/erasure", "{\"table\":\"sales\",\"columns\":[\"note\"],\"keys\":[[\"0\"]]}"));
+      assertThat(client.readResponse().body())
+          .contains("view shipments reads it", "sql-before")
+          .doesNotContain("sql-after");
     }
   }
 
