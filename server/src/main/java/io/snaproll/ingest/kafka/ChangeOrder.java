@@ -149,11 +149,11 @@ final class ChangeOrder {
 
   /**
    * Returns NEW if a read's position follows every change and every other run's read, EARLIER if it
-   * does not, and UNKNOWN if the positions may be of different servers. No clock enters it.
+   * does not, and UNKNOWN if the positions may be of different servers. Times decide only for a
+   * read that lacks a GTID.
    */
   Relation classifyRead(SourcePosition position, String runId) {
-    SourcePosition last =
-        latestRead != null ? latestRead.position : latest != null ? latest.position : null;
+    SourcePosition last = findLastPosition();
     if (last == null) {
       return Relation.NEW;
     }
@@ -169,6 +169,8 @@ final class ChangeOrder {
       if (distance <= 0 && position.hasGtid()) {
         return Relation.UNKNOWN;
       }
+    } else if (!position.hasGtid()) {
+      return precedesLastPosition(position, 0) ? Relation.EARLIER : Relation.UNKNOWN;
     } else if (position.parseGtidOrigin().equals(last.parseGtidOrigin())) {
       distance = position.parseTransactionNumber() - last.parseTransactionNumber();
       if (gtidBlocks.leavesLatestBlock(position)) {
@@ -182,6 +184,19 @@ final class ChangeOrder {
             && latestRead.runId.equals(runId)
             && position.computeVersion() >= last.computeVersion();
     return distance > 0 || continuesSnapshot ? Relation.NEW : Relation.EARLIER;
+  }
+
+  private @Nullable SourcePosition findLastPosition() {
+    return latestRead != null ? latestRead.position : latest != null ? latest.position : null;
+  }
+
+  /** Another server's log may have lower positions, so the source's time must be earlier too. */
+  boolean precedesLastPosition(SourcePosition position, long minDistanceMicros) {
+    SourcePosition last = findLastPosition();
+    return last != null
+        && position.computeVersion() < last.computeVersion()
+        && position.timeMicros() > 0
+        && position.timeMicros() + minDistanceMicros <= last.timeMicros();
   }
 
   /** Requires that {@link #classifyRead} returns NEW. */

@@ -100,8 +100,28 @@ final class CrossPartitionOrder {
     }
     if (version > 0) {
       state.restartVersion = Math.max(version, position.computeSnapshotFineVersion());
-      versions.raiseVersions(state.restartVersion);
+      versions.raiseVersionsForRead(state.restartVersion);
     }
+  }
+
+  /**
+   * Stops at PostgreSQL's incremental read of a row whose record key is not its primary key, unless
+   * changes have their old record key. Debezium needs it to discard a read that a change follows.
+   */
+  void checkOldRecordKeys(DebeziumState state) {
+    if (!state.hasOldRecordKeys
+        && loadAllCursors(topic::equals).stream()
+            .noneMatch(cursor -> cursor.state.hasOldRecordKeys)) {
+      throw new PartitionStoppedException(
+          ("no change has shown that the source's REPLICA IDENTITY covers message.key.columns, so"
+                  + " this incremental snapshot may undo concurrent updates and deletes in table"
+                  + " %s. A skip applies such snapshots from now on; unless the identity covers"
+                  + " them, set it to FULL, take another snapshot, and delete the rows that it"
+                  + " lacks")
+              .formatted(table),
+          accepted -> accepted.hasOldRecordKeys = true);
+    }
+    state.hasOldRecordKeys = true;
   }
 
   /** A truncate has no key, so its repeat may be in any partition of the topic. */
@@ -220,7 +240,7 @@ final class CrossPartitionOrder {
         hasOtherOrigin(other, position)
             ? latest.position().timeMicros() <= position.timeMicros()
             : latest.position().parseTransactionNumber() < position.parseTransactionNumber();
-    return other.sequencer.versions.computeLead(latest.position()) > MAX_VERSION_LEAD
+    return other.sequencer.versions.computeLeadBeforeReads(latest.position()) > MAX_VERSION_LEAD
         || (precedes && position.isBefore(latest.position()));
   }
 

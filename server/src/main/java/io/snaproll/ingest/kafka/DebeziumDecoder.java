@@ -358,26 +358,35 @@ final class DebeziumDecoder {
       Output output) {
     String operation = message.payload().path("op").stringValue("");
     Change change = findChange(record, message.payload());
+    boolean replaced = state.sequencer.runs.isReplaced(readHeader(record, RUN_ID_HEADER));
     state.oldKeyVersions.invalidateVersions();
     if (operation.equals("r")) {
       state.sequencer.runs.checkOrder(readHeader(record, RUN_ID_HEADER), false);
       long version = state.getFencedVersion(readHeader(record, RUN_ID_HEADER), keyEncoding);
       if (change != null && !isIncremental(message)) {
-        if (state.hasChangedEncoding(keyEncoding)
-            && continuesStream(message.payload().path("source"), change.position())) {
+        boolean blocking = continuesStream(message.payload().path("source"), change.position());
+        // A later run repeats an unfinished initial snapshot, without the rows deleted meanwhile.
+        if (replaced
+            && !blocking
+            && state.sequencer.order.precedesLastPosition(change.position(), 0)) {
+          return true;
+        }
+        if (state.hasChangedEncoding(keyEncoding) && blocking) {
           version = Math.max(version, state.sequencer.findLateReadVersion(change.position()));
         }
         state.sequencer.recordSnapshotTime(
-            change.position(),
-            readConnectorTimeMicros(message),
-            continuesStream(message.payload().path("source"), change.position()));
+            change.position(), readConnectorTimeMicros(message), blocking);
       }
       output.accept(
           output.createRow(table, DebeziumRows.convertAfterImage(table, message, state)), version);
       return true;
     }
-    if (change == null || !operation.matches("[cud]") || isNewChange(change, state)) {
+    if (change == null || !operation.matches("[cud]")) {
       return false;
+    }
+    if (isNewChange(change, state)) {
+      // No run sends the row's delete if that also precedes the later run's initial snapshot.
+      return replaced && state.sequencer.precedesInitialReads(change.position());
     }
     state.sequencer.addFencedChange(
         change.position(), () -> convertChange(table, message, state, output), output);
@@ -483,6 +492,9 @@ final class DebeziumDecoder {
     SourcePosition position = SourcePosition.findForRead(message.payload().path("source"));
     String runId = readHeader(record, RUN_ID_HEADER);
     if (position != null) {
+      if (isIncremental(message) && mayLackOldRecordKeys(table, record, position, state)) {
+        crossPartitionOrder.checkOldRecordKeys(state);
+      }
       Relation relation = sequencer.order.classifyRead(position, runId);
       if (relation == Relation.NEW) {
         sequencer.order.recordRead(position, runId);
@@ -516,6 +528,19 @@ final class DebeziumDecoder {
         sequencer.addSnapshotRow(row, read, output);
       }
     }
+  }
+
+  /** PostgreSQL's default REPLICA IDENTITY logs only the old primary key. */
+  private boolean mayLackOldRecordKeys(
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      SourcePosition position,
+      DebeziumState state) {
+    if (state.hasOldRecordKeys || position.database() != SourcePosition.Database.POSTGRESQL) {
+      return false;
+    }
+    Message key = readKey(record.key());
+    return key != null && !hasOnlyKeyColumns(table, key);
   }
 
   /** A read that gets its partition's highest version may be its key's first in a new layout. */
@@ -602,6 +627,10 @@ final class DebeziumDecoder {
           change.operation().equals("u")
               && envelope.has("before")
               && !DebeziumRows.changesPrimaryKey(table, envelope);
+      if (envelope.path("before").isObject()
+          && mayLackOldRecordKeys(table, record, change.position(), state)) {
+        state.hasOldRecordKeys = updatesRow || hasLoggedKey(table, record, message);
+      }
       List<SourceRow> newRows = rows.get();
       ObjLongConsumer<SourceRow> rowOutput =
           mayChangePartition(keyEncoding)

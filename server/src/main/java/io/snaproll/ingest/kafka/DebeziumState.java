@@ -91,6 +91,9 @@ final class DebeziumState {
 
   boolean mayFollowFailover;
 
+  /** A change or an operator has confirmed that PostgreSQL logs the old message.key.columns. */
+  boolean hasOldRecordKeys;
+
   DebeziumState copy() {
     return Json.MAPPER.readValue(Json.MAPPER.writeValueAsBytes(this), DebeziumState.class);
   }

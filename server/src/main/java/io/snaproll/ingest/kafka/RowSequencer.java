@@ -421,6 +421,12 @@ final class RowSequencer {
         && computeMaxTimeMicros(read) + SNAPSHOT_START_MICROS < snapshotTimeMicros;
   }
 
+  /** Returns whether the partition has only reads, which hold the change at {@code position}. */
+  boolean precedesInitialReads(SourcePosition position) {
+    return order.findLatest() == null
+        && order.precedesLastPosition(position, COMMIT_DURATION_MICROS);
+  }
+
   /** Returns whether another run has sent a change from after the snapshot of {@code read}. */
   boolean precedesOtherRun(Change read) {
     Change latest = order.findLatest();

@@ -84,6 +84,11 @@ final class VersionSequence {
     return nextVersion - computePositionVersion(position);
   }
 
+  /** Like {@link #computeLead}, as it was before the reads that follow the latest change. */
+  long computeLeadBeforeReads(SourcePosition position) {
+    return computeLead(position) - readDistance;
+  }
+
   long getHighestVersion() {
     return Math.max(nextVersion, snapshot == null ? 0 : snapshot.version);
   }
@@ -156,6 +161,10 @@ final class VersionSequence {
       // to.
       version = Math.max(getHighestVersion() + 2, gtids != null && !sharesGtidBase ? 0 : version);
     }
+    raiseVersionsForRead(version);
+  }
+
+  void raiseVersionsForRead(long version) {
     readDistance += Math.max(0, version - nextVersion);
     raiseVersions(version);
   }

@@ -406,10 +406,6 @@ final class DebeziumFaultTest extends DebeziumFixture {
     readRecord(0, "{'op':'t','source':{%s}}".formatted(formatPosition("sequence", transactionId)));
   }
 
-  private void selectRun(int startMillis) {
-    headers.put(RUN_ID_HEADER, "00000000-%04x-7000-8000-000000000000".formatted(startMillis));
-  }
-
   /** Deletes as an operator would, with the row's version plus 1. */
   private void deleteRow(long id) {
     rowsById.computeIfPresent(id, (_, row) -> new Row(row.version() + 1, true, "null"));

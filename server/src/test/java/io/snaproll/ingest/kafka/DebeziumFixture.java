@@ -83,6 +83,10 @@ abstract class DebeziumFixture {
         .formatted(gtid, fileNumber, offset, timeMillis);
   }
 
+  void selectRun(int startMillis) {
+    headers.put(RUN_ID_HEADER, "00000000-%04x-7000-8000-000000000000".formatted(startMillis));
+  }
+
   void readWithDefault(int id, String cents, String snapshot) {
     readRecord(
         id,

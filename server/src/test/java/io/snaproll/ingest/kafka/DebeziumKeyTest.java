@@ -425,7 +425,12 @@ final class DebeziumKeyTest extends DebeziumFixture {
     readChange("c", 1, 10, formatPosition(shape, 2));
     keyFormat = WIDENED_KEY.replace("id", keyName);
     partition = 0;
-    readChange("r", 1, 11, formatReadPosition(shape, 4));
+    Runnable read = () -> readChange("r", 1, 11, formatReadPosition(shape, 4));
+    if (shape.equals("sequence") && keyName.equals("seller")) {
+      assertStopAndSkip("REPLICA IDENTITY", read);
+    } else {
+      read.run();
+    }
     recordIdle();
     assertRows("1=11 2=20");
     readChange("d", 1, 11, formatPosition(shape, 5));

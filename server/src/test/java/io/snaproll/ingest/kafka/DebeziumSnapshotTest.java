@@ -1,0 +1,125 @@
+package io.snaproll.ingest.kafka;
+
+import io.snaproll.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Snapshots of a paused worker, and of a table whose record key is not its primary key. */
+final class DebeziumSnapshotTest extends DebeziumFixture {
+  private static final String SELLER_KEY_FORMAT = "{'seller':1,'id':%d}";
+
+  @ParameterizedTest
+  @CsvSource({
+    "sequence,false", "binlog,false", "gtid,false",
+    "sequence,true", "binlog,true", "gtid,true"
+  })
+  void dropsAnInitialSnapshotThatALaterRunHasReplaced(String shape, boolean hasStreamed) {
+    selectRun(9_000);
+    readChange("r", 2, 20, formatInitialPosition(shape, 9_000));
+    if (hasStreamed) {
+      readChange("u", 2, 20, formatPosition(shape, 9_001));
+    }
+    selectRun(1);
+    readChange("r", 1, 10, formatInitialPosition(shape, 1));
+    readChange("r", 2, 19, formatInitialPosition(shape, 1));
+    readChange("c", 3, 30, formatPosition(shape, 2));
+    recordIdle();
+    assertRows("2=20");
+  }
+
+  @Test
+  void completesAnInitialSnapshotAtTheSamePositionByARunWhoseClockIsBehind() {
+    selectRun(9_000);
+    readChange("r", 1, 10, formatInitialPosition("binlog", 9_000));
+    selectRun(1);
+    readChange("r", 1, 10, formatInitialPosition("binlog", 9_000));
+    readChange("r", 2, 20, formatInitialPosition("binlog", 9_000));
+    assertRows("1=10 2=20");
+  }
+
+  /** The source deleted row 1 between the two snapshots. */
+  @Test
+  @ExpectedFailure("1=10 2=20")
+  void dropsAReplacedInitialSnapshotInAPartitionWithoutRecordsOfTheLaterRun() {
+    partitionCount = 2;
+    selectRun(9_000);
+    readChange("r", 2, 20, formatInitialPosition("binlog", 9_000));
+    partition = 1;
+    selectRun(1);
+    readChange("r", 1, 10, formatInitialPosition("binlog", 1));
+    recordIdle();
+    assertRows("2=20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsNoFailoverAfterASnapshotOfMovableRows(boolean incremental) {
+    partitionCount = 2;
+    keyFormat = SELLER_KEY_FORMAT;
+    selectRun(1);
+    readChange("c", 1, 10, formatPosition("gtid", 1));
+    if (incremental) {
+      readChange("r", 1, 10, formatReadPosition("gtid", 100));
+    } else {
+      selectRun(2);
+      assertStopAndSkip(
+          "a new snapshot", () -> readChange("r", 1, 10, formatInitialPosition("gtid", 100)));
+    }
+    partition = 1;
+    selectRun(3);
+    readChange("c", 2, 20, formatPosition("gtid", 101));
+    assertRows("1=10 2=20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"u,1,1=11", "u,2,1=11", "d,1,''", "d,2,''"})
+  void stopsAtAnIncrementalReadIfTheReplicaIdentityMayLackTheRecordKey(
+      String operation, int nextPartitionCount, String expected) {
+    partitionCount = nextPartitionCount;
+    keyFormat = SELLER_KEY_FORMAT;
+    readChange("c", 1, 10, formatPosition("sequence", 1));
+    partition = partitionCount - 1;
+    keyFormat = "{'seller':0,'id':%d}";
+    readChange(operation, 1, 11, formatPosition("sequence", 2));
+    partition = 0;
+    keyFormat = SELLER_KEY_FORMAT;
+    assertStop("REPLICA IDENTITY", () -> readChange("r", 1, 10, formatReadPosition("sequence", 3)));
+    assertRows(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"update", "delete", "skip"})
+  void appliesIncrementalReadsOnceAnyPartitionHasAnOldRecordKeyOrASkip(String cause) {
+    partitionCount = 2;
+    keyFormat = "{'cents':10,'id':%d}";
+    String position = formatPosition("sequence", 1);
+    Runnable read = () -> readChange("r", 1, 10, formatReadPosition("sequence", 3));
+    switch (cause) {
+      case "update" ->
+          readRecord(
+              1,
+              formatChange("u", 1, 10, position)
+                  .replace("'after'", "'before':{'id':1,'cents':10},'after'"));
+      case "delete" ->
+          readRecord(
+              1,
+              "{'schema':{'fields':[{'field':'after','fields':[{'field':'cents'}]}]},'payload':%s}"
+                  .formatted(formatChange("d", 1, 10, position)));
+      default -> assertStopAndSkip("REPLICA IDENTITY", read);
+    }
+    read.run();
+    partition = 1;
+    readChange("r", 2, 10, formatReadPosition("sequence", 3));
+    recordIdle();
+    assertRows("1=10 2=10");
+  }
+
+  /** An initial snapshot has neither a previous commit nor a GTID. */
+  private static String formatInitialPosition(String shape, int transactionId) {
+    return shape.equals("sequence")
+        ? formatWal(transactionId, 0, 100L * transactionId)
+        : formatPosition("binlog", transactionId);
+  }
+}
