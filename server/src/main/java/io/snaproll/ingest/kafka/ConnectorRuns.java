@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,11 @@ final class ConnectorRuns {
   }
 
   /** Compaction keeps a key's last record, even if a replaced run has sent it. */
-  void checkRecord(String runId, long timestampMillis, BooleanSupplier compacted) {
+  void checkRecord(
+      String runId,
+      long timestampMillis,
+      BooleanSupplier compacted,
+      LongPredicate mayBeCompactedSince) {
     if (hasGap && isReplaced(runId) && !runId.equals(acceptedRunId) && compacted.getAsBoolean()) {
       throw new PartitionStoppedException(
           ("connector run %s sent this record after it was replaced, and offsets are missing before"
@@ -121,7 +126,7 @@ final class ConnectorRuns {
         && !isReplaced(runId)
         && TIME_ORDERED_ID.matcher(runId).matches()
         && parseStartMillis(runId) < timestampAfterGapMillis
-        && compacted.getAsBoolean()) {
+        && mayBeCompactedSince.test(parseStartMillis(runId))) {
       throw new PartitionStoppedException(
           ("connector run %s sent records after run %s had started, and offsets are missing before"
                   + " them, so compaction may have removed newer records of their keys. A skip"

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -73,16 +74,20 @@ final class DebeziumDecoder {
   private final CrossPartitionOrder crossPartitionOrder;
   private final DeferredRows.Limits limits;
   private final Supplier<Optional<Duration>> deleteRetention;
+  private final LongPredicate mayBeCompactedSince;
 
   /**
    * @param topicCount the Debezium topics that share the memory for deferred rows
    * @param deleteRetention the topic's delete.retention.ms, if it is compacted
+   * @param mayBeCompactedSince whether records of a timestamp or later may have been compacted
    */
   DebeziumDecoder(
       int partitionCount,
       int topicCount,
       CrossPartitionOrder crossPartitionOrder,
-      Supplier<Optional<Duration>> deleteRetention) {
+      Supplier<Optional<Duration>> deleteRetention,
+      LongPredicate mayBeCompactedSince) {
+    this.mayBeCompactedSince = mayBeCompactedSince;
     this.deleteRetention = deleteRetention;
     limits = DeferredRows.Limits.computeShare(partitionCount * Math.max(1, topicCount));
     this.partitionCount = partitionCount;
@@ -115,7 +120,10 @@ final class DebeziumDecoder {
   void decodeRecord(
       Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state, Output output) {
     state.sequencer.runs.checkRecord(
-        readHeader(record, RUN_ID_HEADER), record.timestamp(), this::isCompacted);
+        readHeader(record, RUN_ID_HEADER),
+        record.timestamp(),
+        this::isCompacted,
+        mayBeCompactedSince);
     checkCompactedKey(table, record, state);
     state.ambiguousValues.hasExampleHeader =
         readHeader(record, REPLACE_NULL_HEADER).equals("false");

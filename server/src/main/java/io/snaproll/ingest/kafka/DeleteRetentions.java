@@ -18,17 +18,22 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 
-/** How long each compacted topic keeps its tombstones. The consumer's thread owns it. */
+/**
+ * How long each compacted topic keeps its tombstones and its superseded records. The consumer's
+ * thread owns it.
+ */
 final class DeleteRetentions {
   private static final long CACHE_MILLIS = 3_000;
 
   /** Kafka's default, which is assumed for a user without the permission DescribeConfigs. */
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(1);
 
+  private record Compaction(Duration deleteRetention, long minLagMillis) {}
+
   private final Admin admin;
   private final Environment environment;
   private final Duration requestTimeout;
-  private final Map<String, Optional<Duration>> retentionsByTopic = new HashMap<>();
+  private final Map<String, Optional<Compaction>> retentionsByTopic = new HashMap<>();
   private long expiryMillis = Long.MIN_VALUE;
 
   DeleteRetentions(Admin admin, Environment environment, Duration requestTimeout) {
@@ -39,6 +44,19 @@ final class DeleteRetentions {
 
   /** Returns the topic's delete.retention.ms, or nothing if it is not compacted. */
   Optional<Duration> find(String topic) {
+    return findCompaction(topic).map(Compaction::deleteRetention);
+  }
+
+  /**
+   * Returns whether compaction may have removed a record of {@code timestampMillis} or later. Half
+   * of min.compaction.lag.ms is a margin for the difference between the clocks.
+   */
+  boolean mayBeCompactedSince(String topic, long timestampMillis) {
+    long ageMillis = Math.max(0, environment.currentTimeMillis() - timestampMillis);
+    return findCompaction(topic).filter(value -> ageMillis >= value.minLagMillis / 2).isPresent();
+  }
+
+  private Optional<Compaction> findCompaction(String topic) {
     if (environment.monotonicMillis() >= expiryMillis) {
       retentionsByTopic.clear();
       expiryMillis = environment.monotonicMillis() + CACHE_MILLIS;
@@ -46,7 +64,7 @@ final class DeleteRetentions {
     return retentionsByTopic.computeIfAbsent(topic, this::fetchRetention);
   }
 
-  private Optional<Duration> fetchRetention(String topic) {
+  private Optional<Compaction> fetchRetention(String topic) {
     ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     DescribeConfigsOptions options =
         new DescribeConfigsOptions().timeoutMs((int) requestTimeout.toMillis());
@@ -54,13 +72,20 @@ final class DeleteRetentions {
       Map<ConfigResource, Config> configs =
           Futures.getUnchecked(admin.describeConfigs(Set.of(resource), options).all());
       Config config = requireNonNull(requireNonNull(configs).get(resource));
+      long minLagMillis =
+          Optional.ofNullable(config.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG))
+              .map(lag -> Long.parseLong(lag.value()))
+              .orElse(0L);
       return Optional.ofNullable(config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
           .filter(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))
           .map(_ -> config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG))
-          .map(retention -> Duration.ofMillis(Long.parseLong(retention.value())));
+          .map(
+              retention ->
+                  new Compaction(
+                      Duration.ofMillis(Long.parseLong(retention.value())), minLagMillis));
     } catch (UncheckedExecutionException e) {
       if (e.getCause() instanceof AuthorizationException) {
-        return Optional.of(DEFAULT_RETENTION);
+        return Optional.of(new Compaction(DEFAULT_RETENTION, 0));
       }
       throw new KafkaException(
           "cannot read the configuration of topic " + topic + ": " + e.getCause(), e);

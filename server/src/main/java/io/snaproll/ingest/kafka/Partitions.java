@@ -185,7 +185,8 @@ final class Partitions {
                 partition.topic(),
                 partition.partition(),
                 prefix -> cluster.state().findCursorPositions(prefix)),
-            () -> deleteRetentions.find(partition.topic()));
+            () -> deleteRetentions.find(partition.topic()),
+            timeMillis -> deleteRetentions.mayBeCompactedSince(partition.topic(), timeMillis));
     readers.put(
         partition,
         new PartitionReader(

@@ -45,6 +45,7 @@ abstract class DebeziumFixture {
   int gapOffsetCount;
   long recordTimeMillis;
   @Nullable Duration deleteRetention;
+  long maxCompactedTimeMillis = Long.MAX_VALUE;
 
   static String formatPosition(String shape, int transactionId) {
     long offset = 100L * transactionId;
@@ -160,7 +161,8 @@ abstract class DebeziumFixture {
             partitionCount,
             1,
             new CrossPartitionOrder("t", topicName, partition, _ -> cursorsByName),
-            () -> Optional.ofNullable(deleteRetention)),
+            () -> Optional.ofNullable(deleteRetention),
+            timeMillis -> deleteRetention != null && timeMillis <= maxCompactedTimeMillis),
         () -> schema,
         null,
         null,

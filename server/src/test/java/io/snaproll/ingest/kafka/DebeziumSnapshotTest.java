@@ -1,12 +1,13 @@
 package io.snaproll.ingest.kafka;
 
 import io.snaproll.testing.ExpectedFailure;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Snapshots of a paused worker, and of a table whose record key is not its primary key. */
+/** Replaced workers, and snapshots of a table whose record key is not its primary key. */
 final class DebeziumSnapshotTest extends DebeziumFixture {
   private static final String SELLER_KEY_FORMAT = "{'seller':1,'id':%d}";
 
@@ -36,6 +37,26 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
     selectRun(1);
     readChange("r", 1, 10, formatInitialPosition("binlog", 9_000));
     readChange("r", 2, 20, formatInitialPosition("binlog", 9_000));
+    assertRows("1=10 2=20");
+  }
+
+  /** The gap is a transaction marker, and the first worker's clock is ahead. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_999, 2_000})
+  void stopsAtOverlappingRunsOnlyIfCompactionMayHaveReachedTheLaterOne(int compactedTimeMillis) {
+    deleteRetention = Duration.ofDays(1);
+    maxCompactedTimeMillis = compactedTimeMillis;
+    selectRun(1);
+    gapOffsetCount = 1;
+    recordTimeMillis = 2_001;
+    readChange("c", 1, 10, formatPosition("sequence", 1));
+    selectRun(2_000);
+    Runnable read = () -> readChange("c", 2, 20, formatPosition("sequence", 2));
+    if (compactedTimeMillis >= 2_000) {
+      assertStopAndSkip("had started", read);
+    } else {
+      read.run();
+    }
     assertRows("1=10 2=20");
   }
 

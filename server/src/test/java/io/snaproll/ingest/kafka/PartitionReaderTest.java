@@ -130,7 +130,11 @@ final class PartitionReaderTest {
         "cursor",
         source,
         new DebeziumDecoder(
-            1, 1, new CrossPartitionOrder("t", "topic", 0, _ -> Map.of()), Optional::empty),
+            1,
+            1,
+            new CrossPartitionOrder("t", "topic", 0, _ -> Map.of()),
+            Optional::empty,
+            _ -> false),
         () -> currentSchema,
         null,
         null,
