@@ -36,9 +36,12 @@ Another independent model tester found these. The tests are `resumeContinuesARel
 | The rerun of an interrupted resend sent grown files after other writes. | It is refused. |
 | `--resume` after an interrupted `--reload` skipped [files of release 2](legacy-file-loaded-again.md). | They count as pending resends. |
 | A repeated file of a moved directory was sent although it was loaded. | The condition of no other writer, above. |
-| A `--resume` that sent nothing left no cursor, so the moved file was new once it grew. | It records its position. |
+| A `--resume` that sent nothing left no cursor, so the moved file was new once it grew. | It records the path of each skipped file, with one commit for each moved one. |
 | A grown file was missed after a change of its header, notation or options, or if it was compressed. | Its start is also compared by values, and bytes are hashed after decompression. |
 | `10` that became `100` at the end of a file counted as growth. | The loaded bytes must end a line. |
+
+A third model tester broke four of these. Recording the *command's* position for a `--resume` without rows made later runs take it for a load. Another command's interrupted `--reload` exempted files that it never named.
+The check of the line's end missed UTF-16, and the condition of no other writer refused a repeated file of the same command. The tests are `resumeWithoutRowsLeavesALaterRerunARerun` and the three after it.
 
 ## Still open
 

@@ -8,6 +8,7 @@ import static io.snaproll.acceptance.Fixtures.commitOrders;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.queryDuckDb;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -571,6 +572,7 @@ class LoadRerunTest {
 
     // The rerun goes on to the invalid row; other tests need 3.csv to stay without a cursor.
     assertRefused(invalid + ": line 2", "--resume", directory);
+    assertRefused("an earlier release", "--resume", directory.resolve("1.csv"), invalid, last);
   }
 
   @Test
@@ -643,6 +645,54 @@ class LoadRerunTest {
     correctOrder("b", 7);
 
     assertThat(assertLoaded("--resume", Files.writeString(file, "5", APPEND))).startsWith("loaded");
+  }
+
+  @Test
+  void resumeWithoutRowsLeavesALaterRerunARerun() throws IOException {
+    Path file = writeOrder("1.csv", "a", 10);
+    assertLoaded(directory);
+    correctOrder("a", 7);
+    assertLoaded("--resume", file);
+
+    assertLoaded(
+        "--resume", Files.writeString(file, Files.readString(file).replace("USD", "\"USD\"")));
+    assertSellerTotal(1, 7);
+  }
+
+  @Test
+  void resumeRecordsEveryFileOfAMovedDirectory() throws IOException {
+    writeOrder("in/1.csv", "a", 1);
+    assertLoaded(writeOrder("in/2.csv", "b", 2).getParent());
+    correctOrder("b", 7);
+    Path moved = Files.move(directory.resolve("in"), directory.resolve("moved"));
+    assertLoaded("--resume", moved);
+    Files.writeString(moved.resolve("1.csv"), formatRow("c", 10), APPEND);
+    Files.writeString(moved.resolve("2.csv"), formatRow("d", 20), APPEND);
+
+    assertRefused("which has grown since", "--resume", moved);
+  }
+
+  @Test
+  void recognizesTheBytesOfAGrownUtf16File() throws IOException {
+    Path file = directory.resolve("1.csv");
+    assertLoaded(Files.writeString(file, "\uFEFF" + HEADER + formatRow("a", 1), UTF_16LE));
+    correctOrder("a", 2);
+    Files.writeString(file, formatRow("b", 10), UTF_16LE, APPEND);
+
+    assertRefused("which has grown since", "--minor-units=amount_cents=2", file);
+  }
+
+  @Test
+  void loadsARepeatedFileBehindRewrittenOnes() throws IOException {
+    writeOrder("1.csv", "a", 10);
+    writeOrder("2.csv", "a", 99);
+    assertLoaded(directory);
+    correctOrder("b", 1);
+    writeOrder("1.csv", "a", 10);
+    writeOrder("3.csv", "a", 10);
+
+    assertLoaded(directory);
+    assertSellerTotal(2, 11);
   }
 
   @Test

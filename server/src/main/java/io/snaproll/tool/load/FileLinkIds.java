@@ -136,14 +136,18 @@ final class FileLinkIds {
       for (int count = prefix.read(buffer); count > 0; count = prefix.read(buffer)) {
         hash.putBytes(buffer, 0, count);
         sizeBytes += count;
-        lastByte = Byte.toUnsignedInt(buffer[count - 1]);
+        // In UTF-16, a zero byte precedes or follows that of a line break.
+        for (int i = Math.max(0, count - 2); i < count; i++) {
+          lastByte = buffer[i] == 0 ? lastByte : Byte.toUnsignedInt(buffer[i]);
+        }
       }
+      int nextByte = content.read();
       return new Digest(
           CursorUpdate.FILE_ID_PREFIX
               + "link."
               + HexFormat.of().formatHex(hash.get().toByteArray()),
           sizeBytes,
-          isLineEnd(lastByte) || isLineEnd(content.read()));
+          isLineEnd(lastByte) || isLineEnd(nextByte == 0 ? content.read() : nextByte));
     }
   }
 

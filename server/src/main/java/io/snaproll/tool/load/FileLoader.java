@@ -50,9 +50,10 @@ public final class FileLoader {
         StatusSource statuses = id -> LoadPlanner.fetchStatus(client, id);
         LegacyFiles legacyFiles = new LegacyFiles(request, table, chunks, statuses);
         Long upgradeTimeMillis = status.upgradeTimeMillis();
-        boolean isReload = request.mode() == Mode.RELOAD || plan.continuesReload();
+        boolean isReload =
+            request.mode() == Mode.RELOAD || (plan.continuesReload() && status.position() != null);
         if (upgradeTimeMillis != null && !isReload) {
-          legacyFiles.applyToPlan(upgradeTimeMillis, linkIds);
+          legacyFiles.applyToPlan(upgradeTimeMillis, linkIds, plan.continuesReload());
         }
         PendingResends resends = new LoadedFiles(request, plan, linkIds, statuses).applyToPlan();
         if (upgradeTimeMillis != null && isReload) {
@@ -62,16 +63,32 @@ public final class FileLoader {
         if (lastSkipped != null) {
           progressListener.accept(lastSkipped.fileOffset());
         }
+        if (request.mode() == Mode.RESUME) {
+          recordSkippedPaths(chunks, linkIds);
+        }
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
-          if (request.mode() == Mode.RESUME && status.position() == null && lastSkipped != null) {
-            // The next run of this command must know these rows, also if their files have grown.
-            createSender(request.computeCommandId(), null)
-                .moveCursor(chunks.getPosition().formatPosition());
-          }
         } else {
           sendRows(chunks, status, plan.continued(), contentId, linkIds, resends);
         }
+      }
+    }
+  }
+
+  /** Lets a later run recognize a moved file that has grown in its new path. */
+  private void recordSkippedPaths(ChunkSequence chunks, FileLinkIds linkIds)
+      throws IOException, InterruptedException {
+    int pendingCount = chunks.peekRows() == null ? 0 : chunks.listPendingFiles().size();
+    for (SourceFile file : request.files().subList(0, request.files().size() - pendingCount)) {
+      String pathId = request.computePathId(file);
+      if (LoadPlanner.fetchStatus(client, pathId).position() != null) {
+        continue;
+      }
+      String link = LoadPlanner.fetchStatus(client, linkIds.computeId(file)).position();
+      if (link != null) {
+        PathLink original =
+            new PathLink(FileLink.parsePosition(link).fileId(), linkIds.countContentBytes(file));
+        createSender(pathId, null).moveCursor(original.formatPosition());
       }
     }
   }

@@ -27,7 +27,7 @@ final class LegacyFiles {
   }
 
   /** Skips such loads at the start of a {@code --resume}, or throws IllegalArgumentException. */
-  void applyToPlan(long upgradeTimeMillis, FileLinkIds linkIds)
+  void applyToPlan(long upgradeTimeMillis, FileLinkIds linkIds, boolean followsReload)
       throws IOException, InterruptedException {
     int index = 0;
     while (chunks.peekRows() != null && index < chunks.listPendingFiles().size()) {
@@ -43,7 +43,10 @@ final class LegacyFiles {
         continue;
       }
       boolean canSkip =
-          index == 0 && match.rowCount() > 0 && !linkIds.followsEqualFile(file, request.files());
+          index == 0
+              && !followsReload
+              && match.rowCount() > 0
+              && !linkIds.followsEqualFile(file, request.files());
       if (!canSkip || request.mode() != Mode.RESUME) {
         throw new IllegalArgumentException(
             "an earlier release loaded rows of %s, or equal ones; %s, or pass --reload to send all rows again, which replace later rows of an equal version"

@@ -333,7 +333,10 @@ final class LoadedFiles {
     }
     LoadedFile loaded = new LoadedFile(file, position, original);
     boolean isUnloadedRepeat =
-        isInContinuedRows(position) && followsEqualFile(loaded) && isOfOnlyWriter(position);
+        isInContinuedRows(position)
+            && followsEqualFile(loaded)
+            && (position.commandId().equals(request.computeCommandId())
+                || isOfOnlyWriter(position));
     return isAppendedAgain(loaded) || isUnloadedRepeat ? null : loaded;
   }
 
