@@ -110,6 +110,23 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
     assertRows(expected);
   }
 
+  /** The update has the whole old row; the delete, under the default identity, lacks its key. */
+  @Test
+  @ExpectedFailure("1=10")
+  void restoresNoDeletedRowAfterTheReplicaIdentityReturnsToTheDefault() {
+    keyFormat = "{'cents':10,'id':%d}";
+    readRecord(
+        1,
+        formatChange("u", 1, 10, formatPosition("sequence", 1))
+            .replace("'after'", "'before':{'id':1,'cents':10},'after'"));
+    keyFormat = "{'cents':0,'id':%d}";
+    readChange("d", 1, 0, formatPosition("sequence", 2));
+    keyFormat = "{'cents':10,'id':%d}";
+    readChange("r", 1, 10, formatReadPosition("sequence", 3));
+    recordIdle();
+    assertRows("");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"update", "delete", "skip"})
   void appliesIncrementalReadsOnceAnyPartitionHasAnOldRecordKeyOrASkip(String cause) {
