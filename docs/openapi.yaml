@@ -233,6 +233,7 @@ paths:
                 topic: { type: string }
                 partition: { $ref: "#/components/schemas/Count" }
                 offset: { $ref: "#/components/schemas/Count" }
+                skip_count: { type: integer, minimum: 0, default: 0, description: "How many stops at this offset were skipped before, as in the logged position." }
             example: { table: orders, topic: checkout, partition: 3, offset: 1234 }
       responses:
         "204": { description: The request is in the lake. }

@@ -14,4 +14,4 @@ unless a change in any partition of the topic has had its old record key, or an 
 | Stop only after a change without its old key | That change may be in a partition that has not committed it yet, so the read would be applied first. |
 
 Cost: one skip for each such topic whose identity is sufficient, if it has had no update or delete with an old row since it began or the node was upgraded.
-The confirmation is never withdrawn. After a return from `FULL` to the default identity, the first update stops its partition, but a delete does not. `restoresNoDeletedRowAfterTheReplicaIdentityReturnsToTheDefault` is expected to fail.
+The confirmation is never withdrawn. After a return from `FULL` to the default identity, the first update [or delete](debezium-delete-after-identity-change.md) stops its partition.

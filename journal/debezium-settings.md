@@ -26,14 +26,24 @@ In each row, two sources with different contents give the same records, so no co
 | case | the other source |
 | --- | --- |
 | A skipped truncate; a cascade that InnoDB does not log; a commit that a failover lost | One in which another table's transaction took those positions, and the rows remain |
-| MySQL's `TRUNCATE PARTITION`, or an update that `binlog_row_value_options=PARTIAL_JSON` logs in part; a later model tester found that Debezium sends neither | One without that statement |
+| MySQL's `TRUNCATE PARTITION`, or an update that `binlog_row_value_options=PARTIAL_JSON` logs in part; a later model tester found that Debezium sends neither to the table's topic | One without that statement |
 | `XA ROLLBACK` after `XA PREPARE` | One with `XA COMMIT`: MySQL logs the rows at the prepare, and Debezium sends neither statement |
 | A failed conversion; a zero date that becomes NULL or a default; an adjusted year; a skipped hour | One that has the value that was sent |
 | A key update or a custom placeholder, if the identity was never `FULL` | One with the default identity, in which the new key's row existed, or has that text |
 
 A header in which the connector declares its settings was rejected: it is a second copy that can be as wrong, and requiring it would stop every topic that follows
 the released manual. Looking up each updated key would reveal a key update, but not in a topic that begins without a snapshot, or after expired offsets.
-`DebeziumSettingsTest` and `DebeziumFaultTest` each have an expected failure for these.
+`DebeziumSettingsTest`, `DebeziumOrderTest` and `DebeziumFaultTest` have expected failures for these.
+
+The connector's other topics were compared too, on MySQL 9.6 and Debezium 3.7.1 with `provide.transaction.metadata=true`:
+
+| statement | schema change topic | transaction topic |
+| --- | --- | --- |
+| `XA ROLLBACK` | Nothing | The same as for `XA COMMIT` |
+| A cascade within InnoDB; an update with partial JSON | Nothing | A transaction without events, as for an uncaptured table |
+| `TRUNCATE PARTITION`, `DROP PARTITION` | The statement | Nothing |
+
+So a node that also read the schema change topic could stop at MySQL's DDL. That was not built: it needs another subscription and permission, and a parser of that DDL. PostgreSQL has no such topic.
 
 ## Cost
 

@@ -6,5 +6,5 @@ Only the leader epoch was compared, and a restored broker uses its epochs again.
 that record first, and stops if it differs, if another record lies before the cursor, or if the log ends there. A paused node could miss the restore as well,
 so every new connection of the consumer repeats the check. A skip continues at the oldest record, because the point of divergence is unknown.
 
-If retention or compaction has removed that offset, nothing can be compared; a cursor of an earlier release has no hash until its next record.
+If compaction has removed that offset, [timestamps are compared](kafka-restored-broker-after-compaction.md); a cursor of an earlier release has no hash until its next record.
 Each rebalance and reconnection fetches one batch again. `KafkaFaultTest.restoredBrokerStopsThePartition` shows it.

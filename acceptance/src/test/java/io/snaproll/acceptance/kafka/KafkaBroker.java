@@ -130,6 +130,19 @@ final class KafkaBroker implements AutoCloseable {
             .start();
   }
 
+  /** Restarts the broker so that it checks the ACLs of each resource that has any. */
+  void enableAuthorizer() throws IOException {
+    terminateProcess();
+    Files.writeString(
+        configFile,
+        """
+        authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+        allow.everyone.if.no.acl.found=true
+        """,
+        StandardOpenOption.APPEND);
+    startProcess();
+  }
+
   ProduceProxy startProxy() throws IOException {
     return new ProduceProxy(ports.getHttpPort(3), ports.getHttpPort(2));
   }

@@ -10,6 +10,7 @@ import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
+import io.snaproll.acceptance.harness.Response;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,11 +18,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,26 +57,101 @@ class KafkaFaultTest {
 
   @Test
   void restoredBrokerStopsThePartition() throws IOException {
-    Path dataDirectory = broker.getDataDirectory();
-    Path backupDirectory = dataDirectory.resolveSibling("backup");
     produceRows(0, 2, "");
-    broker.terminateProcess();
-    ProcessBuilder copy =
-        new ProcessBuilder("cp", "-a", dataDirectory.toString(), backupDirectory.toString());
-    assertThat(Launcher.runToCompletion(copy).exitCode()).isZero();
-    broker.startProcess();
+    Path backupDirectory = backUpBroker();
     produceRows(2, 4, "");
     try (Cluster cluster = startCluster()) {
       waitForMetric(cluster, "snaproll_events_total", 4);
       cluster.killAllNodes();
-      broker.terminateProcess();
-      Directories.moveDirectory(dataDirectory, dataDirectory.resolveSibling("lost"));
-      Directories.moveDirectory(backupDirectory, dataDirectory);
-      broker.startProcess();
+      restoreBroker(backupDirectory);
       produceRows(10, 13, "");
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
       waitForMetric(cluster, "snaproll_events_total", 4);
+    }
+  }
+
+  @Test
+  void restoredBrokerStopsThePartitionAfterCompactionOfTheLastReadOffset() throws IOException {
+    broker.createTopic(
+        "keyed",
+        1,
+        Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
+    produceKeyedRows(1);
+    Path backupDirectory = backUpBroker();
+    produceKeyedRows(2, 3);
+    try (Cluster cluster = createBuilder("--kafka-json=keyed=t").startCluster()) {
+      waitForMetric(cluster, "snaproll_events_total", 3);
+      assertThat(cluster.getNode(0).terminateProcess()).isZero();
+      restoreBroker(backupDirectory);
+      produceKeyedRows(4, 5, 6);
+      waitUntil(
+          "compaction removes offset 2",
+          () -> {
+            produceKeyedRows(5);
+            return readNextOffset("keyed", 2) > 2;
+          });
+      cluster.startAllNodes();
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      postSkip(cluster, "'topic':'keyed','offset':3").requireStatus(204);
+      waitUntil(
+          "the view has all 6 keys",
+          () -> cluster.getClient(0).queryRollup("c").getRows().equals("[[1,6]]"));
+    }
+  }
+
+  /** The record lacks the column note, and has one that the table lacks. */
+  @Test
+  void repeatedSkipPassesNoOtherStop() throws IOException {
+    String change = formatJson("{'op':'c','after':{'id':1,'kind':1,'fee':1},'source':{'lsn':1}}");
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of());
+        Cluster cluster = createBuilder("--kafka-debezium=rows=t").startCluster()) {
+      KafkaBroker.await(producer.send(new ProducerRecord<>("rows", formatKey(1), change)));
+      waitForLog(cluster, "column note is absent");
+      postSkip(cluster, "'topic':'rows','offset':0").requireStatus(204);
+      waitForLog(cluster, "is unknown in table");
+      postSkip(cluster, "'topic':'rows','offset':0").requireStatus(409);
+      waitForLog(cluster, "\\\"offset\\\":0,\\\"skip_count\\\":1}");
+      postSkip(cluster, "'topic':'rows','offset':0,'skip_count':1").requireStatus(204);
+      waitUntil(
+          "the cursor passes the record",
+          () -> postSkip(cluster, "'topic':'rows','offset':9").body().contains("at offset 1"));
+      postSkip(cluster, "'topic':'rows','offset':1").requireStatus(409);
+    }
+  }
+
+  /** Transaction markers count as compaction, which a record key without id does not survive. */
+  @Test
+  void stopNamesTheMissingDescribeConfigsAndEndsWithTheGrant() throws IOException {
+    broker.enableAuthorizer();
+    ResourcePattern topic = new ResourcePattern(ResourceType.TOPIC, "rows", PatternType.LITERAL);
+    Consumer<AclOperation> grant =
+        operation -> {
+          AccessControlEntry entry =
+              new AccessControlEntry("User:test", "*", operation, AclPermissionType.ALLOW);
+          AclBinding binding = new AclBinding(topic, entry);
+          KafkaBroker.await(broker.getAdmin().createAcls(Set.of(binding)).all());
+          waitUntil(
+              "the broker has " + binding,
+              () ->
+                  KafkaBroker.await(broker.getAdmin().describeAcls(binding.toFilter()).values())
+                      .contains(binding));
+        };
+    try (KafkaProducer<String, String> producer =
+        broker.createProducer(Map.of("transactional.id", "connector", "max.block.ms", "180000"))) {
+      producer.initTransactions();
+      for (int id : List.of(1, 2)) {
+        producer.beginTransaction();
+        String key = formatJson("{'kind':1}");
+        KafkaBroker.await(producer.send(new ProducerRecord<>("rows", key, formatChange(id, ""))));
+        producer.commitTransaction();
+      }
+    }
+    grant.accept(AclOperation.READ);
+    try (Cluster cluster = createBuilder("--kafka-debezium=rows=t").startCluster()) {
+      waitForLog(cluster, "lacks DescribeConfigs");
+      grant.accept(AclOperation.DESCRIBE_CONFIGS);
+      waitForMetric(cluster, "snaproll_events_total", 2);
     }
   }
 
@@ -135,7 +219,7 @@ class KafkaFaultTest {
           "compaction removes the tombstone",
           () -> {
             produceChange(producer, 2, "kept");
-            return readFirstOffset("changes") > 1;
+            return readNextOffset("changes", 0) > 1;
           });
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
@@ -184,6 +268,44 @@ class KafkaFaultTest {
     }
   }
 
+  private Path backUpBroker() throws IOException {
+    Path dataDirectory = broker.getDataDirectory();
+    Path backupDirectory = dataDirectory.resolveSibling("backup");
+    broker.terminateProcess();
+    ProcessBuilder copy =
+        new ProcessBuilder("cp", "-a", dataDirectory.toString(), backupDirectory.toString());
+    assertThat(Launcher.runToCompletion(copy).exitCode()).isZero();
+    broker.startProcess();
+    return backupDirectory;
+  }
+
+  private void restoreBroker(Path backupDirectory) throws IOException {
+    Path dataDirectory = broker.getDataDirectory();
+    broker.terminateProcess();
+    Directories.moveDirectory(dataDirectory, dataDirectory.resolveSibling("lost"));
+    Directories.moveDirectory(backupDirectory, dataDirectory);
+    broker.startProcess();
+  }
+
+  private void produceKeyedRows(int... ids) {
+    try (KafkaProducer<String, String> producer =
+        broker.createProducer(Map.of("max.block.ms", "180000"))) {
+      for (int id : ids) {
+        String row = formatJson("{'id':%d,'v':1,'kind':1}", id);
+        KafkaBroker.await(producer.send(new ProducerRecord<>("keyed", formatKey(id), row)));
+      }
+    }
+  }
+
+  private static Response postSkip(Cluster cluster, String fields) {
+    String body = formatJson("{'table':'t','partition':0,%s}", fields);
+    return cluster.getClient(0).sendWithRetries("POST", "/v1/kafka/skips", body);
+  }
+
+  private static void waitForLog(Cluster cluster, String text) {
+    waitUntil("the log has " + text, () -> cluster.getNode(0).readLog().contains(text));
+  }
+
   private Cluster startCluster() throws IOException {
     return createBuilder("--kafka-json=rows=t").startCluster();
   }
@@ -196,27 +318,30 @@ class KafkaFaultTest {
   }
 
   private static void produceChange(KafkaProducer<String, String> producer, int id, String note) {
-    String change =
-        formatJson(
-            "{'op':'c','after':{'id':%d,'kind':1,'note':'%s'},'source':{'lsn':%d,'txId':%1$d,'sequence':'[null]'}}",
-            id, note, 100 * id);
-    KafkaBroker.await(producer.send(new ProducerRecord<>("changes", formatKey(id), change)));
+    KafkaBroker.await(
+        producer.send(new ProducerRecord<>("changes", formatKey(id), formatChange(id, note))));
+  }
+
+  private static String formatChange(int id, String note) {
+    return formatJson(
+        "{'op':'c','after':{'id':%d,'kind':1,'note':'%s'},'source':{'lsn':%d,'txId':%1$d,'sequence':'[null]'}}",
+        id, note, 100 * id);
   }
 
   private static String formatKey(int id) {
     return formatJson("{'id':%d}", id);
   }
 
-  /** Returns the offset of the topic's first record, or -1 if none arrives in time. */
-  private long readFirstOffset(String topic) {
+  /** Returns the offset of the first record from {@code startOffset}, or -1 after a timeout. */
+  private long readNextOffset(String topic, long startOffset) {
     TopicPartition partition = new TopicPartition(topic, 0);
     try (KafkaConsumer<String, String> consumer =
         new KafkaConsumer<>(
-            broker.createProperties(Map.of()),
+            broker.createProperties(Map.of("auto.offset.reset", "earliest")),
             new StringDeserializer(),
             new StringDeserializer())) {
       consumer.assign(Set.of(partition));
-      consumer.seekToBeginning(Set.of(partition));
+      consumer.seek(partition, startOffset);
       return consumer.poll(Duration.ofSeconds(5)).records(partition).stream()
           .mapToLong(ConsumerRecord::offset)
           .findFirst()

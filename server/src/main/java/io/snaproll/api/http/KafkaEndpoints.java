@@ -16,7 +16,9 @@ final class KafkaEndpoints {
   private KafkaEndpoints() {}
 
   static CompletableFuture<ApiResponse> requestSkip(Node node, ApiRequest request) {
-    JsonNode body = request.readObject(Set.of("table", "topic", "partition", "offset"));
+    JsonNode body =
+        request.readObject(Set.of("table", "topic", "partition", "offset", "skip_count"));
+    Long skipCount = ApiRequest.readInteger(body, "skip_count", 0, Integer.MAX_VALUE);
     Long partition = ApiRequest.readInteger(body, "partition", 0, Integer.MAX_VALUE);
     Long offset = ApiRequest.readInteger(body, "offset", 0, Long.MAX_VALUE);
     if (partition == null
@@ -37,6 +39,17 @@ final class KafkaEndpoints {
       throw new RequestException(
           ErrorCode.CONFLICT,
           "cursor %s is at offset %d, not %d".formatted(name, position.getOffset(), offset));
+    }
+    if (!position.hasStop()) {
+      throw new RequestException(
+          ErrorCode.CONFLICT, "cursor %s is not stopped at offset %d".formatted(name, offset));
+    }
+    if (position.getSkipCount() != (skipCount == null ? 0 : skipCount)) {
+      throw new RequestException(
+          ErrorCode.CONFLICT,
+          ("cursor %s has another stop at offset %d; read its error in the node's log, and send"
+                  + " skip_count=%d to skip it")
+              .formatted(name, offset, position.getSkipCount()));
     }
     position.requestSkip();
     CursorUpdate update = new CursorUpdate(name, stored, position.encode());

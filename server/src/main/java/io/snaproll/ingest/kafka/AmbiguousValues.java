@@ -8,6 +8,7 @@ import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +28,7 @@ final class AmbiguousValues {
   private @Nullable String oldRowTable;
 
   private boolean acceptsUpdatesWithoutOldRow;
+  private boolean acceptsDeletesWithoutOldRow;
 
   /** The example connectors' header; they have always had bigint.unsigned.handling.mode=precise. */
   transient boolean hasExampleHeader;
@@ -60,6 +62,25 @@ final class AmbiguousValues {
         "column %s %s. A skip stores such values of this column from now on"
             .formatted(name, reason),
         accepted -> accepted.ambiguousValues.acceptedColumns.add(name));
+  }
+
+  /**
+   * Debezium discards an incremental snapshot's read of a deleted row by the delete's record key.
+   *
+   * @param hasOtherRecordKey whether that key has a column outside the primary key
+   */
+  void checkDelete(Table table, Message message, BooleanSupplier hasOtherRecordKey) {
+    if (!acceptsDeletesWithoutOldRow
+        && message.payload().path("source").path("table").asString("").equals(oldRowTable)
+        && DebeziumRows.classifyOldRow(table, message) == OldRow.KEY_ONLY
+        && hasOtherRecordKey.getAsBoolean()) {
+      throw new PartitionStoppedException(
+          "the delete's old row has only the primary key, unlike earlier ones, so the source"
+              + " table's REPLICA IDENTITY may no longer cover message.key.columns, and a"
+              + " concurrent incremental snapshot may restore the row. A skip applies such deletes"
+              + " from now on; set the identity to FULL, and delete the rows that the source lacks",
+          accepted -> accepted.ambiguousValues.acceptsDeletesWithoutOldRow = true);
+    }
   }
 
   /** Under REPLICA IDENTITY USING INDEX, an update without an old row may have changed the key. */

@@ -258,13 +258,17 @@ final class ChangeOrder {
             && position.segment() <= latest.position.segment() + 1);
   }
 
-  /** A group's unread transaction with an earlier time may also repeat a compacted record. */
+  /**
+   * A group's unread transaction with an earlier time may also repeat a compacted record. The first
+   * transaction of a second server may also be that of a restored backup.
+   */
   private Relation classifyLowerGtid(Change change) {
     if (!gtidBlocks.isOutsideBlocks(change)) {
       return Relation.EARLIER;
     }
-    return change.position.timeMicros() > latestTimeMicros
-            || gtidBlocks.continuesLatestBlock(change.position)
+    return gtidBlocks.hasSeveralServers()
+            && (change.position.timeMicros() > latestTimeMicros
+                || gtidBlocks.continuesLatestBlock(change.position))
         ? Relation.NEW
         : Relation.DIVERGED;
   }

@@ -256,7 +256,9 @@ final class CrossPartitionOrder {
       } else if ((other.topic.equals(topic)
               ? otherLayout != null
               : !isAccepted(state, other.topic, cursors))
-          && (latest == null || latest.position().timeMicros() <= position.timeMicros())) {
+          && (latest == null || latest.position().timeMicros() <= position.timeMicros())
+          && !(other.topic.equals(topic)
+              && other.state.sequencer.order.precedesLastPosition(position, 1))) {
         version = Math.max(version, other.state.sequencer.versions.getHighestVersion());
       }
     }

@@ -544,9 +544,12 @@ final class DebeziumDecoder {
       ConsumerRecord<byte[], byte[]> record,
       SourcePosition position,
       DebeziumState state) {
-    if (state.hasOldRecordKeys || position.database() != SourcePosition.Database.POSTGRESQL) {
-      return false;
-    }
+    return !state.hasOldRecordKeys
+        && position.database() == SourcePosition.Database.POSTGRESQL
+        && hasOtherRecordKey(table, record);
+  }
+
+  private boolean hasOtherRecordKey(Table table, ConsumerRecord<byte[], byte[]> record) {
     Message key = readKey(record.key());
     return key != null && !hasOnlyKeyColumns(table, key);
   }
@@ -628,6 +631,10 @@ final class DebeziumDecoder {
       sequencer.checkFollowsSnapshot(change.position());
       crossPartitionOrder.checkLayout(change.position(), keyEncoding, partitionCount, state);
       state.ambiguousValues.checkOldRow(table, change.operation(), message);
+      state.decimalScales.checkTypes(message);
+      if (change.operation().equals("d")) {
+        state.ambiguousValues.checkDelete(table, message, () -> hasOtherRecordKey(table, record));
+      }
       if (change.operation().equals("u") && envelope.path("after").isObject()) {
         state.knownKeys.checkUpdate(table, change.position(), message, this::isCompacted);
       }

@@ -55,6 +55,7 @@ final class DebeziumRows {
     }
     state.zeroKeyColumns.addAll(listZeroKeyColumns(table, after, message));
     state.knownKeys.recordRow(table, row);
+    state.decimalScales.recordRow(table, row, message);
     checkColumns(table, after, state);
     checkDefaults(after, message, state);
     checkUnknownDefaults(table, after, message, state);

@@ -37,6 +37,7 @@ final class DebeziumState {
   BinlogDeleteVersions binlogDeleteVersions = new BinlogDeleteVersions();
   KnownKeys knownKeys = new KnownKeys();
   AmbiguousValues ambiguousValues = new AmbiguousValues();
+  DecimalScales decimalScales = new DecimalScales();
 
   /** The last truncates that an operator has skipped; see {@link SourcePosition#formatEventId}. */
   private List<String> truncateIds = new ArrayList<>();

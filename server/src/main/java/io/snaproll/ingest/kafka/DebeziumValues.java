@@ -20,6 +20,7 @@ import tools.jackson.databind.node.StringNode;
 /** Converts Debezium's encodings to those of an event, and refuses one that is ambiguous. */
 final class DebeziumValues {
   private static final String UNAVAILABLE_VALUE = "__debezium_unavailable_value";
+  private static final String DECIMAL_NAME = "org.apache.kafka.connect.data.Decimal";
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
   private static final int MAX_DECIMAL_TEXT_LENGTH = 100;
   private static final int FLOAT_DIGIT_COUNT = 6;
@@ -61,6 +62,14 @@ final class DebeziumValues {
         && value.canConvertToLong()
         && value.longValue() < 0
         && (field.isMissingNode() || field.path("type").asString("").equals("int64"));
+  }
+
+  /** Returns the scale of a decimal or integer field, and otherwise Integer.MAX_VALUE. */
+  static int readMaxScale(JsonNode field) {
+    if (field.path("name").asString("").equals(DECIMAL_NAME)) {
+      return Integer.parseInt(field.path("parameters").path("scale").asString(""));
+    }
+    return field.path("type").asString("").startsWith("int") ? 0 : Integer.MAX_VALUE;
   }
 
   /** Returns empty text unless column.propagate.source.type selects the field's column. */
@@ -121,9 +130,8 @@ final class DebeziumValues {
       return value;
     }
     String text = value.stringValue();
-    if (name.equals("org.apache.kafka.connect.data.Decimal")) {
-      return decodeDecimal(
-          text, Integer.parseInt(field.path("parameters").path("scale").asString("")));
+    if (name.equals(DECIMAL_NAME)) {
+      return decodeDecimal(text, readMaxScale(field));
     }
     if (!field.path("type").asString("").equals("string")
         && text.length() % 4 == 0

@@ -28,13 +28,14 @@ final class DeleteRetentions {
   /** Kafka's default, which is assumed for a user without the permission DescribeConfigs. */
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(1);
 
-  private record Compaction(Duration deleteRetention, long minLagMillis) {}
+  private record Compaction(Duration deleteRetention, long minLagMillis, boolean assumed) {}
 
   private final Admin admin;
   private final Environment environment;
   private final Duration requestTimeout;
   private final Map<String, Optional<Compaction>> retentionsByTopic = new HashMap<>();
   private long expiryMillis = Long.MIN_VALUE;
+  private long assumptionCount;
 
   DeleteRetentions(Admin admin, Environment environment, Duration requestTimeout) {
     this.admin = admin;
@@ -56,12 +57,22 @@ final class DeleteRetentions {
     return findCompaction(topic).filter(value -> ageMillis >= value.minLagMillis / 2).isPresent();
   }
 
+  /** Returns how many results were assumed, because the user lacks DescribeConfigs. */
+  long getAssumptionCount() {
+    return assumptionCount;
+  }
+
   private Optional<Compaction> findCompaction(String topic) {
     if (environment.monotonicMillis() >= expiryMillis) {
       retentionsByTopic.clear();
       expiryMillis = environment.monotonicMillis() + CACHE_MILLIS;
     }
-    return retentionsByTopic.computeIfAbsent(topic, this::fetchRetention);
+    Optional<Compaction> compaction =
+        retentionsByTopic.computeIfAbsent(topic, this::fetchRetention);
+    if (compaction.filter(Compaction::assumed).isPresent()) {
+      assumptionCount++;
+    }
+    return compaction;
   }
 
   private Optional<Compaction> fetchRetention(String topic) {
@@ -82,10 +93,10 @@ final class DeleteRetentions {
           .map(
               retention ->
                   new Compaction(
-                      Duration.ofMillis(Long.parseLong(retention.value())), minLagMillis));
+                      Duration.ofMillis(Long.parseLong(retention.value())), minLagMillis, false));
     } catch (UncheckedExecutionException e) {
       if (e.getCause() instanceof AuthorizationException) {
-        return Optional.of(new Compaction(DEFAULT_RETENTION, 0));
+        return Optional.of(new Compaction(DEFAULT_RETENTION, 0, true));
       }
       throw new KafkaException(
           "cannot read the configuration of topic " + topic + ": " + e.getCause(), e);

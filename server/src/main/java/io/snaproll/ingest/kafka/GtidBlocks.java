@@ -59,6 +59,10 @@ final class GtidBlocks {
     }
   }
 
+  boolean hasSeveralServers() {
+    return hasSeveralServers;
+  }
+
   /** Returns whether the change is of a group, and of no transaction that was read. */
   boolean isOutsideBlocks(Change change) {
     long number = change.position().parseTransactionNumber();

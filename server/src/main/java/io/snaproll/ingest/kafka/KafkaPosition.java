@@ -7,6 +7,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,6 +32,11 @@ public final class KafkaPosition {
     }
   }
 
+  /**
+   * No record that was read from {@code firstOffset} on has a timestamp above {@code maxMillis}.
+   */
+  record TimestampBound(long firstOffset, long maxMillis) {}
+
   /** Tells a recreated topic from the one that {@link #offset} belongs to. */
   String topicId = "";
 
@@ -43,11 +49,21 @@ public final class KafkaPosition {
   /** Reveals a broker that was restored from a backup, which uses its leader epochs again. */
   @Nullable RecordDigest lastRecord;
 
+  /** Reveals such a broker if compaction has removed the offset of {@link #lastRecord}. */
+  @Nullable TimestampBound timestampBound;
+
   /** The partition has lost records that were read, and may have others from this offset on. */
   @Nullable Long divergentOffset;
 
-  /** An operator has accepted whatever stops the partition here. */
+  /** Of the reason of the last stop at {@link #offset}, unless a skip has ended that stop. */
+  private @Nullable Integer stopHash;
+
+  /** An operator has accepted that stop, or any stop at this offset in formats 1 and 2. */
   boolean skipRequested;
+
+  /** How many stops at {@link #offset} a skip has ended. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  private int skipCount;
 
   /**
    * When the Debezium partition was first read, or a loss of its deletes was last accepted. After
@@ -103,12 +119,49 @@ public final class KafkaPosition {
     skipRequested = true;
   }
 
-  void advancePast(ConsumerRecord<byte[], byte[]> record) {
-    advance(record.offset() + 1, record.leaderEpoch().orElse(null));
-    lastRecord = RecordDigest.compute(record);
+  public int getSkipCount() {
+    return skipCount;
+  }
+
+  public boolean hasStop() {
+    return stopHash != null;
+  }
+
+  boolean hasStopReason(String reason) {
+    return Objects.equals(stopHash, reason.hashCode());
+  }
+
+  /** Withdraws a skip that was requested for another reason. */
+  void recordStop(String reason) {
+    stopHash = reason.hashCode();
+    skipRequested = false;
+  }
+
+  boolean tryConsumeSkip(String reason) {
+    if (!skipRequested || (hasStop() && !hasStopReason(reason))) {
+      return false;
+    }
+    skipRequested = false;
+    stopHash = null;
+    skipCount++;
+    return true;
+  }
+
+  void advancePast(List<ConsumerRecord<byte[], byte[]>> records) {
+    long maxMillis = records.stream().mapToLong(ConsumerRecord::timestamp).max().orElseThrow();
+    timestampBound =
+        timestampBound == null
+            ? new TimestampBound(offset, maxMillis)
+            : new TimestampBound(
+                timestampBound.firstOffset, Math.max(timestampBound.maxMillis, maxMillis));
+    ConsumerRecord<byte[], byte[]> last = records.getLast();
+    advance(last.offset() + 1, last.leaderEpoch().orElse(null));
+    lastRecord = RecordDigest.compute(last);
   }
 
   void advance(long nextOffset, @Nullable Integer nextLeaderEpoch) {
+    skipCount = nextOffset == offset ? skipCount : 0;
+    stopHash = null;
     offset = nextOffset;
     leaderEpoch = nextLeaderEpoch;
     divergentOffset = null;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
 import io.snaproll.ingest.kafka.KafkaPosition.RecordDigest;
+import io.snaproll.ingest.kafka.KafkaPosition.TimestampBound;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.ParseOptions;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -51,6 +53,9 @@ final class PartitionReader {
 
   private int checkedSchemaVersion = -1;
 
+  /** Whether the next fetch starts at the last record that was read. */
+  private boolean expectsLastRecord;
+
   /** {@code currentSchema} returns a schema with every change from before the last poll. */
   PartitionReader(
       String cursorName,
@@ -76,6 +81,7 @@ final class PartitionReader {
   /** Returns where to fetch from: before the position, to check it or to recover the order. */
   OffsetAndMetadata findFetchStart(LongSupplier firstOffset) {
     if (position.lastRecord != null) {
+      expectsLastRecord = true;
       return new OffsetAndMetadata(
           position.lastRecord.offset(), Optional.ofNullable(position.leaderEpoch), "");
     }
@@ -88,17 +94,47 @@ final class PartitionReader {
   }
 
   /**
+   * Returns an earlier offset to fetch from, or null. That is needed if {@code records} lack the
+   * last record that was read, and an offset before it has a later timestamp than all that were
+   * read. Only a fetch tells whether that is a transaction marker or an aborted record.
+   *
+   * @param offsetByTimestamp returns the first offset with at least that timestamp
+   */
+  @Nullable Long findRecheckOffset(
+      List<ConsumerRecord<byte[], byte[]>> records, LongUnaryOperator offsetByTimestamp) {
+    RecordDigest last = expectsLastRecord ? position.lastRecord : null;
+    expectsLastRecord = false;
+    TimestampBound bound = position.timestampBound;
+    if (last == null
+        || bound == null
+        || (!records.isEmpty() && records.getFirst().offset() == last.offset())) {
+      return null;
+    }
+    long offset =
+        Math.max(
+            bound.firstOffset(),
+            offsetByTimestamp.applyAsLong(
+                Math.clamp(bound.maxMillis(), -1, Long.MAX_VALUE - 1) + 1));
+    return offset < last.offset() ? offset : null;
+  }
+
+  /**
    * Returns the offset from which the partition may have other records than were read, or null. The
    * last record that was read may be absent, because retention or compaction has removed it.
    */
   @Nullable Long findDivergentOffset(
       List<ConsumerRecord<byte[], byte[]>> records, LongSupplier firstOffset) {
     RecordDigest last = position.lastRecord;
+    TimestampBound bound = position.timestampBound;
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (last == null || record.offset() >= position.offset) {
         break;
       }
-      if (record.offset() >= last.offset() && !RecordDigest.compute(record).equals(last)) {
+      if (record.offset() >= last.offset()
+          ? !RecordDigest.compute(record).equals(last)
+          : bound != null
+              && record.offset() >= bound.firstOffset()
+              && record.timestamp() > bound.maxMillis()) {
         return firstOffset.getAsLong();
       }
     }
@@ -233,6 +269,7 @@ final class PartitionReader {
     position.topicId = topicId;
     position.advance(nextOffset, null);
     position.lastRecord = null;
+    position.timestampBound = null;
     updateState(
         state -> {
           state.sequencer.recordLoss();
@@ -242,10 +279,9 @@ final class PartitionReader {
   }
 
   private void consumeSkip(String reason, long nextOffset) {
-    if (!position.skipRequested) {
+    if (!position.tryConsumeSkip(reason)) {
       throw new PartitionStoppedException(reason);
     }
-    position.skipRequested = false;
     LOG.atWarn()
         .addKeyValue("cursor", cursorName)
         .addKeyValue("offset", position.offset)
@@ -331,7 +367,7 @@ final class PartitionReader {
   private void passRecord(
       ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
     decodeRows(schema, output, (state, rows) -> debezium.passRecord(record, state, rows));
-    position.advancePast(record);
+    position.advancePast(List.of(record));
   }
 
   /** Has no effect on plain JSON, or if {@code update} throws. */
@@ -359,7 +395,7 @@ final class PartitionReader {
       parseRows(Lists.transform(records, ConsumerRecord::value), schema, table, options)
           .forEach(output);
     }
-    position.advancePast(records.getLast());
+    position.advancePast(records);
   }
 
   private void decodeRecords(

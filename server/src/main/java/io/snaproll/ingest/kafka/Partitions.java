@@ -2,6 +2,7 @@ package io.snaproll.ingest.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Throwables;
 import com.google.common.collect.MoreCollectors;
 import com.google.common.collect.Sets;
@@ -31,6 +32,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
@@ -52,12 +54,20 @@ final class Partitions {
   private static final long IDLE_MILLIS = 3_000;
 
   /** The body of {@code POST /v1/kafka/skips}. */
-  private record Skip(String table, String topic, int partition, long offset) {}
+  private record Skip(
+      String table,
+      String topic,
+      int partition,
+      long offset,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int skipCount) {}
 
   record Topic(String id, int partitionCount) {}
 
   /** With {@code ofState}, no record is its cause, and opening the partition checks for it. */
-  private record Stop(long offset, String reason, long retryMillis, boolean ofState) {}
+  private record Stop(
+      long offset, String reason, long retryMillis, boolean ofState, boolean assumesCompaction) {}
+
+  private record StopReport(String error, Skip position) {}
 
   private final Cluster cluster;
   private final KafkaSettings settings;
@@ -71,6 +81,7 @@ final class Partitions {
 
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
+  private final Map<TopicPartition, StopReport> stopReports = new HashMap<>();
   private final Map<TopicPartition, Long> idleDeadlinesMillis = new HashMap<>();
 
   /** Each topic as it was when its first current reader was opened. */
@@ -131,6 +142,8 @@ final class Partitions {
   void openReaders() {
     long nowMillis = cluster.environment().monotonicMillis();
     stops.keySet().retainAll(assigned);
+    stopReports.keySet().retainAll(stops.keySet());
+    stops.forEach(this::reportStop);
     boolean checksStates = nowMillis >= nextStateCheckMillis;
     if (checksStates) {
       nextStateCheckMillis = nowMillis + RETRY_INTERVAL_MILLIS;
@@ -141,10 +154,18 @@ final class Partitions {
       PartitionReader reader = readers.get(partition);
       if (reader == null) {
         openReader(partition);
-      } else if (stop != null && !reader.hasProgress() && nowMillis >= stop.retryMillis) {
+      } else if (stop != null
+          && nowMillis >= stop.retryMillis
+          && consumer.paused().contains(partition)
+          && !reader.hasProgress()) {
         stops.put(
             partition,
-            new Stop(stop.offset, stop.reason, nowMillis + RETRY_INTERVAL_MILLIS, stop.ofState));
+            new Stop(
+                stop.offset,
+                stop.reason,
+                nowMillis + RETRY_INTERVAL_MILLIS,
+                stop.ofState,
+                stop.assumesCompaction));
         openReader(partition);
       } else if (stop == null && checksStates) {
         checkState(partition, cluster.lake().schema());
@@ -293,6 +314,12 @@ final class Partitions {
     OffsetAndMetadata next = polled.nextOffsets().get(partition);
     if (next != null) {
       fetchOffsets.put(partition, next.offset());
+      Long recheckOffset =
+          reader.findRecheckOffset(records, millis -> fetchOffsetByTimestamp(partition, millis));
+      if (recheckOffset != null) {
+        seek(partition, new OffsetAndMetadata(recheckOffset));
+        return;
+      }
     }
     Long divergentOffset = reader.findDivergentOffset(records, () -> fetchFirstOffset(partition));
     if (divergentOffset == null && endsBeforePosition(partition, reader)) {
@@ -390,6 +417,7 @@ final class Partitions {
     Stop previous = stops.get(partition);
     KafkaPosition position = reader.getPosition();
     boolean skipRequested = position.skipRequested;
+    long assumptionCount = deleteRetentions.getAssumptionCount();
     try {
       step.accept(reader);
       if (previous != null
@@ -405,19 +433,41 @@ final class Partitions {
               position.offset,
               reason,
               cluster.environment().monotonicMillis() + RETRY_INTERVAL_MILLIS,
-              ofState));
-      if (previous == null
-          || previous.offset != position.offset
-          || !previous.reason.equals(reason)) {
-        String table = requireNonNull(settings.sourcesByTopic().get(partition.topic())).table();
-        Skip skip = new Skip(table, partition.topic(), partition.partition(), position.offset);
-        LOG.atError()
-            .addKeyValue("error", reason)
-            .addKeyValue("position", Json.MAPPER.writeValueAsString(skip))
-            .log(
-                "Stopped a Kafka partition; remove the cause, or POST its position to"
-                    + " /v1/kafka/skips");
-      }
+              ofState,
+              deleteRetentions.getAssumptionCount() > assumptionCount));
+      position.recordStop(reason);
+    }
+  }
+
+  /** Logs a new stop once the committed cursor has it, because a skip is refused until then. */
+  private void reportStop(TopicPartition partition, Stop stop) {
+    PartitionReader reader = readers.get(partition);
+    if (reader == null || !reader.getPosition().hasStopReason(stop.reason)) {
+      return;
+    }
+    KafkaPosition position = reader.getPosition();
+    String table = requireNonNull(settings.sourcesByTopic().get(partition.topic())).table();
+    StopReport report =
+        new StopReport(
+            stop.assumesCompaction
+                ? stop.reason
+                    + ". The topic counts as compacted because the Kafka user lacks"
+                    + " DescribeConfigs on it; grant that first, which may end the stop"
+                : stop.reason,
+            new Skip(
+                table,
+                partition.topic(),
+                partition.partition(),
+                position.offset,
+                position.getSkipCount()));
+    if (!report.equals(stopReports.get(partition)) && !reader.hasProgress()) {
+      stopReports.put(partition, report);
+      LOG.atError()
+          .addKeyValue("error", report.error)
+          .addKeyValue("position", Json.MAPPER.writeValueAsString(report.position))
+          .log(
+              "Stopped a Kafka partition; remove the cause, or POST its position to"
+                  + " /v1/kafka/skips");
     }
   }
 
@@ -447,7 +497,7 @@ final class Partitions {
 
   void updateStatistics(KafkaStatistics statistics) {
     statistics.assignedPartitionCount.set(assigned.size());
-    statistics.stoppedPartitionCount.set(Sets.intersection(stops.keySet(), assigned).size());
+    statistics.stoppedPartitionCount.set(Sets.intersection(stopReports.keySet(), assigned).size());
     statistics.lagOffsetCount.set(
         readers.keySet().stream()
             .filter(partition -> !stops.containsKey(partition))
@@ -466,6 +516,15 @@ final class Partitions {
     } catch (UncheckedExecutionException e) {
       throw new KafkaException("cannot describe topic " + topic + ": " + e.getCause(), e);
     }
+  }
+
+  /** Returns Long.MAX_VALUE if no offset has {@code timestampMillis} or a later timestamp. */
+  private long fetchOffsetByTimestamp(TopicPartition partition, long timestampMillis) {
+    OffsetAndTimestamp first =
+        consumer
+            .offsetsForTimes(Map.of(partition, timestampMillis), REQUEST_TIMEOUT)
+            .get(partition);
+    return first == null ? Long.MAX_VALUE : first.offset();
   }
 
   private long fetchEndOffset(TopicPartition partition) {

@@ -47,6 +47,44 @@ final class DebeziumKeyTest extends DebeziumFixture {
     assertRows("1=12");
   }
 
+  @Test
+  @ExpectedFailure("1=11 2=20")
+  void ordersANewKeyTypeAfterManyDeletesOfItsTransactionInALaggingPartition() {
+    partitionCount = 2;
+    readChange("c", 2, 20, formatWal(1, 50, 100));
+    readChangesAroundANewKeyType();
+    for (int i = 1; i <= 9; i++) {
+      readChange("d", 1, 0, formatWal(2, 900, 200 + 10L * i));
+      readChange("c", 1, 11, formatWal(2, 900, 205 + 10L * i));
+    }
+    assertRows("1=12 2=20");
+  }
+
+  @Test
+  @ExpectedFailure("1=11 2=20")
+  void ordersTheChangesAroundASecondNewKeyTypeOfOneTransaction() {
+    partitionCount = 2;
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    partition = 1;
+    readChange("c", 2, 20, formatWal(1, 50, 150));
+    keyFormat = WIDENED_KEY;
+    readChange("u", 1, 12, formatWal(2, 900, 300));
+    partition = 0;
+    keyFormat = WIDENED_KEY.replace("int64", "int32");
+    readChange("u", 1, 11, formatWal(2, 900, 200));
+    assertRows("1=12 2=20");
+  }
+
+  @Test
+  @ExpectedFailure("but was: \"1=10\"")
+  void keepsEqualRowsThatExchangeADeferrableKey() {
+    readWithSchema("c", 1, 10, formatWal(1, 50, 100));
+    readWithSchema("c", 2, 10, formatWal(1, 50, 200));
+    moveRow(1, 2, 10, 300);
+    moveRow(2, 1, 10, 400);
+    assertRows("1=10 2=10");
+  }
+
   /** Both changes precede another transaction's commit, and the later one is read first. */
   private void readChangesAroundANewKeyType() {
     String firstFormat = keyFormat;
@@ -96,6 +134,21 @@ final class DebeziumKeyTest extends DebeziumFixture {
     assertStopAndSkip(
         "the record key's type", () -> readChange("u", 1, 11, formatBinlog("b:2", 1, 100, 2)));
     assertRows("1=11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sequence", "binlog", "gtid"})
+  void startsALaggingPartitionAfterAnotherHasReadASnapshotWithANewKeyType(String shape) {
+    partitionCount = 2;
+    String firstFormat = keyFormat;
+    readChange("c", 2, 20, formatPosition(shape, 1));
+    keyFormat = WIDENED_KEY;
+    String time = shape.equals("sequence") ? ",'ts_ms':100" : "";
+    readChange("r", 1, 11, formatReadPosition(shape, 100) + time);
+    keyFormat = firstFormat;
+    partition = 1;
+    readChange("c", 1, 10, formatPosition(shape, 2));
+    assertRows("1=11 2=20");
   }
 
   @Test

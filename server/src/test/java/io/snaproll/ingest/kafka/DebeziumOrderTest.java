@@ -2,6 +2,7 @@ package io.snaproll.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,34 @@ final class DebeziumOrderTest extends DebeziumFixture {
     readGroupChange(1, 12, 2);
     assertRows("1=12");
     assertStop("log went back", () -> readGroupChange(1, 10, 5));
+  }
+
+  /** The backup has the server's UUID, and precedes the partition's first change. */
+  @Test
+  void stopsAtAServerThatWasRestoredUnderAnotherServerId() {
+    readGroupChange(1, 10, 1);
+    assertStopAndSkip("log went back", () -> readGroupChange(2, 5, 2));
+    assertRows("1=5");
+  }
+
+  /** The new primary lacks transaction a:2. */
+  @Test
+  @ExpectedFailure("1=10 2=20 3=30")
+  void removesTheRowOfACommitThatAFailoverLoses() {
+    readChange("c", 1, 10, formatBinlog("a:1", 6, 100, 1));
+    readChange("c", 2, 20, formatBinlog("a:2", 6, 200, 2));
+    readChange("c", 3, 30, formatBinlog("b:1", 1, 900, 3));
+    assertRows("1=10 3=30");
+  }
+
+  @Test
+  @ExpectedFailure("but was: \"1=1\"")
+  void showsNoEarlierStateInALongReplayFromAReplicaWithoutRunIds() {
+    for (int number = 1; number <= 70; number++) {
+      readChange("u", 1, number, formatPosition("gtid", number));
+    }
+    readChange("u", 1, 1, formatBinlog("a:1", 7, 100, 1));
+    assertRows("1=70");
   }
 
   /** Each change is its run's first. */

@@ -10,6 +10,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Records in which a setting of the connector or the source may have replaced a value. */
 final class DebeziumSettingsTest extends DebeziumFixture {
   private static final String INT64 = "'field':'cents','type':'int64'";
+  private static final String DECIMAL_FORMAT =
+      "'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'%d'}";
 
   /** With bigint.unsigned.handling.mode=long, the connector sends 2^64 - 1 as -1. */
   @ParameterizedTest
@@ -132,6 +134,16 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     readRecord(5, change.replace("'id':5", key));
   }
 
+  /** Under REPLICA IDENTITY USING INDEX, SET id = 5 WHERE id = 1. */
+  @Test
+  @ExpectedFailure("1=10 5=10 9=90")
+  void removesTheOldKeyOfAnUpdateToAKeyBetweenEarlierOnes() {
+    readChange("r", 1, 10, formatWal(1, 0, 100));
+    readChange("c", 9, 90, formatWal(2, 150, 200));
+    readChange("u", 5, 10, formatWal(3, 250, 300));
+    assertRows("5=10 9=90");
+  }
+
   /** Nothing is sent for ALTER id TYPE bigint USING id + 1. */
   @Test
   @ExpectedFailure("1=10 2=11")
@@ -148,6 +160,93 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     readChange("c", 1, 10, formatWal(1, 50, 100));
     readChange("c", 2, 20, formatWal(3, 250, 300));
     assertRows("2=20");
+  }
+
+  /** MySQL logs the insert at XA PREPARE, and nothing is sent for XA ROLLBACK. */
+  @Test
+  @ExpectedFailure("1=10 3=30")
+  void removesTheRowOfAnXaTransactionThatIsRolledBack() {
+    readRowsAroundAnUnsentTransaction();
+    assertRows("3=30");
+  }
+
+  /** InnoDB logs only the delete of the parent of row 1. */
+  @Test
+  @ExpectedFailure("1=10 3=30")
+  void removesTheRowOfACascadedDelete() {
+    readRowsAroundAnUnsentTransaction();
+    assertRows("3=30");
+  }
+
+  /** Nothing is sent to the table's topic for TRUNCATE PARTITION. */
+  @Test
+  @ExpectedFailure("1=10 3=30")
+  void removesTheRowsOfATruncatedSourcePartition() {
+    readRowsAroundAnUnsentTransaction();
+    assertRows("3=30");
+  }
+
+  /** Under PARTIAL_JSON, nothing is sent for SET cents = 11, notes = JSON_SET(notes, ...). */
+  @Test
+  @ExpectedFailure("1=10 3=30")
+  void appliesAnUpdateThatIsLoggedWithPartialJson() {
+    readRowsAroundAnUnsentTransaction();
+    assertRows("1=11 3=30");
+  }
+
+  /** With event.converting.failure.handling.mode=warn, NULL is sent for the value 10. */
+  @Test
+  @ExpectedFailure("1=null")
+  void storesNoNullForAFailedConversion() {
+    readMySqlRow(1, "'cents':null", INT64 + ",'optional':true");
+    assertRows("1=10");
+  }
+
+  private void readRowsAroundAnUnsentTransaction() {
+    readMySqlRow(1, "'cents':10", INT64);
+    readMySqlRow(3, "'cents':30", INT64);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DECIMAL_FORMAT, "'type':'int64'"})
+  void stopsAtATypeThatCannotHoldAnEarlierDecimal(String typeFormat) {
+    addFeeColumn();
+    String type = typeFormat.formatted(2);
+    readFee("c", 1, "1.234", DECIMAL_FORMAT.formatted(3));
+    assertStopAndSkip("ALTER TABLE", () -> readFee("c", 2, "5", type));
+    // After a gap, the values of a replay are converted again.
+    gapOffsetCount = 1;
+    readFee("c", 3, "5", type);
+    readFee("c", 1, "1.234", DECIMAL_FORMAT.formatted(3));
+    readFee("c", 4, "5", type);
+    assertRows("1=1 2=2 3=3 4=4");
+  }
+
+  @Test
+  void acceptsALowerScaleThatHoldsEveryEarlierValueOrPrecedesASnapshot() {
+    addFeeColumn();
+    readFee("c", 1, "1.230", DECIMAL_FORMAT.formatted(3));
+    readFee("c", 2, "1.23", DECIMAL_FORMAT.formatted(2));
+    readFee("r", 9, "1.2345", DECIMAL_FORMAT.formatted(4));
+    readFee("c", 3, "1.23", DECIMAL_FORMAT.formatted(2));
+    recordIdle();
+    assertRows("1=1 2=2 3=3 9=9");
+  }
+
+  private void addFeeColumn() {
+    schema =
+        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN fee DECIMAL(9,4);")
+            .compileChange(schema);
+  }
+
+  private void readFee(String operation, int id, String fee, String type) {
+    readRecord(
+        id,
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'fee',%s}]}]},'payload':%s}"
+            .formatted(
+                type,
+                formatChange(operation, id, id, formatPosition("sequence", id))
+                    .replace("'cents'", "'fee':" + fee + ",'cents'")));
   }
 
   private void readMySqlRow(int id, String values, String field) {

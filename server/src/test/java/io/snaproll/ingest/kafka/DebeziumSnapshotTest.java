@@ -1,5 +1,7 @@
 package io.snaproll.ingest.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.snaproll.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,19 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
     readChange("r", 1, 10, formatInitialPosition("binlog", 9_000));
     readChange("r", 2, 20, formatInitialPosition("binlog", 9_000));
     assertRows("1=10 2=20");
+  }
+
+  /** With so many partitions, the waiting rows of each have at most 1 KiB. */
+  @Test
+  @ExpectedFailure("1=11 ")
+  void showsNoEarlierStateIfManyRowsWaitBehindABlockingSnapshot() {
+    partitionCount = 4_096;
+    readChange("c", 1, 10, formatWal(1, 50, 100));
+    readChange("r", 1, 12, formatWal(1_000, 150, 150));
+    for (int id = 1; id <= 50; id++) {
+      readChange("u", id, 11, formatWal(2, 150, 200L * id));
+    }
+    assertThat(formatRows()).startsWith("1=12");
   }
 
   /** The gap is a transaction marker, and the first worker's clock is ahead. */
@@ -112,15 +127,33 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
 
   /** The update has the whole old row; the delete, under the default identity, lacks its key. */
   @Test
-  @ExpectedFailure("1=10")
-  void restoresNoDeletedRowAfterTheReplicaIdentityReturnsToTheDefault() {
+  void stopsAtADeleteWithoutItsRecordKeyAfterAnUpdateWithAnOldRow() {
+    readUpdateWithOldRow();
+    keyFormat = "{'cents':0,'id':%d}";
+    assertStopAndSkip(
+        "REPLICA IDENTITY", () -> readChange("d", 1, 0, formatPosition("sequence", 2)));
+    readChange("d", 2, 0, formatPosition("sequence", 3));
+    assertRows("");
+  }
+
+  private void readUpdateWithOldRow() {
     keyFormat = "{'cents':10,'id':%d}";
     readRecord(
         1,
         formatChange("u", 1, 10, formatPosition("sequence", 1))
             .replace("'after'", "'before':{'id':1,'cents':10},'after'"));
+  }
+
+  /** The delete's placeholder key selects a partition that has had no update. */
+  @Test
+  @ExpectedFailure("1=10")
+  void restoresNoDeletedRowAfterTheReplicaIdentityReturnsToTheDefault() {
+    partitionCount = 2;
+    readUpdateWithOldRow();
+    partition = 1;
     keyFormat = "{'cents':0,'id':%d}";
     readChange("d", 1, 0, formatPosition("sequence", 2));
+    partition = 0;
     keyFormat = "{'cents':10,'id':%d}";
     readChange("r", 1, 10, formatReadPosition("sequence", 3));
     recordIdle();

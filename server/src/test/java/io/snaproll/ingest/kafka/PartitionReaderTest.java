@@ -12,6 +12,7 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.schema.ValueText;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +122,50 @@ final class PartitionReaderTest {
             List.of(new ConsumerRecord<>("topic", 0, 0, null, row)), SCHEMA, this::addRows);
 
     assertThat(rows).containsExactly("1 1.00 250");
+  }
+
+  /** Offset 0 was read, offset 1 is a transaction marker, and compaction has removed offset 3. */
+  @Test
+  void rechecksTheOffsetsBeforeACompactedLastRecordOnce() {
+    PartitionReader reader = createReader(false);
+    List<ConsumerRecord<byte[], byte[]>> records =
+        List.of(createRecord(0, 1, 30), createRecord(2, 2, 20), createRecord(3, 3, 10));
+    reader.readRecords(records, SCHEMA, this::addRows);
+    reader.findFetchStart(() -> 0);
+    assertThat(reader.findRecheckOffset(records.subList(2, 3), _ -> 1)).isNull();
+
+    List<ConsumerRecord<byte[], byte[]>> unread = List.of(createRecord(4, 3, 40));
+    reader.findFetchStart(() -> 0);
+    assertThat(reader.findRecheckOffset(unread, _ -> 1)).isEqualTo(1);
+    assertThat(reader.findRecheckOffset(unread, _ -> 1)).isNull();
+    assertThat(reader.findDivergentOffset(List.of(records.get(1), unread.getFirst()), () -> 0))
+        .isNull();
+    assertThat(reader.findDivergentOffset(List.of(createRecord(2, 9, 31)), () -> 0)).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("Expecting actual not to be null")
+  void noticesARestoredBrokerWhoseNewRecordsHaveEarlierTimestampsAfterCompaction() {
+    PartitionReader reader = createReader(false);
+    reader.readRecords(
+        List.of(createRecord(0, 1, 20), createRecord(1, 2, 20)), SCHEMA, this::addRows);
+    assertThat(reader.findDivergentOffset(List.of(createRecord(0, 9, 10)), () -> 0)).isNotNull();
+  }
+
+  private static ConsumerRecord<byte[], byte[]> createRecord(
+      long offset, int id, long timestampMillis) {
+    return new ConsumerRecord<>(
+        "topic",
+        0,
+        offset,
+        timestampMillis,
+        TimestampType.CREATE_TIME,
+        0,
+        0,
+        encode(Integer.toString(id)),
+        encode("{\"v\":1,\"id\":%d,\"price\":1}".formatted(id)),
+        new RecordHeaders(),
+        Optional.empty());
   }
 
   private static PartitionReader createReader(boolean debezium) {
