@@ -119,6 +119,10 @@ record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value, @Nu
         key == null ? null : mapper.apply(key));
   }
 
+  Quantity mapAmounts(UnaryOperator<Unit> mapper) {
+    return withAmounts(amounts.stream().map(mapper).collect(toSet()));
+  }
+
   Quantity withAmounts(Set<Unit> units) {
     return new Quantity(units, mentions, null);
   }
@@ -145,9 +149,6 @@ record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value, @Nu
 
   /** Takes each amount whose unit the expression depends on to be converted. */
   Quantity convertAmounts() {
-    return withAmounts(
-        amounts.stream()
-            .map(unit -> findAncestor(unit, mentions) == null ? unit : Unit.CONVERTED)
-            .collect(toSet()));
+    return mapAmounts(unit -> findAncestor(unit, mentions) == null ? unit : Unit.CONVERTED);
   }
 }

@@ -50,10 +50,17 @@ public final class QueryTree {
           "vartype");
   private static final List<String> LOCATION_FIELDS =
       List.of("location", "list_start", "list_end", "stmt_location", "stmt_len");
+  private static final List<String> CONDITION_TAGS =
+      List.of("BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "BOOLEANTEST");
+  static final int BOOLEAN_OID = 16;
+
+  /** Those of an explicit and of an implicit cast. */
+  private static final List<Integer> CAST_FORMATS = List.of(1, 2);
+
   private static final int LEFT_JOIN = 1;
   private static final int FULL_JOIN = 2;
   private static final int RIGHT_JOIN = 3;
-  private static final QueryTree ABSENT = new QueryTree("<>", Map.of(), List.of());
+  static final QueryTree ABSENT = new QueryTree("<>", Map.of(), List.of());
 
   private final String tag;
   private final Map<String, QueryTree> fields;
@@ -157,6 +164,29 @@ public final class QueryTree {
   /** Returns the type of an expression, or -1 if its node does not state one. */
   int getTypeOid() {
     return TYPE_FIELDS.stream().filter(this::has).mapToInt(this::getInt).findFirst().orElse(-1);
+  }
+
+  QueryTree removeCasts() {
+    return CAST_FORMATS.contains(getInt("funcformat"))
+        ? getList("args").getFirst().removeCasts()
+        : this;
+  }
+
+  boolean isCondition() {
+    return CONDITION_TAGS.contains(tag) || getTypeOid() == BOOLEAN_OID;
+  }
+
+  /** Returns whether this is the literal NULL or the integer 0. */
+  boolean isZeroOrNull() {
+    return is("CONST")
+        && (!has("constvalue") || listLiteralBytes().stream().allMatch(value -> value == 0));
+  }
+
+  /** Returns the bytes of a CONST other than NULL, which follow their count in brackets. */
+  List<Integer> listLiteralBytes() {
+    return children.subList(children.indexOf(get("constvalue")) + 2, children.size() - 1).stream()
+        .map(atom -> Integer.valueOf(atom.tag))
+        .toList();
   }
 
   /** Returns the operands of the outermost ANDs of a condition, which may be absent. */

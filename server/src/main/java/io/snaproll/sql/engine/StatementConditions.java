@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The parts of each WHERE, ON, HAVING and FILTER that are constant, or compare a column with a
- * constant. The engine evaluates the constants, outside the statement. Immutable once {@link
- * #evaluate} has returned.
+ * constant, and such equalities in each WHEN. The engine evaluates the constants, outside the
+ * statement. Immutable once {@link #evaluate} has returned.
  */
 public final class StatementConditions {
   private static final int MAX_CONSTANT_COUNT = 1_024;
@@ -57,26 +57,33 @@ public final class StatementConditions {
         });
     queryValues(connection, binding, sqlByNode, limits)
         .forEach((node, value) -> result.truthsByNode.put(node, "t".equals(value)));
-    sqlByNode.clear();
-    Map<QueryTree, ColumnCondition> unevaluated = new HashMap<>();
-    result.visitOperands(
-        statement,
-        limits,
-        node -> {
-          ColumnCondition condition = ColumnCondition.match(node, catalog, formatter);
-          if (condition != null && condition.value() == null) {
-            result.conditionsByNode.put(node, condition);
-          } else if (condition != null) {
-            unevaluated.put(node, condition);
-            sqlByNode.put(node, condition.value());
-          }
-          return true;
-        });
-    queryValues(connection, binding, sqlByNode, limits)
-        .forEach(
-            (node, value) ->
-                result.conditionsByNode.compute(
-                    node, (_, _) -> requireNonNull(unevaluated.get(node)).tryAssignValue(value)));
+    List<QueryTree> filters = new ArrayList<>();
+    result.visitOperands(statement, limits, filters::add);
+    List<QueryTree> caseTests =
+        statement.findAll("CASEWHEN").stream()
+            .flatMap(clause -> clause.get("expr").listConjuncts().stream())
+            .filter(test -> test.is("NULLTEST") || catalog.getOperatorName(test).equals("="))
+            .toList();
+    // A separate query, so that a constant that fails in a CASE leaves those of the filters known.
+    for (List<QueryTree> nodes : List.of(filters, caseTests)) {
+      sqlByNode.clear();
+      Map<QueryTree, ColumnCondition> unevaluated = new HashMap<>();
+      for (QueryTree node : nodes) {
+        limits.checkActivePeriodically();
+        ColumnCondition condition = ColumnCondition.match(node, catalog, formatter);
+        if (condition != null && condition.value() == null) {
+          result.conditionsByNode.put(node, condition);
+        } else if (condition != null) {
+          unevaluated.put(node, condition);
+          sqlByNode.put(node, condition.value());
+        }
+      }
+      queryValues(connection, binding, sqlByNode, limits)
+          .forEach(
+              (node, value) ->
+                  result.conditionsByNode.compute(
+                      node, (_, _) -> requireNonNull(unevaluated.get(node)).tryAssignValue(value)));
+    }
     return result;
   }
 

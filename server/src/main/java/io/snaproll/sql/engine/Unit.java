@@ -36,6 +36,9 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
   /** The identity of a COALESCE of some, but not all, of the sides of outer joins on a unit. */
   private record PartialKey(Set<Object> operandIdentities) {}
 
+  /** The identity of a constant unit to which the test of a CASE has restricted amounts. */
+  private record Selection(Object identity) {}
+
   static final Unit CONVERTED = new Unit(Kind.CONVERTED, "", "", null);
 
   static Unit createVariable(String columnName) {
@@ -68,6 +71,29 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
     return getRoot().kind == Kind.CONSTANT
         ? new Unit(Kind.CONSTANT, columnName, new Scale(identity, factor), this)
         : this;
+  }
+
+  /**
+   * Returns the unit of amounts that a CASE has restricted to this constant. One whose value is not
+   * known may be any one unit.
+   */
+  Unit createSelection() {
+    Unit root = getRoot();
+    return root.identity instanceof String
+        ? new Unit(Kind.CONSTANT, columnName, new Selection(root.identity), root)
+        : CONVERTED;
+  }
+
+  /** Returns the unit after a factor that varies, which is taken for a selected amount's rate. */
+  Unit convertSelection() {
+    return streamAncestors().anyMatch(unit -> unit.identity instanceof Selection)
+        ? CONVERTED
+        : this;
+  }
+
+  /** Returns whether an expression of the unit has applied a factor to the amounts. */
+  boolean isConverted() {
+    return (listFactors().isEmpty() ? this : convertSelection()).equals(CONVERTED);
   }
 
   List<Object> listFactors() {

@@ -2,6 +2,7 @@ package io.snaproll.sql.engine;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses a statement that aggregates or adds amounts, unless they are known to have one unit: it
  * is a grouping key, is joined or is filtered to one value, or an expression that depends on it has
- * converted them, such as a CASE or a joined rate. A node that it does not know passes on all the
- * amounts of its operands. Counts have no unit. One thread uses it.
+ * converted them, such as a CASE with several factors or a joined rate. A node that it does not
+ * know passes on all the amounts of its operands. Counts have no unit. One thread uses it.
  */
 public final class UnitChecker {
   private static final Set<Integer> FLOAT_OIDS = Set.of(700, 701);
@@ -34,7 +35,6 @@ public final class UnitChecker {
   /** The integers, floats, money, interval and numeric. */
   private static final Set<Integer> NUMBER_OIDS = Set.of(20, 21, 23, 700, 701, 790, 1_186, 1_700);
 
-  private static final int BOOLEAN_OID = 16;
   private static final int COUNT_OID = 2_147;
   private static final Set<String> PRODUCT_OPERATORS = Set.of("*", "/");
   private static final int IMPLICIT_CAST_FORMAT = 2;
@@ -260,7 +260,7 @@ public final class UnitChecker {
       case "OPEXPR", "FUNCEXPR" ->
           ColumnCondition.convertsCharToText(node)
               ? evaluate(node.getList("args").getFirst(), scope)
-              : evaluateCall(node, evaluateAll(node.getList("args"), scope));
+              : evaluateCall(node, scope);
       case "CASEEXPR" -> evaluateCase(node, scope);
       case "NULLIFEXPR" -> evaluateAll(node.getList("args"), scope).getFirst().withValue(null);
       case "COALESCEEXPR" -> evaluateCoalesce(node, scope);
@@ -272,10 +272,10 @@ public final class UnitChecker {
    * A sum, a row or a text of an amount and something that depends on its unit converts nothing.
    */
   private static Quantity finishValue(QueryTree node, Quantity quantity) {
-    if (node.getTypeOid() == BOOLEAN_OID) {
+    if (node.getTypeOid() == QueryTree.BOOLEAN_OID) {
       return quantity.removeAmounts();
     }
-    return Set.of(Unit.CONVERTED).containsAll(quantity.amounts())
+    return quantity.amounts().stream().allMatch(Unit::isConverted)
         ? quantity
         : quantity.removeMentions();
   }
@@ -351,28 +351,114 @@ public final class UnitChecker {
         : Quantity.ofAmount(Unit.createMixed(rows.getColumnName()));
   }
 
+  /** A CASE converts amounts only if its results have different factors. Otherwise it filters. */
   private Quantity evaluateCase(QueryTree node, UnitScope scope) {
-    List<QueryTree> branches = node.getList("args");
-    List<QueryTree> tests =
-        new ArrayList<>(Lists.transform(branches, branch -> branch.get("expr")));
-    List<QueryTree> results =
-        new ArrayList<>(Lists.transform(branches, branch -> branch.get("result")));
+    List<CaseBranch> branches = CaseBranch.listBranches(node);
+    List<QueryTree> tests = new ArrayList<>(Lists.transform(branches, CaseBranch::test));
     tests.add(node.get("arg"));
-    results.add(node.get("defresult"));
     Set<Unit> mentions = Quantity.combine(evaluateAll(tests, scope)).mentions();
-    return finishValue(
-        node,
-        Quantity.unite(
-            evaluateAll(results, scope).stream()
-                .map(result -> convertValue(node, result.withMentions(mentions)))
-                .toList()));
+    List<Quantity> results = new ArrayList<>();
+    List<Quantity> selections = new ArrayList<>();
+    Set<List<Object>> factorLists = new HashSet<>();
+    for (CaseBranch branch : branches) {
+      Quantity result = evaluate(branch.result(), scope).withMentions(mentions);
+      results.add(result);
+      if (!mentions.isEmpty() && !result.amounts().isEmpty()) {
+        List<Object> factors = listFactors(branch.result(), new HashSet<>());
+        factorLists.add(factors);
+        selections.add(selectAmounts(result, branch, factors, scope));
+      }
+    }
+    if (factorLists.size() > 1) {
+      results.replaceAll(result -> convertValue(node, result.mapAmounts(Unit::convertSelection)));
+    }
+    Quantity all = Quantity.unite(results);
+    Set<Unit> units = Quantity.unite(selections).amounts();
+    boolean selectsOneUnit =
+        factorLists.size() == 1
+            && units.stream().noneMatch(unit -> unit.kind() == Unit.Kind.MIXED)
+            && (units.stream().allMatch(Unit::isUniform) || !isGroupedByUnit(all, scope));
+    return finishValue(node, selectsOneUnit ? all.withAmounts(units) : all);
   }
 
-  private Quantity evaluateCall(QueryTree call, List<Quantity> operands) {
-    Quantity all = Quantity.combine(operands);
-    if (PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))) {
-      return applyConstantFactor(call, convertValue(call, all));
+  private Quantity selectAmounts(
+      Quantity result, CaseBranch branch, List<Object> factors, UnitScope scope) {
+    return equalities
+        .restrictToBranch(result, branch, scope)
+        .mapAmounts(
+            unit -> {
+              if (!unit.isUniform() || result.amounts().contains(unit)) {
+                return unit;
+              }
+              Unit selection = unit.createSelection();
+              for (Object factor : factors) {
+                selection = selection.applyFactor(factor);
+              }
+              return selection;
+            });
+  }
+
+  private boolean isGroupedByUnit(Quantity quantity, UnitScope scope) {
+    return scope.query.getList("rtable").stream()
+        .flatMap(relation -> relation.getList("groupexprs").stream())
+        // A function in FROM is evaluated before the later relations are known.
+        .filter(key -> key.is("VAR") && key.getInt("varno") <= scope.relations.size())
+        .map(key -> evaluate(key, scope).key())
+        .anyMatch(key -> quantity.amounts().stream().allMatch(unit -> unit.isSame(key)));
+  }
+
+  /**
+   * Returns the factors in {@code node} and in the definitions of its columns, inner ones first.
+   */
+  private List<Object> listFactors(QueryTree node, Set<QueryTree> visitedDefinitions) {
+    limits.checkActivePeriodically();
+    List<Object> factors = new ArrayList<>();
+    for (QueryTree column : node.findAll("VAR")) {
+      QueryTree definition = findDefinition(column);
+      if (definition != null && visitedDefinitions.add(definition)) {
+        factors.addAll(listFactors(definition, visitedDefinitions));
+      }
     }
+    for (QueryTree call :
+        Iterables.concat(node.findAll("OPEXPR").reversed(), node.findAll("FUNCEXPR"))) {
+      if (PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))
+          || "div".equals(catalog.findImmutableFunctionName(call))) {
+        factors.add(Objects.requireNonNullElseGet(findConstantFactor(call), call::hashStructure));
+      }
+    }
+    return factors;
+  }
+
+  /** A factor that is 0 or one constant only filters, so it must select one unit to convert. */
+  private Quantity evaluateProduct(QueryTree call, List<Quantity> operands, UnitScope scope) {
+    Quantity all = Quantity.combine(operands);
+    List<Quantity> factors = new ArrayList<>(operands);
+    for (int i = 0; i < factors.size(); i++) {
+      if (!factors.get(i).mentions().isEmpty()) {
+        List<Quantity> selections =
+            CaseBranch.listIndicatorBranches(call.getList("args").get(i)).stream()
+                .map(branch -> equalities.restrictToBranch(all, branch, scope))
+                .toList();
+        if (Quantity.unite(selections).amounts().stream()
+            .anyMatch(
+                unit ->
+                    unit.kind() == Unit.Kind.MIXED
+                        || (!unit.isUniform() && all.amounts().contains(unit)))) {
+          factors.set(i, factors.get(i).removeMentions());
+        }
+      }
+    }
+    Object factor = findConstantFactor(call);
+    return convertValue(call, Quantity.combine(factors))
+        .mapAmounts(unit -> factor == null ? unit.convertSelection() : unit.applyFactor(factor));
+  }
+
+  private Quantity evaluateCall(QueryTree call, UnitScope scope) {
+    List<Quantity> operands = evaluateAll(call.getList("args"), scope);
+    if (PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))) {
+      return evaluateProduct(call, operands, scope);
+    }
+    Quantity all = Quantity.combine(operands);
     if (NUMBER_OIDS.contains(call.getTypeOid())) {
       Set<Unit> common = Set.of();
       for (Quantity operand : operands) {
@@ -392,16 +478,13 @@ public final class UnitChecker {
     return finishValue(call, Quantity.unite(operands));
   }
 
-  private Quantity applyConstantFactor(QueryTree call, Quantity product) {
+  private @Nullable Object findConstantFactor(QueryTree call) {
     for (QueryTree operand : call.getList("args")) {
       if (isConstantFactor(operand)) {
-        Object factor =
-            List.of(catalog.getOperatorName(call), operand.hashStructure(this::hashReference));
-        return product.withAmounts(
-            product.amounts().stream().map(unit -> unit.applyFactor(factor)).collect(toSet()));
+        return List.of(catalog.getOperatorName(call), operand.hashStructure(this::hashReference));
       }
     }
-    return product;
+    return null;
   }
 
   private boolean isConstantFactor(QueryTree operand) {
@@ -423,10 +506,13 @@ public final class UnitChecker {
     return target == null ? null : target.hashStructure();
   }
 
-  private @Nullable QueryTree findConstantDefinition(QueryTree column) {
+  private @Nullable QueryTree findDefinition(QueryTree column) {
     QueryScopes scopes = scans.conditions.scopes;
-    QueryTree definition =
-        column.getInt("varattno") > 0 ? scopes.findDefinition(scopes.getSource(column)) : null;
+    return column.getInt("varattno") > 0 ? scopes.findDefinition(scopes.getSource(column)) : null;
+  }
+
+  private @Nullable QueryTree findConstantDefinition(QueryTree column) {
+    QueryTree definition = findDefinition(column);
     if (definition != null && definition.is("VAR")) {
       return findConstantDefinition(definition);
     }
@@ -512,7 +598,7 @@ public final class UnitChecker {
   private static SqlException createMixedUnitsError(
       Quantity operands, String operation, String remedy) {
     return SqlState.GROUPING_ERROR.createError(
-        "the query may %1$s values of different units; %2$s %3$s, filter %3$s to one value, or convert them by an expression that names %3$s"
+        "the query may %1$s values of different units; %2$s %3$s, filter %3$s to one value, or convert them by a rate that depends on %3$s"
             .formatted(operation, remedy, operands.getColumnName()));
   }
 }

@@ -40,17 +40,12 @@ final class UnitEqualities {
     this.evaluator = evaluator;
   }
 
-  /** Returns null unless {@code literal} is text, whose bytes follow a header in brackets. */
+  /** Returns null unless {@code literal} is text, whose bytes follow a header. */
   static @Nullable Unit findLiteralUnit(QueryTree literal) {
     if (!TEXT_OIDS.contains(literal.getTypeOid()) || !literal.has("constvalue")) {
       return null;
     }
-    List<QueryTree> atoms = literal.children();
-    int start = atoms.indexOf(literal.get("constvalue")) + 2 + Integer.BYTES;
-    List<Integer> bytes =
-        atoms.subList(start, atoms.size() - 1).stream()
-            .map(atom -> Integer.valueOf(atom.tag()))
-            .toList();
+    List<Integer> bytes = literal.listLiteralBytes().stream().skip(Integer.BYTES).toList();
     return Unit.createConstant("", new String(Bytes.toArray(bytes), UTF_8));
   }
 
@@ -139,6 +134,35 @@ final class UnitEqualities {
         addComparison(sides.getFirst(), sides.getLast(), join, scope);
       }
     }
+  }
+
+  /** Returns {@code quantity} with the units that it has in the rows that reach {@code branch}. */
+  Quantity restrictToBranch(Quantity quantity, CaseBranch branch, UnitScope scope) {
+    if (quantity.amounts().stream().allMatch(Unit::isUniform)) {
+      return quantity;
+    }
+    QueryTree test = branch.test();
+    return scope.evaluateInIsolation(
+        () -> {
+          addCondition(test.listConjuncts(), test, scope);
+          for (List<QueryTree> pair : branch.listEqualPairs(test, true, catalog)) {
+            addComparison(pair.getFirst(), pair.getLast(), test, scope);
+          }
+          for (QueryTree failedTest : branch.failedTests()) {
+            for (List<QueryTree> pair : branch.listEqualPairs(failedTest, false, catalog)) {
+              // A test also fails in the rows that an outer join has added.
+              if (pair.stream().allMatch(side -> isConstant(side) || isRootUnit(side, scope))) {
+                addComparison(pair.getFirst(), pair.getLast(), test, scope);
+              }
+            }
+          }
+          return quantity.mapAmounts(scope::resolve);
+        });
+  }
+
+  private boolean isRootUnit(QueryTree operand, UnitScope scope) {
+    Unit unit = evaluateOperand(operand, scope).value();
+    return unit != null && unit.parent() == null;
   }
 
   private void addComparison(QueryTree left, QueryTree right, QueryTree join, UnitScope scope) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.sql.Array;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -89,6 +90,28 @@ class SqlUnitsTest {
     SELECT SUM(gross_cents) FROM revenue WHERE currency = ANY('{USD,JPY}'::bpchar[])
     SELECT SUM(gross_cents) FROM revenue WHERE currency::char(1) = ANY('{U}'::bpchar[])
     SELECT SUM(round(gross_cents + length(currency))) FROM revenue
+    SELECT SUM(CASE WHEN currency IN ('USD', 'JPY') THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency IN ('USD', 'JPY') THEN gross_cents / 100 ELSE 0 END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' OR seller_id = 1 THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency <> 'EUR' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency IS NOT NULL THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN left(currency, 1) = 'U' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'EUR' THEN 0 ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency <> 'USD' AND seller_id = 1 THEN 0 ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE -refund_cents END) FROM revenue
+    SELECT SUM(CASE currency WHEN 'USD' THEN gross_cents WHEN 'JPY' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE currency WHEN 'USD' THEN gross_cents / 100 WHEN 'JPY' THEN refund_cents / 100 END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE CASE WHEN currency = 'JPY' THEN gross_cents END END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents END) + SUM(CASE currency WHEN 'JPY' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents / 100 END) + SUM(gross_cents) FILTER (WHERE currency = 'JPY') / 100 FROM revenue
+    SELECT SUM(COALESCE(CASE WHEN currency = 'USD' THEN gross_cents END, gross_cents)) FROM revenue
+    SELECT SUM(gross_cents * CASE WHEN currency IN ('USD', 'JPY') THEN 1 ELSE 0 END) FROM revenue
+    SELECT SUM(gross_cents * CASE currency WHEN 'EUR' THEN NULL ELSE 1 END) FROM revenue
+    SELECT SUM(gross_cents * (currency <> 'EUR')::int) FROM revenue
+    SELECT SUM(CASE WHEN region = 'west' THEN gross_cents END) FROM revenue JOIN (VALUES ('USD', 'west'), ('EUR', 'west')) c(currency, region) USING (currency)
+    SELECT SUM(CASE WHEN h.currency <> 'USD' THEN 0 ELSE r.gross_cents END) FROM revenue r LEFT JOIN shipments h USING (currency)
+    SELECT SUM(CASE WHEN r.currency = h.currency THEN r.gross_cents END) FROM revenue r, shipments h
+    SELECT SUM(g) FROM (SELECT CASE WHEN currency IN ('USD', 'JPY') THEN SUM(gross_cents) END g FROM revenue GROUP BY currency) t
     SELECT SUM(gross_cents ORDER BY currency) FROM revenue
     SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
     SELECT SUM((SELECT SUM(gross_cents) FROM revenue WHERE currency = code)) FROM (VALUES ('USD'), ('JPY')) c(code)
@@ -135,6 +158,31 @@ class SqlUnitsTest {
     SELECT SUM(gross_cents * (SELECT rate FROM (VALUES ('EUR', 1.08)) r(code, rate) WHERE code = currency)) FROM revenue
     SELECT SUM(gross_cents * ('{"EUR": 1.08}'::jsonb ->> currency)::numeric) FROM revenue
     SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE 0 END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' AND seller_id = 1 THEN gross_cents WHEN currency IN ('USD') THEN -refund_cents END) FROM revenue
+    SELECT SUM(CASE currency WHEN 'USD' THEN gross_cents END) - SUM(refund_cents) FILTER (WHERE currency = 'USD') FROM revenue
+    SELECT SUM(CASE WHEN lower(trim(currency)) = 'usd' THEN gross_cents END), SUM(CASE upper(currency) WHEN 'JPY' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency IS NOT DISTINCT FROM 'USD' THEN gross_cents END), SUM(CASE WHEN currency IS NULL THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency <> 'USD' OR seller_id = 1 THEN 0 ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = (SELECT MAX(currency) FROM shipments) THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN COALESCE(currency, 'USD') = 'USD' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN CASE WHEN seller_id = 1 THEN gross_cents ELSE refund_cents END END) FROM revenue
+    SELECT SUM(CASE currency WHEN 'JPY' THEN div(gross_cents, 150) ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency IN ('XAF', 'XOF') THEN gross_cents / 656 WHEN currency = 'EUR' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents END) + SUM(CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END) + SUM(CASE WHEN currency = 'JPY' THEN gross_cents END) / 150 FROM revenue
+    SELECT SUM(COALESCE(CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END, gross_cents)) FROM revenue
+    SELECT SUM(gross_cents * CASE WHEN currency = 'USD' THEN 1 ELSE 0 END), SUM(gross_cents * (currency = 'JPY')::int) FROM revenue
+    SELECT SUM(gross_cents * CASE WHEN currency IN ('USD', 'PAB') THEN 1 WHEN currency = 'EUR' THEN 1.08 ELSE 0 END) FROM revenue
+    SELECT currency, SUM(CASE currency WHEN 'USD' THEN gross_cents WHEN 'JPY' THEN gross_cents END), SUM(CASE WHEN currency <> 'EUR' THEN gross_cents END) FROM revenue GROUP BY 1
+    SELECT currency, SUM(CASE WHEN currency = code THEN gross_cents END) FROM revenue, (VALUES ('USD'), ('JPY')) c(code) GROUP BY 1
+    SELECT code, SUM(CASE WHEN currency = code THEN gross_cents END) FROM revenue, (VALUES ('USD'), ('JPY')) c(code) GROUP BY 1
+    WITH p AS (SELECT 'USD' c) SELECT SUM(CASE WHEN currency = c THEN gross_cents END) FROM revenue, p
+    SELECT SUM(CASE currency WHEN 'USD' THEN g WHEN 'EUR' THEN e END) FROM (SELECT currency, gross_cents g, gross_cents * 1.08 e FROM revenue) t
+    SELECT SUM(CASE WHEN rate IS NULL THEN gross_cents ELSE gross_cents * rate END) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
+    SELECT SUM(CASE WHEN currency = 'USD' THEN g ELSE c END) FROM (SELECT currency, SUM(gross_cents) g, SUM(gross_cents * rate) c FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency) GROUP BY 1) t
+    SELECT SUM(CASE WHEN currency IN ('EUR', 'JPY') THEN gross_cents END * rate) FROM revenue JOIN (VALUES ('EUR', 1.08), ('JPY', 0.007)) r(currency, rate) USING (currency)
+    SELECT SUM(u + e * rate) FROM (SELECT seller_id, SUM(CASE WHEN currency = 'USD' THEN gross_cents END) u, SUM(CASE WHEN currency = 'EUR' THEN gross_cents END) e FROM revenue GROUP BY 1) t JOIN (VALUES (1, 1.08), (2, 1.09)) r(seller_id, rate) USING (seller_id)
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents END) + SUM(CASE WHEN currency = 'EUR' THEN gross_cents * rate END) FROM revenue JOIN (VALUES (1, 1.08), (2, 1.09)) r(seller_id, rate) USING (seller_id)
     SELECT SUM(r.gross_cents * a.rate - h.gross_cents * b.rate) FROM revenue r JOIN (VALUES ('EUR', 1.08)) a(code, rate) ON a.code = r.currency, shipments h JOIN (VALUES ('USD', 1)) b(code, rate) ON b.code = h.currency
     SELECT code, (SELECT SUM(gross_cents) FROM revenue WHERE currency = code) - (SELECT SUM(weight) FROM shipments WHERE currency = code) FROM (VALUES ('USD'), ('JPY')) c(code)
     SELECT gross_cents - (SELECT AVG(gross_cents) FROM revenue WHERE currency = r.currency) FROM revenue r
@@ -193,6 +241,18 @@ class SqlUnitsTest {
     Array units = connection.createArrayOf("bpchar", new String[] {"USD "});
     assertThat(query(connection, sql + "ANY(?::" + type + ")", units))
         .isEqualTo(query(connection, sql + "'USD'"));
+  }
+
+  @Test
+  void comparesTheParametersOfCaseTests() throws SQLException {
+    String sql =
+        "SELECT SUM(CASE WHEN currency = ? THEN gross_cents END)"
+            + " - SUM(CASE WHEN currency = ANY(?::text[]) THEN gross_cents END) FROM revenue";
+    assertThat(query(connection, sql, "USD", "{USD}")).containsExactly("0");
+    for (String units : List.of("{JPY}", "{USD,JPY}")) {
+      assertThat(catchThrowable(() -> query(connection, sql, "USD", units)))
+          .hasMessageContaining("different units");
+    }
   }
 
   @Test
