@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,6 @@ public final class Session {
   public static final String SNAPSHOT_ID = "snaproll.snapshot_id";
 
   private static final String MIN_SNAPSHOT = "snaproll.min_snapshot";
-  private static final long MAX_MAINTENANCE_INTERVAL_MILLIS = 1_000;
 
   /** The limits of a read and of its evaluation end a statement before a longer timeout can. */
   private static final long MAX_EFFECTIVE_TIMEOUT_MILLIS = 2 * SqlService.ANALYST_TIMEOUT_MILLIS;
@@ -198,10 +198,7 @@ public final class Session {
 
   /** Returns how often {@link #maintain} must be called. */
   public long getMaintenanceIntervalMillis() {
-    return Math.clamp(
-        service.cluster().lake().config().snapshotRetentionMillis() / 8,
-        1,
-        MAX_MAINTENANCE_INTERVAL_MILLIS);
+    return SnapshotPin.getMaintenanceIntervalMillis(service.cluster());
   }
 
   public void maintain() {
@@ -233,8 +230,8 @@ public final class Session {
     }
     SqlRequest request = startStep();
     timer = null;
-    long stepNumber = stepCount;
     RequestContext context = service.createContext(RequestOwners.selectQueryPool(caller), owner);
+    AtomicBoolean isFinished = new AtomicBoolean();
     CompletableFuture<Result> select;
     try {
       select =
@@ -247,7 +244,7 @@ public final class Session {
               context,
               snapshotId -> {
                 // A slow first SELECT must not let the transaction's snapshot expire.
-                if (isRunning(stepNumber)) {
+                if (!isFinished.get()) {
                   holdSnapshot(snapshotId);
                 }
               });
@@ -258,6 +255,7 @@ public final class Session {
     return superviseStep(select, request.timer())
         .whenComplete(
             (_, failure) -> {
+              isFinished.set(true);
               if (failure != null) {
                 context.close();
               }
@@ -316,15 +314,14 @@ public final class Session {
 
   private Result recordSnapshot(Result result) {
     lastSnapshotId = result.answer().snapshotId();
+    highestSnapshotId = Math.max(highestSnapshotId, lastSnapshotId);
     holdSnapshot(lastSnapshotId);
     return result;
   }
 
   private void holdSnapshot(long snapshotId) {
-    highestSnapshotId = Math.max(highestSnapshotId, snapshotId);
-    if (pin == null) {
-      pin = new SnapshotPin(service.cluster(), caller, snapshotId, executor);
-    }
+    // Only the first read of a transaction can select another snapshot, when it is repeated.
+    pin = SnapshotPin.movePin(pin, service.cluster(), caller, snapshotId, executor);
   }
 
   private long getMinSnapshotId() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotPin {
   private static final long MIN_DELAY_MILLIS = 1_000;
+  private static final long MAX_MAINTENANCE_INTERVAL_MILLIS = 1_000;
 
   private final Cluster cluster;
   private final Caller caller;
@@ -31,7 +32,7 @@ final class SnapshotPin {
   private boolean isReleased;
   private boolean isReported;
 
-  SnapshotPin(Cluster cluster, Caller caller, long snapshotId, Executor executor) {
+  private SnapshotPin(Cluster cluster, Caller caller, long snapshotId, Executor executor) {
     this.cluster = cluster;
     this.caller = caller;
     this.executor = executor;
@@ -52,6 +53,24 @@ final class SnapshotPin {
       postpone(0);
       maintain();
     }
+  }
+
+  /** Returns {@code pin} if it has {@code snapshotId}. Otherwise releases and replaces it. */
+  static SnapshotPin movePin(
+      @Nullable SnapshotPin pin, Cluster cluster, Caller caller, long snapshotId, Executor executor) {
+    if (pin != null) {
+      if (pin.snapshotId == snapshotId) {
+        return pin;
+      }
+      pin.release();
+    }
+    return new SnapshotPin(cluster, caller, snapshotId, executor);
+  }
+
+  /** Returns how often {@link #maintain} must be called. */
+  static long getMaintenanceIntervalMillis(Cluster cluster) {
+    return Math.clamp(
+        cluster.lake().config().snapshotRetentionMillis() / 8, 1, MAX_MAINTENANCE_INTERVAL_MILLIS);
   }
 
   long snapshotId() {

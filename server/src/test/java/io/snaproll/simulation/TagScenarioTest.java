@@ -35,6 +35,27 @@ class TagScenarioTest {
   }
 
   @ScriptedTest
+  void readWaitsForTheSlowReplayOfADroppedView(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
+      Machine node = cluster.getNode(0);
+      cluster.commitRequest(node);
+      long snapshotId = cluster.commitRequest(node);
+      cluster.commitCommand(node, new Command.CreateTag("close", snapshotId));
+      node.slowDownExecutor("hold-repair", 3 * SECOND);
+      dropView(cluster);
+      long laterId = cluster.commitRequest(node);
+      cluster.waitUntil(
+          "the shards have dropped the view", () -> node.getServedSnapshotId() >= laterId);
+
+      var reply = cluster.sendRead(node, createRequest(VIEW_NAME, 0, snapshotId));
+      cluster.scheduler.runFor(2 * SECOND);
+      node.slowDownExecutor("hold-repair", 0);
+
+      assertThat(cluster.awaitResult(reply).refusal()).isNull();
+    }
+  }
+
+  @ScriptedTest
   void rebuildSurvivesCrashesAndRewindsNoLiveBucket(long seed) {
     try (ScriptedCluster cluster = new ScriptedCluster(seed, 1, ALL_REPLICAS, 5_000)) {
       Machine node = cluster.getNode(0);

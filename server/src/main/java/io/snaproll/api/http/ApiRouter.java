@@ -97,7 +97,7 @@ public final class ApiRouter {
     requestMetrics = metrics.getRequestMetrics();
     events = new EventEndpoints(node);
     sqlService = new SqlService(node.getCluster(), node::getServe);
-    SqlEndpoint sql = new SqlEndpoint(sqlService, node.getCluster().environment());
+    SqlEndpoint sql = new SqlEndpoint(sqlService, node.getCluster());
     QueryEndpoints queries = new QueryEndpoints(node);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(node.getCluster());
     DrainEndpoints drains = new DrainEndpoints(node.getCluster());

@@ -10,6 +10,7 @@ import io.snaproll.query.coordinate.ServeService;
 import io.snaproll.query.plan.Query;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.sql.RequestPin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +62,12 @@ final class QueryEndpoints {
     // Without chunked encoding, a client could not tell a truncated export from a complete one.
     if (query.options().csv() && request.head().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
       throw RequestException.invalid("format=csv needs HTTP/1.1; the request is HTTP/1.0");
+    }
+    if (query.options().csv()) {
+      RequestContext context = request.context().get();
+      return new RequestPin(node.getCluster(), request.caller(), query.options(), request.eventLoop())
+          .runRead(listener -> serve.read(List.of(query), query.options(), request.eventLoop(), context, listener))
+          .thenApply(answer -> encode(request, query, answer, () -> context));
     }
     return serve.readAndEncode(
         List.of(query),

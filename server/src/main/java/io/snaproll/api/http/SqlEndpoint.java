@@ -5,13 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.ReadOptions;
-import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
 import io.snaproll.sql.ParameterType;
 import io.snaproll.sql.Prepared;
+import io.snaproll.sql.RequestPin;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.RowSet;
@@ -40,11 +41,11 @@ final class SqlEndpoint {
   private static final Pattern ORDINARY_TIME = Pattern.compile("\\d{4}-.*\\d");
 
   private final SqlService sql;
-  private final Environment environment;
+  private final Cluster cluster;
 
-  SqlEndpoint(SqlService sql, Environment environment) {
+  SqlEndpoint(SqlService sql, Cluster cluster) {
     this.sql = sql;
-    this.environment = environment;
+    this.cluster = cluster;
   }
 
   CompletableFuture<ApiResponse> postSql(ApiRequest request) {
@@ -84,14 +85,10 @@ final class SqlEndpoint {
     }
     Prepared statement = statements.getFirst();
     context.reserve(statement.getSizeBytes());
-    return sql.select(
-            sqlRequest,
-            statement,
-            readParameters(parameters, statement.parameterTypes(), context),
-            new boolean[0],
-            environment.currentTimeMillis(),
-            context,
-            _ -> {})
+    List<@Nullable Object> values = readParameters(parameters, statement.parameterTypes(), context);
+    long timeMillis = cluster.environment().currentTimeMillis();
+    return new RequestPin(cluster, request.caller(), sqlRequest.options(), request.eventLoop())
+        .runRead(listener -> sql.select(sqlRequest, statement, values, new boolean[0], timeMillis, context, listener))
         .thenApply(result -> encodeResult(request, context, statement.columns(), result));
   }
 

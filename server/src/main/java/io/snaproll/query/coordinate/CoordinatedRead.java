@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /**
  * One request's fan-out. An attempt reads every needed shard once, or this node's slices in its
@@ -76,6 +77,7 @@ final class CoordinatedRead {
   private final ReadOptions options;
   private final Executor executor;
   private final int rotation;
+  private final LongConsumer snapshotListener;
 
   /** For each query, all shards that it needs. */
   private final List<QueryPart> shardSources = new ArrayList<>();
@@ -99,7 +101,8 @@ final class CoordinatedRead {
       ReadOptions options,
       Executor executor,
       RequestContext requestContext,
-      int rotation) {
+      int rotation,
+      LongConsumer snapshotListener) {
     readContext = requestContext.createChild();
 
     this.context = context;
@@ -108,6 +111,7 @@ final class CoordinatedRead {
     this.options = options;
     this.executor = executor;
     this.rotation = rotation;
+    this.snapshotListener = snapshotListener;
     cluster = context.cluster();
     startMillis = cluster.environment().monotonicMillis();
     for (Query query : queries) {
@@ -289,6 +293,7 @@ final class CoordinatedRead {
           new Attempt(selection, sources, route, new LinkedHashMap<>(), readContext.createChild());
       attemptContexts.add(attempt.context());
       attempts.add(attempt);
+      snapshotListener.accept(selection.snapshotId());
       route.forEach((member, ids) -> readPart(attempt, member, ids));
       mergeIfComplete(attempt);
     }

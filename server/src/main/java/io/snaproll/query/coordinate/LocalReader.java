@@ -33,22 +33,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalReader {
   private static final long MAX_WAIT_MILLIS = 800;
+  private static final long REPLAY_POLL_INTERVAL_MILLIS = 100;
   private static final long MAX_PAGE_ROW_COUNT = 2_000_000;
 
   private final Cluster cluster;
   private final ShardReplicator replicator;
   private final ArchivedShards archivedShards;
   private final ScanPool scanPool;
+  private final CoarseTimer timer;
 
   LocalReader(
       Cluster cluster,
       ShardReplicator replicator,
       ArchivedShards archivedShards,
-      ScanPool scanPool) {
+      ScanPool scanPool,
+      CoarseTimer timer) {
     this.cluster = cluster;
     this.replicator = replicator;
     this.archivedShards = archivedShards;
     this.scanPool = scanPool;
+    this.timer = timer;
   }
 
   /** Returns {@code parts} with this node's slices in place of other nodes' shards. */
@@ -148,6 +152,9 @@ final class LocalReader {
               for (CompletableFuture<@Nullable Shard> load : loads) {
                 Shard shard = load.join();
                 if (shard == null) {
+                  if (awaitsDroppedView(shards, queries, snapshotId)) {
+                    return retryAfterDelay(parts, snapshotId, context);
+                  }
                   throw refuse(snapshotId);
                 }
                 loaded.add(shard);
@@ -155,6 +162,21 @@ final class LocalReader {
               return scanShards(
                   parts, loaded, selectShards(served, loaded, parts), snapshotId, context);
             });
+  }
+
+  /** A view that was dropped before the checkpoint of its tag is being replayed for that tag. */
+  private boolean awaitsDroppedView(List<Shard> shards, List<Query> queries, long snapshotId) {
+    return cluster.state().isTagged(snapshotId)
+        && shards.stream()
+            .anyMatch(shard -> !queries.stream().map(Query::view).allMatch(shard::hasView));
+  }
+
+  private CompletableFuture<List<QueryPart.Result>> retryAfterDelay(
+      List<QueryPart> parts, long snapshotId, RequestContext context) {
+    return CompletableFuture.runAsync(
+            context::checkActive,
+            task -> timer.schedule(REPLAY_POLL_INTERVAL_MILLIS, task))
+        .thenCompose(_ -> readApplied(parts, snapshotId, context));
   }
 
   /**

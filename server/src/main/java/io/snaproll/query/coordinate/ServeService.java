@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,8 @@ public final class ServeService {
     ArchivedShards archivedShards =
         new ArchivedShards(cluster.environment(), cluster.lake(), catalog, checkpointer);
     prefetcher = new SegmentPrefetcher(catalog, replicator, archivedShards, diskReserve);
-    LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool);
     CoarseTimer timer = new CoarseTimer(cluster.environment());
+    LocalReader localReader = new LocalReader(cluster, replicator, archivedShards, scanPool, timer);
     readContext =
         new CoordinatedRead.Context(
             cluster,
@@ -136,12 +137,21 @@ public final class ServeService {
    */
   public CompletableFuture<Answer> read(
       List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
+    return read(queries, options, executor, context, _ -> {});
+  }
+
+  /**
+   * Like {@link #read}. Unless the answer is immediate or shared, {@code snapshotListener} gets the
+   * snapshot of each attempt before it starts, on {@code executor}.
+   */
+  public CompletableFuture<Answer> read(
+      List<Query> queries, ReadOptions options, Executor executor, RequestContext context, LongConsumer snapshotListener) {
     Supplier<CompletableFuture<Answer>> reader =
         () -> {
           Answer inline = tryReadInline(queries, options);
           return inline != null
               ? retain(inline)
-              : readOrExport(queries, options, executor, context);
+              : readOrExport(queries, options, executor, context, snapshotListener);
         };
     // A tag can be deleted and created again, so only the end of the log tells its snapshot.
     return options.tag().isPresent()
@@ -167,7 +177,7 @@ public final class ServeService {
     RequestContext context = contextSupplier.get();
     return (hasTag
             ? read(queries, options, executor, context)
-            : readOrExport(queries, options, executor, context))
+            : readOrExport(queries, options, executor, context, _ -> {}))
         .thenApply(answer -> encoder.apply(answer, () -> context));
   }
 
@@ -176,13 +186,13 @@ public final class ServeService {
   }
 
   private CompletableFuture<Answer> readOrExport(
-      List<Query> queries, ReadOptions options, Executor executor, RequestContext context) {
+      List<Query> queries, ReadOptions options, Executor executor, RequestContext context, LongConsumer snapshotListener) {
     if (!options.csv()) {
-      return readCoordinated(queries, options, executor, context);
+      return readCoordinated(queries, options, executor, context, snapshotListener);
     }
     Export.Reader reader =
         (query, partOptions, partContext) ->
-            readCoordinated(List.of(query), partOptions, executor, partContext);
+            readCoordinated(List.of(query), partOptions, executor, partContext, snapshotListener);
     return new Export(
             queries.getFirst(),
             reader,
@@ -204,7 +214,7 @@ public final class ServeService {
       List<Query> queries,
       ReadOptions requestedOptions,
       Executor executor,
-      RequestContext context) {
+      RequestContext context, LongConsumer snapshotListener) {
     ReadOptions options;
     try {
       options = views.restrict(queries, requestedOptions);
@@ -214,7 +224,7 @@ public final class ServeService {
     Supplier<CompletableFuture<Answer>> reader =
         () ->
             new CoordinatedRead(
-                    readContext, queries, options, executor, context, readCount.getAndIncrement())
+                    readContext, queries, options, executor, context, readCount.getAndIncrement(), snapshotListener)
                 .start();
     CompletableFuture<Answer> read =
         queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())

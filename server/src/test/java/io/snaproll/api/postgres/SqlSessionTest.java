@@ -12,14 +12,11 @@ import io.snaproll.access.Principal;
 import io.snaproll.api.http.RawHttpClient;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
@@ -159,29 +156,6 @@ class SqlSessionTest {
       assertThat(client.readResponse().body())
           .contains("view shipments reads it", "sql-before")
           .doesNotContain("sql-after");
-    }
-  }
-
-  /** Repeats the statement until the read of its first view has outlasted the retention. */
-  @Test
-  @ExpectedFailure("snapshot=[0-9]+ expired.*410")
-  void aStatementKeepsItsSnapshotBetweenItsViews() throws Exception {
-    String request =
-        RawHttpClient.formatPost(
-            "/v1/sql",
-            "{\"query\":\"SELECT (SELECT COUNT(*) FROM shipments), COUNT(*) FROM revenue\"}");
-    try (SqlNode node = new SqlNode(directory, 4, 10_000);
-        RawHttpClient client = new RawHttpClient(node.httpPort);
-        var writer = Executors.newSingleThreadScheduledExecutor()) {
-      Runnable appendEntry =
-          () -> node.getCluster().proposer().propose(new Command.Barrier(), _ -> {});
-      var _ = writer.scheduleWithFixedDelay(appendEntry, 0, 5, TimeUnit.MILLISECONDS);
-      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-      while (System.nanoTime() < deadlineNanos) {
-        client.send(request);
-        RawHttpClient.Response response = client.readResponse();
-        assertThat(response.status()).as(response.body()).isNotEqualTo(410);
-      }
     }
   }
 

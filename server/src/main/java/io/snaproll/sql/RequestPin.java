@@ -1,0 +1,69 @@
+package io.snaproll.sql;
+
+import io.snaproll.access.Caller;
+import io.snaproll.cluster.Cluster;
+import io.snaproll.query.plan.ReadOptions;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the snapshot of an HTTP request with several reads queryable, as a {@link Session} does for
+ * a transaction. Owned by the request's single-threaded executor.
+ */
+public final class RequestPin {
+  private final Cluster cluster;
+  private final Caller caller;
+  private final ReadOptions options;
+  private final Executor executor;
+  private @Nullable SnapshotPin pin;
+  private boolean isReleased;
+
+  public RequestPin(Cluster cluster, Caller caller, ReadOptions options, Executor executor) {
+    this.cluster = cluster;
+    this.caller = caller;
+    this.options = options;
+    this.executor = executor;
+  }
+
+  /** Holds the snapshot that {@code read} last passed to its listener, until it completes. */
+  public <T> CompletableFuture<T> runRead(Function<LongConsumer, CompletableFuture<T>> read) {
+    CompletableFuture<T> result = read.apply(this::holdSnapshot);
+    var _ = result.whenCompleteAsync((_, _) -> releasePin(), executor);
+    return result;
+  }
+
+  private void holdSnapshot(long snapshotId) {
+    // A caller that names a held snapshot needs no second pin, which would count toward its limit.
+    if (isReleased || (options.fixesSnapshot() && cluster.state().isHeld(snapshotId))) {
+      return;
+    }
+    if (pin == null) {
+      scheduleMaintenance();
+    }
+    pin = SnapshotPin.movePin(pin, cluster, caller, snapshotId, executor);
+  }
+
+  private void scheduleMaintenance() {
+    cluster
+        .environment()
+        .schedule(SnapshotPin.getMaintenanceIntervalMillis(cluster), executor, this::maintainPin);
+  }
+
+  private void maintainPin() {
+    if (pin != null) {
+      pin.maintain();
+      scheduleMaintenance();
+    }
+  }
+
+  private void releasePin() {
+    isReleased = true;
+    if (pin != null) {
+      pin.release();
+      pin = null;
+    }
+  }
+}
