@@ -16,3 +16,6 @@ Once it waited for that, no tile at a hold got 503, before the fix or after it.
 **Test.** `ServingScenarioTest.scanWhoseTaggedSnapshotLeavesTheHeapReadsItsCheckpoint`.
 
 **Cost.** The work of the first scan is lost, so the read may [time out](rankings-beside-heavy-writes.md).
+
+**A later report** of this error at holds had the same mistake. On two overloaded nodes of 512 MiB, its script got it in 10 of 97 reads at holds, and a build that logged the causes showed
+only snapshots that were not yet applied. Once the script waited for that, 0 of 267 got it; 31 were refused for lag, timeouts or memory.

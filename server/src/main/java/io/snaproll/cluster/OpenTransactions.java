@@ -9,6 +9,7 @@ import io.snaproll.lake.LogRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
@@ -16,6 +17,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * leader's {@link TransactionPins}. Thread-safe.
  */
 public final class OpenTransactions {
+  private static final int MAX_EARLY_PINS_PER_SECOND = 4;
+
   /** {@code servesSql} is whether a transaction may have begun since the summary was made. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   record Summary(boolean servesSql, List<Long> snapshotIds) {
@@ -27,6 +30,8 @@ public final class OpenTransactions {
   private final Multiset<Transaction> transactions = ConcurrentHashMultiset.create();
   private final AtomicBoolean servesSql = new AtomicBoolean();
   private final Runnable sendHeartbeat;
+  private final Multiset<Principal> earlyPinOwners = HashMultiset.create();
+  private long earlyPinSecond;
 
   OpenTransactions(Runnable sendHeartbeat) {
     this.sendHeartbeat = sendHeartbeat;
@@ -44,6 +49,16 @@ public final class OpenTransactions {
 
   public void removeTransaction(Principal owner, long snapshotId) {
     transactions.remove(new Transaction(owner, snapshotId));
+  }
+
+  /** Returns whether {@code owner} may request a pin ahead of its session's next maintenance. */
+  public synchronized boolean tryAcquireEarlyPin(Principal owner, long nowMillis) {
+    long second = TimeUnit.MILLISECONDS.toSeconds(nowMillis);
+    if (second != earlyPinSecond) {
+      earlyPinSecond = second;
+      earlyPinOwners.clear();
+    }
+    return earlyPinOwners.add(owner, 1) < MAX_EARLY_PINS_PER_SECOND;
   }
 
   /** Lists the oldest snapshots of each owner, up to the owner's limit of pins. */

@@ -21,6 +21,9 @@ final class SnapshotPin {
   private static final long MIN_DELAY_MILLIS = 1_000;
   private static final long MAX_MAINTENANCE_INTERVAL_MILLIS = 1_000;
 
+  /** A transaction of one tile has ended by then. */
+  private static final long EARLY_PIN_DELAY_MILLIS = 10;
+
   private final Cluster cluster;
   private final Caller caller;
   private final Executor executor;
@@ -51,13 +54,17 @@ final class SnapshotPin {
       cluster.peers().getOpenTransactions().addTransaction(caller.getPrincipal(), snapshotId);
     } else if (!cluster.state().isHeld(snapshotId)) {
       postpone(0);
-      maintain();
+      cluster.environment().schedule(EARLY_PIN_DELAY_MILLIS, executor, this::createEarlyPin);
     }
   }
 
   /** Returns {@code pin} if it has {@code snapshotId}. Otherwise releases and replaces it. */
   static SnapshotPin movePin(
-      @Nullable SnapshotPin pin, Cluster cluster, Caller caller, long snapshotId, Executor executor) {
+      @Nullable SnapshotPin pin,
+      Cluster cluster,
+      Caller caller,
+      long snapshotId,
+      Executor executor) {
     if (pin != null) {
       if (pin.snapshotId == snapshotId) {
         return pin;
@@ -97,6 +104,18 @@ final class SnapshotPin {
     stopReporting();
     if (pinId != null && !isProposing) {
       cluster.proposer().propose(new Command.DeletePin(pinId, caller.getPrincipal()), _ -> {});
+    }
+  }
+
+  /** No statement waits for its pin, so only the permits bound the rate of these commands. */
+  private void createEarlyPin() {
+    long nowMillis = cluster.environment().monotonicMillis();
+    if (!isReleased
+        && cluster
+            .peers()
+            .getOpenTransactions()
+            .tryAcquireEarlyPin(caller.getPrincipal(), nowMillis)) {
+      maintain();
     }
   }
 

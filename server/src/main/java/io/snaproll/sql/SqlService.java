@@ -179,7 +179,8 @@ public final class SqlService {
    * @param isBinary the format of each column of {@link EncodedRows}; empty for text
    * @param timeMillis the value of {@code now()}
    * @param context is closed by {@link Result#release}
-   * @param snapshotListener may get the snapshot, on the executor, long before the result, and another one if the first read is repeated
+   * @param snapshotListener may get the snapshot, on the executor, long before the result, and
+   *     another one if the first read is repeated
    */
   public CompletableFuture<Result> select(
       SqlRequest request,
@@ -191,7 +192,8 @@ public final class SqlService {
       LongConsumer snapshotListener) {
     request.caller().checkPermission(Permission.QUERY);
     Frame frame = new Frame(request.caller(), parameters, timeMillis);
-    CompletableFuture<Result> tile = trySelectTile(request, prepared, frame, context, snapshotListener);
+    CompletableFuture<Result> tile =
+        trySelectTile(request, prepared, frame, context, snapshotListener);
     if (tile != null && tile.state() == Future.State.SUCCESS) {
       return tile;
     }
@@ -213,14 +215,19 @@ public final class SqlService {
 
   /** Returns null if the engine must answer. */
   private @Nullable CompletableFuture<Result> trySelectTile(
-      SqlRequest request, Prepared prepared, Frame frame, RequestContext context, LongConsumer snapshotListener) {
+      SqlRequest request,
+      Prepared prepared,
+      Frame frame,
+      RequestContext context,
+      LongConsumer snapshotListener) {
     Plan plan = prepared.plan;
     try {
       return plan == null
               || Iterables.any(frame.parameters, EncodedValue.class::isInstance)
               || (plan.pushdown() != null && !plan.pushdown().canRun(frame))
           ? null
-          : selectTile(plan, frame, request.options(), request.executor(), context, snapshotListener);
+          : selectTile(
+              plan, frame, request.options(), request.executor(), context, snapshotListener);
     } catch (SqlException e) {
       if (exceedsTileLimit(e)) {
         return null;
@@ -266,7 +273,12 @@ public final class SqlService {
   }
 
   private CompletableFuture<Result> selectTile(
-      Plan plan, Frame frame, ReadOptions options, Executor executor, RequestContext context, LongConsumer snapshotListener) {
+      Plan plan,
+      Frame frame,
+      ReadOptions options,
+      Executor executor,
+      RequestContext context,
+      LongConsumer snapshotListener) {
     long startRow = Plan.evaluateCount(plan.offset(), 0, frame);
     long endRow =
         LongMath.saturatedAdd(startRow, Plan.evaluateCount(plan.limit(), Long.MAX_VALUE, frame));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -135,8 +136,11 @@ final class ErasureEndpoints {
             .toList();
     return pinIds.isEmpty()
         ? ""
-        : "; these pins keep the view until they expire or are deleted: "
-            + String.join(", ", pinIds);
+        : "; these pins keep the view until they expire or are deleted (a pin %s* is for a SQL transaction, and expires about %d minutes after its node is lost): %s"
+            .formatted(
+                Hold.SQL_PIN_PREFIX,
+                Duration.ofMillis(Hold.SQL_PIN_TTL_MILLIS).toMinutes(),
+                String.join(", ", pinIds));
   }
 
   private static List<List<String>> readKeys(JsonNode body, Table table) {

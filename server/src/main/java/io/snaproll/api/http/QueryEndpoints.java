@@ -65,8 +65,12 @@ final class QueryEndpoints {
     }
     if (query.options().csv()) {
       RequestContext context = request.context().get();
-      return new RequestPin(node.getCluster(), request.caller(), query.options(), request.eventLoop())
-          .runRead(listener -> serve.read(List.of(query), query.options(), request.eventLoop(), context, listener))
+      return new RequestPin(
+              node.getCluster(), request.caller(), query.options(), request.eventLoop())
+          .runRead(
+              listener ->
+                  serve.read(
+                      List.of(query), query.options(), request.eventLoop(), context, listener))
           .thenApply(answer -> encode(request, query, answer, () -> context));
     }
     return serve.readAndEncode(

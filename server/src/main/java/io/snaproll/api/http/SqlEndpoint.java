@@ -88,7 +88,10 @@ final class SqlEndpoint {
     List<@Nullable Object> values = readParameters(parameters, statement.parameterTypes(), context);
     long timeMillis = cluster.environment().currentTimeMillis();
     return new RequestPin(cluster, request.caller(), sqlRequest.options(), request.eventLoop())
-        .runRead(listener -> sql.select(sqlRequest, statement, values, new boolean[0], timeMillis, context, listener))
+        .runRead(
+            listener ->
+                sql.select(
+                    sqlRequest, statement, values, new boolean[0], timeMillis, context, listener))
         .thenApply(result -> encodeResult(request, context, statement.columns(), result));
   }
 

@@ -174,8 +174,7 @@ final class LocalReader {
   private CompletableFuture<List<QueryPart.Result>> retryAfterDelay(
       List<QueryPart> parts, long snapshotId, RequestContext context) {
     return CompletableFuture.runAsync(
-            context::checkActive,
-            task -> timer.schedule(REPLAY_POLL_INTERVAL_MILLIS, task))
+            context::checkActive, task -> timer.schedule(REPLAY_POLL_INTERVAL_MILLIS, task))
         .thenCompose(_ -> readApplied(parts, snapshotId, context));
   }
 

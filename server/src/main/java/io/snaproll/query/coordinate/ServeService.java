@@ -145,7 +145,11 @@ public final class ServeService {
    * snapshot of each attempt before it starts, on {@code executor}.
    */
   public CompletableFuture<Answer> read(
-      List<Query> queries, ReadOptions options, Executor executor, RequestContext context, LongConsumer snapshotListener) {
+      List<Query> queries,
+      ReadOptions options,
+      Executor executor,
+      RequestContext context,
+      LongConsumer snapshotListener) {
     Supplier<CompletableFuture<Answer>> reader =
         () -> {
           Answer inline = tryReadInline(queries, options);
@@ -186,7 +190,11 @@ public final class ServeService {
   }
 
   private CompletableFuture<Answer> readOrExport(
-      List<Query> queries, ReadOptions options, Executor executor, RequestContext context, LongConsumer snapshotListener) {
+      List<Query> queries,
+      ReadOptions options,
+      Executor executor,
+      RequestContext context,
+      LongConsumer snapshotListener) {
     if (!options.csv()) {
       return readCoordinated(queries, options, executor, context, snapshotListener);
     }
@@ -214,7 +222,8 @@ public final class ServeService {
       List<Query> queries,
       ReadOptions requestedOptions,
       Executor executor,
-      RequestContext context, LongConsumer snapshotListener) {
+      RequestContext context,
+      LongConsumer snapshotListener) {
     ReadOptions options;
     try {
       options = views.restrict(queries, requestedOptions);
@@ -224,7 +233,13 @@ public final class ServeService {
     Supplier<CompletableFuture<Answer>> reader =
         () ->
             new CoordinatedRead(
-                    readContext, queries, options, executor, context, readCount.getAndIncrement(), snapshotListener)
+                    readContext,
+                    queries,
+                    options,
+                    executor,
+                    context,
+                    readCount.getAndIncrement(),
+                    snapshotListener)
                 .start();
     CompletableFuture<Answer> read =
         queries.size() == 1 && (queries.getFirst().isScan() || options.fixesSnapshot())

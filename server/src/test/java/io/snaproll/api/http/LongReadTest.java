@@ -106,9 +106,14 @@ class LongReadTest {
         new RequestContext(
             cluster.environment(), new MemoryAccount(16 << 20), MemoryPool.QUERIES, "test");
     CompletableFuture<ApiResponse> response =
-        new QueryEndpoints(node.getNode()).getRollup(createRequest(""), "totals?format=csv&order_by=-row_count");
+        new QueryEndpoints(node.getNode())
+            .getRollup(createRequest(""), "totals?format=csv&order_by=-row_count");
 
-    expireNewestSnapshot();
+    // These steps split the export and read its first partition.
+    for (int step = 0; step < 4; step++) {
+      expireNewestSnapshot();
+      runQueuedTasks();
+    }
     runTasksUntil(response::isDone);
 
     assertThat(readBody(response.get()).lines().count()).isEqualTo(1 + 20_003);
@@ -154,10 +159,10 @@ class LongReadTest {
   }
 
   private void expireNewestSnapshot() throws Exception {
-      long snapshotId = cluster.state().getLatest().id();
-      commit(cluster, new Command.Barrier());
-      waitUntil(() -> cluster.state().getOldestRetainedSnapshotId() > snapshotId, TIMEOUT);
-      node.waitUntilVisible(cluster.state().getLatest().id());
+    long snapshotId = cluster.state().getLatest().id();
+    commit(cluster, new Command.Barrier());
+    waitUntil(() -> cluster.state().getOldestRetainedSnapshotId() > snapshotId, TIMEOUT);
+    node.waitUntilVisible(cluster.state().getLatest().id());
   }
 
   private void runTasksUntil(BooleanSupplier condition) throws Exception {
@@ -171,8 +176,9 @@ class LongReadTest {
 
   private void waitUntilCallerHasNoPin() throws Exception {
     runTasksUntil(
-        () -> cluster.state().getRetention().pins().stream()
-              .map(Hold::owner)
-              .noneMatch(Caller.LOCAL.getPrincipal()::equals));
+        () ->
+            cluster.state().getRetention().pins().stream()
+                .map(Hold::owner)
+                .noneMatch(Caller.LOCAL.getPrincipal()::equals));
   }
 }

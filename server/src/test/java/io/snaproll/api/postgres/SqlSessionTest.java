@@ -7,6 +7,7 @@ import static io.snaproll.cluster.LocalCluster.commit;
 import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import io.snaproll.access.Caller;
 import io.snaproll.access.Principal;
 import io.snaproll.api.http.RawHttpClient;
@@ -140,6 +141,39 @@ class SqlSessionTest {
     }
   }
 
+  /** On a loaded machine, the snapshot may expire before the tiles have read it. */
+  @Test
+  void tilesAtAnExpiringSnapshotDoNotFloodTheLog() throws Exception {
+    try (SqlNode node = new SqlNode(directory, 4_000, 50);
+        RawPostgresClient client = RawPostgresClient.logIn(node.port)) {
+      String tiles = "SELECT snapshot_id(); COMMIT;".repeat(120);
+      client.queryText(tiles);
+      long snapshotId = node.addSales(1);
+      node.addSales(1);
+      client.queryText("SET snaproll.snapshot = " + snapshotId);
+      waitUntil(
+          () ->
+              node.getCluster().log().isExpiringWithin(snapshotId, 3_000)
+                  || node.getCluster().state().getOldestRetainedSnapshotId() > snapshotId,
+          TIMEOUT);
+      int initialCount = countProposals(node);
+      Stopwatch stopwatch = Stopwatch.createStarted();
+
+      for (int i = 0; i < 15; i++) {
+        client.queryText(tiles);
+      }
+      node.addSales(1);
+
+      // A second allows four early pins and two of the maintenance, each with its deletion.
+      assertThat((long) countProposals(node) - initialCount)
+          .isLessThan(12 * (stopwatch.elapsed().toSeconds() + 3));
+    }
+  }
+
+  private static int countProposals(SqlNode node) {
+    return node.getCluster().state().toManifest().appliedProposals().size();
+  }
+
   @Test
   void aRefusedErasureNamesThePinsOfTransactions() throws Exception {
     try (SqlNode node = new SqlNode(directory, 600_000, 1);
@@ -154,7 +188,7 @@ class SqlSessionTest {
           RawHttpClient.formatPost(
               "/v1/erasure", "{\"table\":\"sales\",\"columns\":[\"note\"],\"keys\":[[\"0\"]]}"));
       assertThat(client.readResponse().body())
-          .contains("view shipments reads it", "sql-before")
+          .contains("view shipments reads it", "sql-before", "SQL transaction", "10 minutes")
           .doesNotContain("sql-after");
     }
   }
