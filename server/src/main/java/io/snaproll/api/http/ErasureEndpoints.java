@@ -15,12 +15,12 @@ import io.snaproll.schema.RowText;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
