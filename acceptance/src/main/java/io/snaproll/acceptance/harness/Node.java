@@ -85,8 +85,14 @@ public final class Node implements Endpoint, AutoCloseable {
 
   public void requireRunning() {
     if (!getProcess().isAlive()) {
+      String log = readLog();
       throw new IllegalStateException(
-          "node=%s exited with code=%d; see %s".formatted(id, getProcess().exitValue(), logFile));
+          "node=%s exited with code=%d; %s ends with:%n%s"
+              .formatted(
+                  id,
+                  getProcess().exitValue(),
+                  logFile,
+                  log.substring(Math.max(0, log.length() - 1000))));
     }
   }
 

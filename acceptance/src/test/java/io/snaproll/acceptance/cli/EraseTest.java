@@ -26,8 +26,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -75,6 +78,11 @@ class EraseTest {
         client, formatBuyer("changed", 1, EMAIL), formatBuyer("kept", 1, "bo@example.com"));
     client.sendWithRetries("PUT", "/v1/tags/close", "{}").requireStatus(201);
     commitUntil(() -> Files.exists(cluster.getLakeDirectory().resolve("data/_index/1")));
+    for (Path directory :
+        List.of(
+            cluster.getLakeDirectory().resolve("index"), cluster.getNode(1).getDataDirectory())) {
+      commitUntil(() -> !listFilesWithEmail(directory).isEmpty());
+    }
     commitOrders(client, formatDelete("deleted", 2), formatBuyer("changed", 2, "new@example.com"));
     commitOrders(client, formatBuyer("recent", 1, EMAIL));
     runBackup();
@@ -351,9 +359,21 @@ class EraseTest {
 
   /** Searches the lake, the backup, and the nodes' disks and logs. */
   private List<Path> listFilesWithEmail() {
-    return Directories.listFiles(cluster.getDirectory()).stream()
-        .filter(file -> decodeFile(file).contains(EMAIL))
-        .toList();
+    return listFilesWithEmail(cluster.getDirectory());
+  }
+
+  /** Lists {@code directory} again if a file is deleted, because another may have replaced it. */
+  private static List<Path> listFilesWithEmail(Path directory) {
+    Set<Path> searchedFiles = new HashSet<>();
+    List<Path> matchingFiles = new ArrayList<>();
+    List<Path> newFiles;
+    do {
+      newFiles = Directories.listFiles(directory).stream().filter(searchedFiles::add).toList();
+      newFiles.stream()
+          .filter(file -> decodeFile(file).contains(EMAIL))
+          .forEach(matchingFiles::add);
+    } while (!newFiles.stream().allMatch(Files::exists));
+    return matchingFiles;
   }
 
   private static String decodeFile(Path file) {
