@@ -43,6 +43,10 @@ public final class NodeClient {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Bounds the wait for an export whose connection was lost without a reset. */
+  private static final Duration EXPORT_TIMEOUT = Duration.ofHours(6);
+
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_ERROR_LENGTH = 400;
 
@@ -106,14 +110,16 @@ public final class NodeClient {
   private final ClientCredentials credentials;
   private final HttpClient http;
   private final Duration idleTimeout;
+  private final Duration exportTimeout;
 
   /** Creates a client of {@code url}, which has no trailing slash. */
   public NodeClient(URI url, ClientCredentials credentials) {
-    this(url, credentials, IDLE_TIMEOUT);
+    this(url, credentials, IDLE_TIMEOUT, EXPORT_TIMEOUT);
   }
 
-  NodeClient(URI url, ClientCredentials credentials, Duration idleTimeout) {
+  NodeClient(URI url, ClientCredentials credentials, Duration idleTimeout, Duration exportTimeout) {
     this.idleTimeout = idleTimeout;
+    this.exportTimeout = exportTimeout;
     this.url = url;
     this.credentials = credentials;
     http =
@@ -222,7 +228,10 @@ public final class NodeClient {
                     BodySubscribers.ofFile(target, CREATE, WRITE, TRUNCATE_EXISTING), _ -> "")
                 : BodySubscribers.ofString(UTF_8);
     String answeredId =
-        sendWithRetries(createRequest(path).build(), handler, target.toFile()::length)
+        sendWithRetries(
+                createRequest(path).timeout(exportTimeout).build(),
+                handler,
+                target.toFile()::length)
             .headers()
             .firstValue("Snapshot-Id")
             .orElse("none");

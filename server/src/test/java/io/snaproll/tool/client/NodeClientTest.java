@@ -26,17 +26,25 @@ class NodeClientTest {
 
   @Test
   void waitsForTheExportOfALiveNode() throws Exception {
-    assertThat(downloadSlowExport(200)).hasContent("n\n1\n");
+    assertThat(downloadSlowExport(200, Duration.ofHours(1))).hasContent("n\n1\n");
   }
 
   @Test
   void abandonsTheExportOfANodeThatIsNotLive() {
     assertThatIOException()
-        .isThrownBy(() -> downloadSlowExport(503))
+        .isThrownBy(() -> downloadSlowExport(503, Duration.ofHours(1)))
         .withMessageContaining("no data for 3 s");
   }
 
-  private Path downloadSlowExport(int healthStatus) throws IOException, InterruptedException {
+  @Test
+  void abandonsTheExportOfALiveNodeAfterTheExportTimeout() {
+    assertThatIOException()
+        .isThrownBy(() -> downloadSlowExport(200, Duration.ofSeconds(1)))
+        .withMessageContaining("timed out");
+  }
+
+  private Path downloadSlowExport(int healthStatus, Duration exportTimeout)
+      throws IOException, InterruptedException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -56,7 +64,7 @@ class NodeClientTest {
     try {
       Path target = directory.resolve("export.csv");
       URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-      new NodeClient(url, new ClientCredentials(null, null), IDLE_TIMEOUT)
+      new NodeClient(url, new ClientCredentials(null, null), IDLE_TIMEOUT, exportTimeout)
           .downloadRollup("totals", List.of(), 1, "", target);
       return target;
     } finally {
