@@ -159,15 +159,12 @@ final class HeapReader extends TableReader {
   }
 
   /** Estimates the heap that this reader keeps reachable and the shard no longer accounts for. */
-  @SuppressWarnings("ReferenceEquality") // The shard accounts only for its current instances.
   long estimateRetainedBytes() {
     long sizeBytes =
         catalog.estimateReplacedBytes(table.dictionary().catalog())
             + estimateReplacedBytes(initialUndoLog, slices, table.cells())
             + estimateReplacedBytes(initialExcessUndoLog, excessSlices, table.excess());
-    return shard.findTable(layout().view(), layout().totals()) == table
-        ? sizeBytes
-        : sizeBytes + table.estimateSizeBytes();
+    return shard.hasReplaced(table) ? sizeBytes + table.estimateSizeBytes() : sizeBytes;
   }
 
   @SuppressWarnings("ReferenceEquality") // A page that had room is modified in place.

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class Shard {
    */
   private volatile @Nullable TableSlot[] tables;
 
+  private final List<TableQueue> tableQueues = new CopyOnWriteArrayList<>();
   private boolean applying;
   private long createdTableCount;
 
@@ -281,6 +283,20 @@ public final class Shard {
   /** Estimates the heap that all readable snapshots occupy. */
   public long estimateSizeBytes() {
     return listSlots().stream().mapToLong(TableSlot::estimateRetainedBytes).sum();
+  }
+
+  /** Estimates the further heap that running {@link ShardEncoder}s keep reachable. */
+  public long estimateEncoderBytes() {
+    return tableQueues.stream().mapToLong(TableQueue::estimateRetainedBytes).sum();
+  }
+
+  List<TableQueue> getTableQueues() {
+    return tableQueues;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only the current instance counts as the shard's size.
+  boolean hasReplaced(Table table) {
+    return findSlot(table.layout().view(), table.layout().totals()) != table;
   }
 
   /**

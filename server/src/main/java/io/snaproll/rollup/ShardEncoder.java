@@ -13,6 +13,7 @@ import io.snaproll.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -42,11 +43,10 @@ public final class ShardEncoder {
   public static void writeChanges(
       Shard shard, long afterId, long firstReadableId, SegmentWriter writer) throws IOException {
     long lastId = writer.lastSnapshotId();
-    for (Table table : shard.listChangedTables(afterId, lastId)) {
-      HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, lastId);
-      writeTable(
-          table.layout(),
-          scratch -> HeapSource.selectChanges(reader, afterId, firstReadableId, scratch),
+    try (var tables = new TableQueue(shard, shard.listChangedTables(afterId, lastId), lastId)) {
+      writeTables(
+          tables,
+          (reader, scratch) -> HeapSource.selectChanges(reader, afterId, firstReadableId, scratch),
           firstReadableId < lastId,
           writer);
     }
@@ -60,9 +60,24 @@ public final class ShardEncoder {
   /** Writes the cells that {@code shard} has at {@code snapshotId}, whatever the writer's. */
   public static void writeCells(Shard shard, long snapshotId, SegmentWriter writer)
       throws IOException {
-    for (Table table : shard.openTables(snapshotId)) {
-      HeapReader reader = shard.openHeapReader(table, TimeRanges.NONE, snapshotId);
-      writeTable(table.layout(), scratch -> mergeLayersAndHeap(reader, scratch), false, writer);
+    try (var tables = new TableQueue(shard, shard.openTables(snapshotId), snapshotId)) {
+      writeTables(tables, ShardEncoder::mergeLayersAndHeap, false, writer);
+    }
+  }
+
+  private static void writeTables(
+      TableQueue tables,
+      BiFunction<HeapReader, Scratch, TableSource> sourceFactory,
+      boolean hasHistory,
+      SegmentWriter writer)
+      throws IOException {
+    while (true) {
+      HeapReader reader = tables.openNextReader();
+      if (reader == null) {
+        return;
+      }
+      writeTable(
+          reader.layout(), scratch -> sourceFactory.apply(reader, scratch), hasHistory, writer);
     }
   }
 

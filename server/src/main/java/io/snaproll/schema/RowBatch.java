@@ -95,7 +95,8 @@ public final class RowBatch {
     int firstIndex = rowCount;
     int newRowCount = Math.addExact(firstIndex, count);
     if (newRowCount > deleted.length) {
-      resize(Math.max(newRowCount, deleted.length * 2 + HEADER_WORD_COUNT));
+      int wordCount = 2 * Integer.highestOneBit(deleted.length + HEADER_WORD_COUNT);
+      resize(Math.max(newRowCount, wordCount - HEADER_WORD_COUNT));
     }
     rowCount = newRowCount;
     return firstIndex;

@@ -14,6 +14,13 @@ class RowBatchTest {
           .getFirst();
 
   @Test
+  void growsFromAnyCapacityToAColumnThatFitsAPowerOfTwoWithItsHeader() {
+    RowBatch rows = new RowBatch(TABLE, 50_000);
+    rows.addRows(50_001);
+    assertThat(rows.longArray(1).length).isEqualTo((64 << 10) - 2);
+  }
+
+  @Test
   void growsCopiesAndClears() {
     RowBatch source = new RowBatch(TABLE, 0);
     RowBatch copy = new RowBatch(TABLE, 1);

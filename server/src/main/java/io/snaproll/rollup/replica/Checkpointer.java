@@ -15,6 +15,8 @@ import io.snaproll.runtime.FailureLog;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,11 +115,15 @@ public final class Checkpointer {
   private void visitShard(Shard shard, long snapshotId, long rowCount) {
     int shardId = shard.shardId();
     Retention retention = cluster.state().getRetention();
-    CheckpointWriter writer =
-        replicator
-            .getContext()
-            .createWriter(() -> replicator.getServed().findShard(shardId) != shard);
-    try {
+    ShardReplay.Context context = replicator.getContext();
+    BooleanSupplier isReplaced = () -> replicator.getServed().findShard(shardId) != shard;
+    LongSupplier retainedBytes =
+        () ->
+            shard.estimateEncoderBytes()
+                + (isReplaced.getAsBoolean() ? shard.estimateSizeBytes() : 0);
+    try (var reservation = context.memory().openCheckpointReservation(retainedBytes)) {
+      CheckpointWriter writer =
+          context.createWriter(() -> isReplaced.getAsBoolean() || reservation.exceedsBudget());
       if (needsCheckpoint(shard, snapshotId, rowCount)) {
         writer.writeChanges(shard, snapshotId, retention);
         checkpointedRowCounts[shardId] = rowCount;

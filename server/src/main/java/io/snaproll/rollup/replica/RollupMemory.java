@@ -5,6 +5,8 @@ import io.snaproll.runtime.MemoryAccount;
 import io.snaproll.runtime.MemoryPool;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The heap budget that the {@link ShardEvictor}s of a node share. Thread-safe. */
 public final class RollupMemory {
@@ -21,11 +23,38 @@ public final class RollupMemory {
   /** A byte of changes adds at most about 50 to the heap, so this allows a tenth of the budget. */
   private static final int CHANGE_BYTES_DIVISOR = 512;
 
+  /**
+   * The heap that a slow checkpoint keeps reachable after the shards have freed it. Without this
+   * reservation, the replays would fill the whole budget again beside it.
+   */
+  final class CheckpointReservation implements AutoCloseable {
+    private final MemoryAccount.Reservation reservation = openReservation();
+    private final LongSupplier retainedBytes;
+
+    private CheckpointReservation(LongSupplier retainedBytes) {
+      this.retainedBytes = retainedBytes;
+    }
+
+    /** Measures it again, and returns whether the replays must wait and the checkpoint must end. */
+    boolean exceedsBudget() {
+      long sizeBytes = retainedBytes.getAsLong();
+      reservation.setSizeBytes(sizeBytes);
+      return sizeBytes > getCopiedBytes() && isFull();
+    }
+
+    @Override
+    public void close() {
+      checkpointReservation = null;
+      reservation.close();
+    }
+  }
+
   private final MemoryAccount account;
   private final long maxBytes;
   private final Executor evictionExecutor;
   private final ParallelApplier spillApplier;
   private final AtomicInteger shardCount = new AtomicInteger();
+  private volatile @Nullable CheckpointReservation checkpointReservation;
 
   public RollupMemory(Environment environment, MemoryAccount account, long maxBytes) {
     this.account = account;
@@ -38,6 +67,19 @@ public final class RollupMemory {
 
   MemoryAccount.Reservation openReservation() {
     return account.openReservation(MemoryPool.ROLLUPS, this);
+  }
+
+  /** Only the {@link Checkpointer} calls it, for one shard at a time. */
+  CheckpointReservation openCheckpointReservation(LongSupplier retainedBytes) {
+    CheckpointReservation opened = new CheckpointReservation(retainedBytes);
+    checkpointReservation = opened;
+    return opened;
+  }
+
+  /** See {@link CheckpointReservation#exceedsBudget}. */
+  boolean mustWaitForCheckpoint() {
+    CheckpointReservation current = checkpointReservation;
+    return current != null && current.exceedsBudget();
   }
 
   Executor getEvictionExecutor() {

@@ -63,6 +63,7 @@ final class ShardEvictor {
   private long nextMeasurementMillis = Long.MIN_VALUE;
   private long nextReleaseTurn = Long.MIN_VALUE;
   private boolean full;
+  private boolean waitsForCheckpoint;
   private volatile boolean closed;
   private volatile boolean hasLostSegment;
 
@@ -83,7 +84,7 @@ final class ShardEvictor {
     measureShards(null);
   }
 
-  /** Returns whether the replay has to wait for an eviction before it starts another snapshot. */
+  /** Returns whether the replay has to wait for memory before it starts another snapshot. */
   boolean isFull() {
     return full;
   }
@@ -129,11 +130,12 @@ final class ShardEvictor {
       nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
       measureShards(combinedTotals);
     }
-    if (changed || isMeasurementDue) {
+    if (changed || isMeasurementDue || waitsForCheckpoint) {
       reservation.setSizeBytes(combinedBytes + getHeapBytes());
+      waitsForCheckpoint = memory.mustWaitForCheckpoint();
       startEvictions();
       boolean wasFull = full;
-      full = !preparing.isEmpty() && memory.isFull();
+      full = waitsForCheckpoint || (!preparing.isEmpty() && memory.isFull());
       if (wasFull && !full) {
         wakeReplay.run();
       }

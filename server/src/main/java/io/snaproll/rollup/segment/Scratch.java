@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +26,27 @@ public final class Scratch implements Closeable {
   private static final String FILE_PREFIX = "array-";
   private static final long MAX_HEAP_BYTES = 1 << 20;
   private static final int ZERO_BUFFER_BYTES = 1 << 16;
+  private static final int WRITES_PER_CANCELLATION_CHECK = 1 << 16;
   private static final MemorySegment EMPTY = MemorySegment.ofArray(new long[0]);
 
   private final @Nullable Path directory;
   private final Closer closer = Closer.create();
+  private final BooleanSupplier isCancelled;
   private long heapBytes;
+  private int writeCount;
 
   /** {@code directory} is null if the caller bounds the arrays, which then stay on the heap. */
   public Scratch(@Nullable Path directory) {
+    this(directory, () -> false);
+  }
+
+  /**
+   * Soon after {@code isCancelled} is true, a write to an array throws a {@link
+   * WriteCancelledException} in an UncheckedIOException, which ends a long sort.
+   */
+  Scratch(@Nullable Path directory, BooleanSupplier isCancelled) {
     this.directory = directory;
+    this.isCancelled = isCancelled;
   }
 
   /** Returns an array of {@code length} zeros, which is valid until {@link #close}. */
@@ -66,6 +79,9 @@ public final class Scratch implements Closeable {
     }
 
     public void set(long index, long value) {
+      if (++writeCount % WRITES_PER_CANCELLATION_CHECK == 0 && isCancelled.getAsBoolean()) {
+        throw new UncheckedIOException(new WriteCancelledException());
+      }
       memory.setAtIndex(ValueLayout.JAVA_LONG, index, value);
     }
 

@@ -22,6 +22,7 @@ public final class SegmentWriter implements Closeable {
   private final String key;
   private final Path directory;
   private final long lastSnapshotId;
+  private final BooleanSupplier isCancelled;
   private final OutputStream stream;
   private final SegmentOutput output;
   private final List<SegmentFooter.TableEntry> tables = new ArrayList<>();
@@ -32,6 +33,7 @@ public final class SegmentWriter implements Closeable {
   public SegmentWriter(String key, Path path, long lastSnapshotId, BooleanSupplier isCancelled)
       throws IOException {
     this.key = key;
+    this.isCancelled = isCancelled;
     this.lastSnapshotId = lastSnapshotId;
     directory = Files.createDirectories(path.getParent());
     stream = Files.newOutputStream(path, CREATE_NEW);
@@ -53,7 +55,7 @@ public final class SegmentWriter implements Closeable {
       ToIntFunction<byte[]> unitTagsByKey,
       boolean hasHistory)
       throws IOException {
-    try (Scratch scratch = new Scratch(directory)) {
+    try (Scratch scratch = new Scratch(directory, isCancelled)) {
       TableSource source = sourceFactory.apply(scratch);
       new TableEncoder(
               source, new SummaryWriter(source, unitTagsByKey, scratch), hasHistory, scratch)
