@@ -28,4 +28,4 @@ Test: `DamagedFileTest`, and `IngestTest.acceptsGzipAndRejectsATruncatedStream`.
 
 ## Cost
 
-`load` decompresses each file twice. Zeros behind a gzip member, which `gunzip` ignores, are refused: a member that a power loss zeroed looks the same.
+`load` decompresses each file twice. Zeros behind a gzip member, which `gunzip` ignores, were [at first](padded-gzip-refused.md) refused: a member that a power loss zeroed looks the same.

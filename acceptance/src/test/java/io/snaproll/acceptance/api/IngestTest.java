@@ -214,7 +214,9 @@ class IngestTest {
     Map<String, String> headers =
         Map.of("Content-Type", ApiClient.JSON_LINES, "Content-Encoding", "gzip");
     assertProblem(postBytes(Arrays.copyOf(body, body.length - 4), headers), 400);
-    assertProblem(postBytes(Arrays.copyOf(body, body.length + 1), headers), 400, "gzip");
+    byte[] extended = Arrays.copyOf(body, body.length + 1);
+    extended[body.length] = '{';
+    assertProblem(postBytes(extended, headers), 400, "gzip");
     assertCurrentTotal(0, 0);
     postBytes(body, headers).requireStatus(200);
     assertCurrentTotal(1, 100);

@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
  *
  * @param required whether NULL is invalid
  */
-public record CsvColumn(Content content, boolean required) {
-  public static final CsvColumn SKIPPED = new CsvColumn(Content.UNCHECKED, false);
+public record CsvColumn(Content content, boolean required, boolean primaryKey) {
+  public static final CsvColumn SKIPPED = new CsvColumn(Content.UNCHECKED, false, false);
 
   private static final Pattern NUMBER =
       Pattern.compile("\\h*+[-+(−]?[.,]?\\d[\\d.,'’\\h]*+([eE][+-]?\\d++|[)-])?\\h*+");
@@ -38,7 +38,7 @@ public record CsvColumn(Content content, boolean required) {
           case DATE, TIMESTAMP, TIMESTAMPTZ -> Content.TIME;
           default -> Content.UNCHECKED;
         };
-    return new CsvColumn(content, !field.nullable());
+    return new CsvColumn(content, !field.nullable(), field.primaryKey());
   }
 
   /** Returns whether {@link #canHold} refuses most text. */

@@ -305,7 +305,11 @@ public final class CsvRowReader extends AbstractBaseCsvCallbackHandler<Boolean>
     if (hasExponent(text, start, end)) {
       return "a spreadsheet drops digits in this notation; format the column as a number";
     }
-    if (marker == '.' && delimiter != ',' && scale < DIGIT_GROUP_LENGTH) {
+    if (marker == '.'
+        && delimiter != ','
+        && scale < DIGIT_GROUP_LENGTH
+        && CharMatcher.inRange('0', '9')
+            .matchesAllOf(CharBuffer.wrap(text, end - DIGIT_GROUP_LENGTH, DIGIT_GROUP_LENGTH))) {
       return "the point may separate thousands; save numbers without digit grouping";
     }
     return null;

@@ -1,5 +1,6 @@
 package io.snaproll.ingest.parse;
 
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,8 +8,8 @@ import java.util.zip.ZipException;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
- * Decompresses all members of a gzip stream, and throws if anything else follows one. The JDK's
- * GZIPInputStream reports the end of the stream there. One thread uses it.
+ * Decompresses all members of a gzip stream, and throws if anything but padding follows the last.
+ * The JDK's GZIPInputStream reports the end of the stream there. One thread uses it.
  */
 public final class GzipInput extends InputStream {
   /** The decoder holds a member's file name and comment in memory, whatever their length. */
@@ -19,14 +20,17 @@ public final class GzipInput extends InputStream {
   private long headerByteCount;
 
   public GzipInput(InputStream compressed) throws IOException {
+    // The decoder reads a stream that supports marks no further than a member's end.
+    InputStream input = new BufferedInputStream(new HeaderLimit(compressed));
     try {
       decoder =
           GzipCompressorInputStream.builder()
-              .setInputStream(new HeaderLimit(compressed))
+              .setInputStream(input)
               .setDecompressConcatenated(true)
               .setOnMemberStart(_ -> inHeader = false)
               .setOnMemberEnd(
                   _ -> {
+                    skipPadding(input);
                     inHeader = true;
                     headerByteCount = 0;
                   })
@@ -54,6 +58,24 @@ public final class GzipInput extends InputStream {
   @Override
   public void close() throws IOException {
     decoder.close();
+  }
+
+  /** An archiver may fill its last block with zeros, and a script may print a line break. */
+  private static void skipPadding(InputStream input) throws IOException {
+    input.mark(1);
+    if (!isPadding(input.read())) {
+      input.reset();
+      return;
+    }
+    for (int value = input.read(); value >= 0; value = input.read()) {
+      if (!isPadding(value)) {
+        throw new ZipException("other data follows the padding behind a gzip member");
+      }
+    }
+  }
+
+  private static boolean isPadding(int value) {
+    return value == 0 || value == '\r' || value == '\n';
   }
 
   private static IOException createTruncationError(EOFException cause) {

@@ -3,19 +3,30 @@ package io.snaproll.ingest.parse;
 import io.snaproll.ingest.parse.CsvColumn.Content;
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
  * Refuses a row that has an unquoted label such as {@code Subtotal} or {@code East Total}, and
  * whose amounts are the sums of all rows above it, or of those since the last label. One labelled
  * row with other amounts shows that such labels are data, like the name of a brand, and ends the
- * second comparison. The parsing thread owns it.
+ * second comparison. A name such as {@code Total Wine} is data too if its row has a new text key,
+ * or another new value and an amount that is not a sum. The parsing thread owns it.
  */
 public final class TotalsRows {
   private static final Pattern LABEL =
       Pattern.compile("(?is)(sub[- ]?)?totals?\\b.*|.*\\b(sub)?totals?:?");
+  private static final Pattern PLAIN_LABEL =
+      Pattern.compile("(?i)\\W*+(grand |sub[- ]?)?totals?\\W*+");
+
+  /** What a row of totals may have in place of a dimension's value. */
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("(?isU)\\W*+(all\\b.*|n/?a|null|none|blank)?\\W*+");
+
   private static final int MIN_LABEL_LENGTH = "total".length();
+  private static final int MAX_COMPARED_LENGTH = 64;
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
   /** Smaller amounts equal a sum by chance too often for one column to decide. */
@@ -31,13 +42,23 @@ public final class TotalsRows {
 
   private final double[][] sums;
   private final double[][] grandSums;
+
+  /** By position, the last value of a column other than an amount or a version. */
+  private final CharBuffer[] lastValues;
+
+  private final BitSet changedPositions = new BitSet();
   private long rowCount;
   private long summedRowCount;
   private boolean hasLabel;
+  private boolean hasPlainLabel;
   private boolean labelsAreData;
 
   public TotalsRows(List<CsvColumn> columns) {
     this.columns = columns;
+    lastValues =
+        columns.stream()
+            .map(_ -> CharBuffer.allocate(MAX_COMPARED_LENGTH))
+            .toArray(CharBuffer[]::new);
     amounts = new double[DECIMAL_SEPARATORS.length][columns.size()];
     grandSums = new double[DECIMAL_SEPARATORS.length][columns.size()];
     sums = new double[DECIMAL_SEPARATORS.length][columns.size()];
@@ -49,17 +70,45 @@ public final class TotalsRows {
       for (int i = 0; i < DECIMAL_SEPARATORS.length; i++) {
         amounts[i][position] = estimateAmount(text, offset, length, DECIMAL_SEPARATORS[i]);
       }
-    } else if (content == Content.TEXT && !quoted && length >= MIN_LABEL_LENGTH) {
-      hasLabel = hasLabel || isLabel(text, offset, length);
+    } else if (content == Content.TEXT && !quoted && isLabel(text, offset, length)) {
+      hasLabel = true;
+      hasPlainLabel |= PLAIN_LABEL.matcher(CharBuffer.wrap(text, offset, length)).matches();
+    } else if (content == Content.TEXT
+        || content == Content.TIME
+        || columns.get(position).primaryKey()) {
+      recordValue(position, text, offset, Math.min(length, MAX_COMPARED_LENGTH));
     }
+  }
+
+  private void recordValue(int position, char[] text, int offset, int length) {
+    CharBuffer last = lastValues[position];
+    if (!Arrays.equals(last.array(), 0, last.limit(), text, offset, offset + length)) {
+      last.clear().put(text, offset, length).flip();
+      changedPositions.set(position);
+    }
+  }
+
+  /** A row of totals can only repeat the values that the rows above it share. */
+  private boolean hasNewValue(Predicate<CsvColumn> filter) {
+    return !hasPlainLabel
+        && changedPositions.stream()
+            .anyMatch(
+                position ->
+                    filter.test(columns.get(position))
+                        && !PLACEHOLDER.matcher(lastValues[position]).matches());
   }
 
   /** Throws {@link AmbiguousInputException} for a row of totals. */
   public void endRow() {
+    hasLabel =
+        hasLabel && !hasNewValue(column -> column.primaryKey() && column.content() == Content.TEXT);
     if (hasLabel) {
+      boolean needsAllSums = hasNewValue(_ -> true);
       for (int i = 0; i < DECIMAL_SEPARATORS.length; i++) {
-        if ((rowCount > 1 && equalsSums(amounts[i], grandSums[i]))
-            || (summedRowCount > 1 && !labelsAreData && equalsSums(amounts[i], sums[i]))) {
+        if ((rowCount > 1 && equalsSums(amounts[i], grandSums[i], needsAllSums))
+            || (summedRowCount > 1
+                && !labelsAreData
+                && equalsSums(amounts[i], sums[i], needsAllSums))) {
           throw new AmbiguousInputException(
               "the row may hold totals, since its amounts are the sums of the rows above; remove"
                   + " all such rows, or put their labels in quotes");
@@ -77,9 +126,12 @@ public final class TotalsRows {
     summedRowCount = hasLabel ? 0 : summedRowCount + 1;
     rowCount++;
     hasLabel = false;
+    hasPlainLabel = false;
+    changedPositions.clear();
   }
 
-  private static boolean equalsSums(double[] rowAmounts, double[] columnSums) {
+  private static boolean equalsSums(
+      double[] rowAmounts, double[] columnSums, boolean needsAllSums) {
     boolean hasMatch = false;
     boolean hasMismatch = false;
     for (int position = 0; position < rowAmounts.length; position++) {
@@ -87,7 +139,9 @@ public final class TotalsRows {
       if (magnitude > 0) {
         boolean matches =
             Math.abs(rowAmounts[position] - columnSums[position]) <= RELATIVE_TOLERANCE * magnitude;
-        if (matches && (magnitude >= MIN_DISTINCTIVE_AMOUNT || magnitude % 1 != 0)) {
+        if (matches
+            && !needsAllSums
+            && (magnitude >= MIN_DISTINCTIVE_AMOUNT || magnitude % 1 != 0)) {
           return true;
         }
         hasMatch |= matches;

@@ -298,6 +298,15 @@ final class AmbiguousFileTest {
   }
 
   @Test
+  void loadsANumberWithATrailingSignBetweenSemicolons() throws IOException {
+    assertThat(readText("id;v;price\na;1;(12.50)\nb;1;12.50-\n"))
+        .containsExactly("a 1 -1250", "b 1 -1250");
+    for (String number : List.of("(1.250)", "1.250-", "-1.250")) {
+      assertRefusedOnEveryPath("id;v;price\na;1;" + number, "may separate thousands");
+    }
+  }
+
+  @Test
   void refusesARenameOfAnAbsentJsonField() throws IOException {
     renames = List.of(Map.entry("cost", "price"));
     skipsUnknown = true;

@@ -64,6 +64,19 @@ final class DamagedFileTest {
         .isThrownBy(() -> readRows(Bytes.concat(first, SECOND_ROWS.getBytes(UTF_8))));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 512, 2 << 20})
+  void ignoresPaddingOnlyAtTheEndOfGzip(int paddingBytes) throws IOException {
+    byte[] first = compressText("gzip", FIRST_ROWS);
+    byte[] second = compressText("gzip", SECOND_ROWS);
+    byte[] padding = new byte[paddingBytes];
+    assertThat(readRows(Bytes.concat(first, second, padding))).isEqualTo(FIRST_ROWS + SECOND_ROWS);
+    assertThat(readRows(Bytes.concat(first, "\r\n".getBytes(UTF_8)))).isEqualTo(FIRST_ROWS);
+    assertThatIOException()
+        .isThrownBy(() -> readRows(Bytes.concat(first, padding, second)))
+        .withMessageContaining("other data follows");
+  }
+
   @Test
   void refusesConcatenatedZipArchives() throws IOException {
     byte[] content = Bytes.concat(createZip(FIRST_ROWS), createZip(SECOND_ROWS));
