@@ -15,7 +15,7 @@ The loader parses each new file with the node's parser, and a third cursor is na
 - The order of the rows counts, since it decides between equal versions. A sorted, split or merged file is therefore a new load.
 - A file that changes while it is read gets no such cursor, which could otherwise cover rows that were never sent.
 
-Test: `LoadRerunTest.needsAnOptionForAConvertedFileOfADirectory`, an expected failure until this fix.
+Test: `MovedFileLoadTest.needsAnOptionForAConvertedFileOfADirectory`, an expected failure until this fix.
 
 ## Cost
 

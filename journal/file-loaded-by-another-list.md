@@ -13,7 +13,7 @@ Each chunk's commit also sets a cursor of its file, named by the path, size, mod
 Elsewhere it refuses them, unless the earlier load is the table's only writer and its later files are sent again too.
 Without that last condition, another independent model tester reverted `b`'s corrections by `load a b` and `load a`; `LoadCommandTest` had expected that.
 
-Test: `LoadRerunTest.sendsNoFileAgainUnderAnotherListOfPaths`, `sendsNoFileAgainAfterAnOptionIsAdded` and `CursorsTest.letsNoFileDisplaceOrRefuseALoad`.
+Test: `Release2LoadTest.sendsNoFileAgainUnderAnotherListOfPaths`, `sendsNoFileAgainAfterAnOptionIsAdded` and `CursorsTest.letsNoFileDisplaceOrRefuseALoad`.
 
 ## Cost
 

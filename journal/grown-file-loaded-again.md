@@ -15,7 +15,7 @@ A file was known by its size and time or by all its bytes, and a grown one only 
 
 Skipping loaded rows in the middle of a list was rejected: a position covers a prefix of the list, so an interrupted run could not say what it had skipped. The command is refused instead, and `--resume` of each file alone sends its new rows.
 
-Tests: `LoadRerunTest.sendsNoLoadedRowOfFilesThatHaveAllGrown` and the three after it. `loadsAnExportWithAChangedAndAGrownFile` passed before too.
+Tests: `GrownFileLoadTest.sendsNoLoadedRowOfFilesThatHaveAllGrown` and the three after it. `loadsAnExportWithAChangedAndAGrownFile` passed before too.
 
 ## Cost
 
@@ -43,8 +43,6 @@ Another independent model tester found these. The tests are `resumeContinuesARel
 A third model tester broke four of these. Recording the *command's* position for a `--resume` without rows made later runs take it for a load. Another command's interrupted `--reload` exempted files that it never named.
 The check of the line's end missed UTF-16, and the condition of no other writer refused a repeated file of the same command. The tests are `resumeWithoutRowsLeavesALaterRerunARerun` and the three after it.
 
-## Still open
+## Fixed later
 
-- A file that has both grown and moved has no cursor in common with its original. Naming one by its first rows would join the many exports that start alike. `recognizesAFileThatHasGrownAndMoved` is expected to fail.
-- That a load is its table's only writer is checked when it plans, so a resend reverts a correction that commits meanwhile. A check in the log would stop the load, but its earlier files may already have replaced rows of its later ones,
-  and only `--reload` could finish it. That was not built. `noticesACorrectionDuringAResend` is expected to fail.
+[A file that has both grown and moved](rotated-file-loaded-again.md), and [a correction during a resend](correction-during-resend.md).

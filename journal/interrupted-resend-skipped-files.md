@@ -14,7 +14,7 @@ Each position of a run has a digest of the cursors of the files that it has yet 
 A rerun that finds the same cursors sends those files. It is refused if they differ, or if a run without `--reload` is no longer the table's only writer: sending and skipping could then each revert a correction.
 Comparing run ids alone would not do, since they have no order: a file that another command loaded before the run must be sent, and one that it loaded afterwards must not.
 
-Test: in `LoadRerunTest`, the four tests with `Interrupted` in their names, `refusesToContinueAReloadWhoseRemainingFileWasLoadedSince` and `continuesALoadThatNamesAFileTwice`.
+Test: in `InterruptedLoadTest`, the four tests with `Interrupted` in their names, `refusesToContinueAReloadWhoseRemainingFileWasLoadedSince` and `continuesALoadThatNamesAFileTwice`.
 
 ## Cost
 

@@ -11,7 +11,7 @@ Only the command's first rows were compared with the cursors of earlier releases
 `LegacyFiles` repeats that comparison from each later file that is older than the upgrade. `--resume` skips such loads at the start of the list, and anything else is refused.
 Skipping by default could lose rows, because release 2 itself skipped a file that equalled an earlier one.
 
-Test: `LoadRerunTest.recognizesALoadOfRelease2BehindAnotherFile`.
+Test: `Release2LoadTest.recognizesALoadOfRelease2BehindAnotherFile`.
 
 ## Cost and limit
 

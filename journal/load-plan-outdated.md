@@ -10,4 +10,4 @@ After its plan, the loader read its cursor again, and moved it from whatever it 
 
 It reads the cursor once, before the plan, and its first write expects that position. The overtaken run gets 409.
 
-Test: `LoadRerunTest.commitsNothingAfterAnotherRunHasOutdatedItsPlan`.
+Test: `InterruptedLoadTest.commitsNothingAfterAnotherRunHasOutdatedItsPlan`.

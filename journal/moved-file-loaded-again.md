@@ -12,7 +12,7 @@ Each chunk's commit also sets a cursor that the file's bytes and partition value
 Such a file needs `--resume` or `--reload` unless sending it reverts nothing. Beside files with other rows it still belongs to a new load if it was rewritten in its path,
 as by a repeated export, or was written elsewhere while the earlier load is the table's only writer.
 
-Test: `LoadRerunTest.needsAnOptionForAMovedCopiedOrRewrittenFileOfADirectory` and `refusesALoadedFileThatMovesIntoALoadedDirectory`.
+Test: `MovedFileLoadTest.needsAnOptionForAMovedCopiedOrRewrittenFileOfADirectory` and `refusesALoadedFileThatMovesIntoALoadedDirectory`.
 
 ## Cost
 

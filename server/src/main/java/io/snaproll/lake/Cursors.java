@@ -12,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,12 @@ final class Cursors {
   private static final int EXPECTED_EXPIRED_COUNT = 1_000_000;
 
   private static final double FALSE_MATCH_RATE = 0.001;
+
+  /**
+   * Follows the name of a load that took over from the only writer behind its own start. It has
+   * been the only writer since, but not since that start, which {@link LoadStatus} reports.
+   */
+  private static final String SUCCESSOR_SUFFIX = "+";
 
   /** From the least to the most recently moved. */
   private final SequencedMap<String, String> positionsByName;
@@ -88,6 +95,12 @@ final class Cursors {
             "cursor %s is at position %s, not at %s"
                 .formatted(update.name(), position, update.expectedPosition()));
       }
+      if (update.onlyWriter() != null
+          && Collections.disjoint(
+              onlyWriters.values(),
+              List.of(update.onlyWriter(), update.name(), update.name() + SUCCESSOR_SUFFIX))) {
+        return new Outcome.Refused(ErrorCode.CONFLICT, CursorUpdate.OTHER_WRITE_DETAIL);
+      }
       if (update.name().startsWith(CursorUpdate.LOAD_PREFIX)) {
         break;
       }
@@ -107,10 +120,10 @@ final class Cursors {
                   .filter(name -> isFileName(name) == isFileName(update.name()))
                   .toList();
         }
-        // A load has two cursors, and a file four.
+        // A load has two cursors, and a file five.
         int maxCount =
             hasHistory && isFileName(update.name())
-                ? rules.maxLoadCursorCount() * 2
+                ? rules.maxLoadCursorCount() * 5 / 2
                 : rules.maxLoadCursorCount();
         if (loadNames.size() > maxCount) {
           positionsByName.remove(loadNames.getFirst());
@@ -166,7 +179,11 @@ final class Cursors {
         && Strings.nullToEmpty(update.expectedPosition()).startsWith(LoadHistory.START_PREFIX)) {
       onlyWriters.put(tableId, update.name());
     } else if (update == null || !update.name().equals(onlyWriters.get(tableId))) {
-      onlyWriters.remove(tableId);
+      if (update != null && update.onlyWriter() != null) {
+        onlyWriters.put(tableId, update.name() + SUCCESSOR_SUFFIX);
+      } else {
+        onlyWriters.remove(tableId);
+      }
     }
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestPath {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
-  private static final int MAX_FILE_CURSOR_COUNT = 4;
+  private static final int MAX_FILE_CURSOR_COUNT = 5;
   private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
   /**
@@ -86,7 +86,7 @@ public final class IngestPath {
   /**
    * Commits {@code batches} only if the caller's load is at {@code previousPosition}. The same
    * commit sets the cursors of {@code fileId} to {@code filePosition}, wherever they are. Commas
-   * separate the values of both.
+   * separate the values of both. For {@code onlyWriterId}, see {@link CursorUpdate}.
    */
   public static CompletableFuture<Long> submitLoadChunk(
       Node node,
@@ -96,14 +96,18 @@ public final class IngestPath {
       @Nullable String previousPosition,
       String position,
       @Nullable String fileId,
-      String filePosition) {
+      String filePosition,
+      @Nullable String onlyWriterId) {
     CursorUpdate update =
         new CursorUpdate(
             formatCursorName(caller, loadId),
             previousPosition == null
                 ? null
                 : checkLoadValue("Load-Previous-Position", previousPosition),
-            checkLoadValue("Load-Position", position));
+            checkLoadValue("Load-Position", position),
+            onlyWriterId == null
+                ? null
+                : formatCursorName(caller, checkLoadValue("Load-Only-Writer", onlyWriterId)));
     List<CursorUpdate> updates = new ArrayList<>(List.of(update));
     if (fileId != null) {
       updates.addAll(parseFileCursors(caller, fileId, filePosition));

@@ -103,7 +103,7 @@ class ExpensiveRequestTest {
 
   private long submitChunk(List<RowBatch> batches) {
     return IngestPath.submitLoadChunk(
-            node.getNode(), Caller.LOCAL, batches, "load", null, "1", null, "")
+            node.getNode(), Caller.LOCAL, batches, "load", null, "1", null, "", null)
         .join();
   }
 

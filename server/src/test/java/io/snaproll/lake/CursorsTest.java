@@ -41,6 +41,23 @@ final class CursorsTest {
   }
 
   @Test
+  void refusesAConditionalCommitAfterAnotherWrite() {
+    commitEvents(0, new CursorUpdate("load/a", "0-x", "1"));
+    CursorUpdate first = new CursorUpdate("load/b", null, "1", "load/a");
+    assertThat(cursors.findConflict(List.of(first))).isNull();
+    commitEvents(0, first);
+    commitEvents(1);
+    reloadCursors();
+    List<CursorUpdate> second = List.of(new CursorUpdate("load/b", "1", "2", "load/a"));
+    assertThat(cursors.findConflict(second)).isNull();
+    assertThat(getStatus("load/a").onlyWriter()).isFalse();
+    assertThat(getStatus("load/b").onlyWriter()).isFalse();
+
+    commitEvents(0);
+    assertThat(cursors.findConflict(second)).isNotNull();
+  }
+
+  @Test
   void recordsTheUpgradeOfALakeWithLoads() {
     cursors.applyRules(LogRules.INITIAL, RULES, 5);
     assertThat(getStatus("load/a").upgradeTimeMillis()).isNull();
@@ -68,7 +85,7 @@ final class CursorsTest {
   void letsNoFileDisplaceOrRefuseALoad() {
     commitEvents(0, new CursorUpdate("load/w/idle", null, "1"));
     CursorUpdate load = new CursorUpdate("load/w/a", null, "1");
-    for (int i = 0; i <= RULES.maxLoadCursorCount() * 2; i++) {
+    for (int i = 0; i <= RULES.maxLoadCursorCount() * 5 / 2; i++) {
       assertThat(getStatus("load/w/file.0").expired()).isFalse();
       commitEvents(0, load, new CursorUpdate("load/w/file." + i, null, "1"));
     }

@@ -157,7 +157,8 @@ final class EventEndpoints {
         headers.get("Load-Previous-Position"),
         headers.get("Load-Position", ""),
         headers.get("Load-File-Id"),
-        headers.get("Load-File-Position", ""));
+        headers.get("Load-File-Position", ""),
+        headers.get("Load-Only-Writer"));
   }
 
   CompletableFuture<ApiResponse> getLoad(ApiRequest request, String loadId) {

@@ -1,5 +1,6 @@
 package io.snaproll.tool.load;
 
+import io.snaproll.lake.CursorUpdate;
 import io.snaproll.tool.client.NodeClient;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -49,6 +50,9 @@ final class ChunkSender {
         headers.put("Load-Id", loadId);
         headers.put("Load-Position", position);
       }
+      if (onlyWriterId != null) {
+        headers.put("Load-Only-Writer", onlyWriterId);
+      }
       if (previousPosition != null) {
         headers.put("Load-Previous-Position", previousPosition);
       }
@@ -62,6 +66,7 @@ final class ChunkSender {
   private final Consumer<Chunk> commitListener;
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable String sentPosition;
+  private @Nullable String onlyWriterId;
 
   /** {@code position} is the load's current one. */
   ChunkSender(
@@ -75,6 +80,12 @@ final class ChunkSender {
     this.commitListener = commitListener;
     this.path = path;
     sentPosition = position;
+  }
+
+  /** Unless {@code commandId} is null, later requests commit only before any other write. */
+  ChunkSender requireOnlyWriter(@Nullable String commandId) {
+    onlyWriterId = commandId;
+    return this;
   }
 
   /** The commit also sets the cursors of {@code filePositionsById}. */
@@ -154,6 +165,13 @@ final class ChunkSender {
       throw new IOException(location + ": " + Remedies.appendRemedy(rowError.group(2)));
     }
     String failure = "POST %s%s returned %d: %s".formatted(client, path, status, detail);
+    if (status == 409 && detail.contains(CursorUpdate.OTHER_WRITE_DETAIL)) {
+      throw new IllegalArgumentException(
+          "the load has stopped, because the table had another write while it was sending loaded"
+              + " rows again, and the rows sent so far may have replaced later ones of its files;"
+              + " pass --reload to send all rows again, which replace later rows of an equal"
+              + " version");
+    }
     if (status == 409) {
       return failure + "; another process is loading the same files";
     }

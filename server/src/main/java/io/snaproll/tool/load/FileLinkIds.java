@@ -2,7 +2,9 @@ package io.snaproll.tool.load;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
+import com.google.common.math.LongMath;
 import dev.hardwood.reader.ParquetReadException;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
@@ -10,6 +12,8 @@ import io.snaproll.schema.TableDescription;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -18,18 +22,25 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names two cursors of a {@link FileLink}: one by a file's decompressed bytes and the values that
- * its directories and {@code --set} supply, and one by the values of its rows. The ids are a stored
- * format. One thread uses it.
+ * Names three cursors of a {@link FileLink}: one by a file's decompressed bytes and the values that
+ * its directories and {@code --set} supply, one by the values of its rows, and one by those of its
+ * first rows, which stay when it grows. The ids are a stored format. One thread uses it.
  */
 final class FileLinkIds {
+  private static final int MAX_HEAD_ROW_COUNT = 256;
+
   private record Digest(String id, long sizeBytes, boolean endsLine) {}
+
+  private interface RowConsumer {
+    void acceptRows(Chunk rows, long firstRowIndex) throws IOException;
+  }
 
   private final TableDescription table;
   private final LoadOptions options;
   private final Map<SourceFile, Digest> digestsByFile = new HashMap<>();
   private final Map<SourceFile, Optional<String>> valueIdsByFile = new HashMap<>();
   private final Map<String, SourceFile> firstFilesByValueId = new HashMap<>();
+  private final Map<SourceFile, List<String>> headIdsByFile = new HashMap<>();
   private final ValueHasher valueHasher;
 
   FileLinkIds(TableDescription table, LoadOptions options) {
@@ -57,30 +68,67 @@ final class FileLinkIds {
 
   /** Returns the id that the first {@code maxRowCount} rows would have as a file. */
   Optional<String> computeValueId(SourceFile file, long maxRowCount) {
-    long remainingCount = maxRowCount;
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
+    return readRows(file, maxRowCount, (rows, _) -> valueHasher.hashRows(rows, hash))
+        ? Optional.of(formatId("values.", hash))
+        : Optional.empty();
+  }
+
+  /** Returns the ids of the first 1, 2, 4 and so on rows, as far as the file has valid ones. */
+  List<String> listHeadIds(SourceFile file) {
+    return headIdsByFile.computeIfAbsent(file, this::computeHeadIds);
+  }
+
+  /** Returns the last of {@link #listHeadIds} that has at most {@code rowCount} rows. */
+  Optional<String> findHeadId(SourceFile file, long rowCount) {
+    return Streams.findLast(
+        listHeadIds(file).stream().limit(LongMath.log2(rowCount, RoundingMode.FLOOR) + 1L));
+  }
+
+  private List<String> computeHeadIds(SourceFile file) {
+    List<String> ids = new ArrayList<>();
+    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
+    readRows(
+        file,
+        MAX_HEAD_ROW_COUNT,
+        (rows, firstRowIndex) -> {
+          for (int start = 0; start < rows.countRows(); ) {
+            long headEnd = (1L << ids.size()) - firstRowIndex;
+            int end = (int) Math.min(headEnd, rows.countRows());
+            valueHasher.hashRows(rows.sliceRows(start, end), hash);
+            if (end == headEnd) {
+              ids.add(formatId("head.", hash));
+            }
+            start = end;
+          }
+        });
+    return ids;
+  }
+
+  /** Returns false for a file that is invalid, or has changed since it was listed. */
+  private boolean readRows(SourceFile file, long maxRowCount, RowConsumer consumer) {
+    long rowCount = 0;
     try (ChunkReader reader = ChunkReader.open(file, table, options)) {
       for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
-        if (chunk.countRows() >= remainingCount) {
-          valueHasher.hashRows(chunk.sliceRows(0, (int) remainingCount), hash);
+        if (chunk.countRows() >= maxRowCount - rowCount) {
+          consumer.acceptRows(chunk.sliceRows(0, (int) (maxRowCount - rowCount)), rowCount);
           break;
         }
-        valueHasher.hashRows(chunk, hash);
-        remainingCount -= chunk.countRows();
+        consumer.acceptRows(chunk, rowCount);
+        rowCount += chunk.countRows();
       }
-      return file.hasChanged()
-          ? Optional.empty()
-          : Optional.of(
-              CursorUpdate.FILE_ID_PREFIX
-                  + "values."
-                  + HexFormat.of().formatHex(hash.get().toByteArray()));
+      return !file.hasChanged();
     } catch (IOException
         | IllegalArgumentException
         | ParquetReadException
         | RequestException
         | UnsupportedOperationException _) {
-      return Optional.empty();
+      return false;
     }
+  }
+
+  private static String formatId(String kind, HashStream128 hash) {
+    return CursorUpdate.FILE_ID_PREFIX + kind + HexFormat.of().formatHex(hash.get().toByteArray());
   }
 
   /** Returns null for an invalid file, whose error the load reports in the order of the rows. */
@@ -143,9 +191,7 @@ final class FileLinkIds {
       }
       int nextByte = content.read();
       return new Digest(
-          CursorUpdate.FILE_ID_PREFIX
-              + "link."
-              + HexFormat.of().formatHex(hash.get().toByteArray()),
+          formatId("link.", hash),
           sizeBytes,
           isLineEnd(lastByte) || isLineEnd(nextByte == 0 ? content.read() : nextByte));
     }

@@ -55,7 +55,8 @@ public final class FileLoader {
         if (upgradeTimeMillis != null && !isReload) {
           legacyFiles.applyToPlan(upgradeTimeMillis, linkIds, plan.continuesReload());
         }
-        PendingResends resends = new LoadedFiles(request, plan, linkIds, statuses).applyToPlan();
+        LoadedFiles loadedFiles = new LoadedFiles(request, plan, linkIds, statuses);
+        PendingResends resends = loadedFiles.applyToPlan();
         if (upgradeTimeMillis != null && isReload) {
           legacyFiles.addResends(upgradeTimeMillis, resends);
         }
@@ -70,6 +71,7 @@ public final class FileLoader {
           checkHeaders(chunks);
         } else {
           sendRows(chunks, status, plan.continued(), contentId, linkIds, resends);
+          moveHeadCursors(loadedFiles.getRotatedFiles());
         }
       }
     }
@@ -93,6 +95,18 @@ public final class FileLoader {
     }
   }
 
+  /** Otherwise a short file, such as a sample, would match every later export with its rows. */
+  private void moveHeadCursors(Map<String, SourceFile> filesByHeadId)
+      throws IOException, InterruptedException {
+    for (Map.Entry<String, SourceFile> head : filesByHeadId.entrySet()) {
+      FileLink link = FileLink.createLink(request, head.getValue());
+      if (LoadPlanner.fetchStatus(client, link.fileId()).position() != null) {
+        createSender(head.getKey(), LoadPlanner.fetchStatus(client, head.getKey()).position())
+            .moveCursor(link.formatPosition());
+      }
+    }
+  }
+
   private void sendRows(
       ChunkSequence chunks,
       LoadStatus status,
@@ -104,6 +118,7 @@ public final class FileLoader {
     String commandId = request.computeCommandId();
     long runId = chunks.getPosition().runId();
     long startDigest = resends.computeDigest();
+    String onlyWriterId = resends.findOnlyWriterId();
     ChunkSender sender;
     if (continued != null && continued.commandId().equals(commandId)) {
       // A request of the interrupted run may still commit, and then has this run's position.
@@ -113,9 +128,10 @@ public final class FileLoader {
       if (continued != null) {
         // No request of the other command may commit the rows that this one now sends.
         createSender(continued.commandId(), continued.position().formatPosition())
+            .requireOnlyWriter(onlyWriterId)
             .moveCursor(continued.position().withRunId(runId).formatPosition());
       }
-      sender = createSender(commandId, status.position());
+      sender = createSender(commandId, status.position()).requireOnlyWriter(onlyWriterId);
       if (status.position() != null
           && status.onlyWriter()
           && chunks.getPosition().rowCount() == 0
@@ -127,6 +143,7 @@ public final class FileLoader {
       }
     }
     createSender(contentId, LoadPlanner.fetchStatus(client, contentId).position())
+        .requireOnlyWriter(onlyWriterId)
         .moveCursor(request.formatContentPosition());
     while (true) {
       Chunk chunk;
@@ -153,7 +170,8 @@ public final class FileLoader {
               chunks.getPosition().rowCount(),
               chunks.isFileComplete());
       SourceFile file = chunks.getFile();
-      resends.removeFile(file);
+      sender.requireOnlyWriter(resends.findOnlyWriterId());
+      resends.removeRows(file, inFile.rowCount(), chunks.isFileComplete());
       String link = FileLink.createLink(request, file).formatPosition();
       ImmutableMap.Builder<String, String> fileCursors =
           ImmutableMap.<String, String>builder()
@@ -164,6 +182,7 @@ public final class FileLoader {
                       .formatPosition())
               .put(linkIds.computeId(file), link);
       linkIds.computeValueId(file).ifPresent(id -> fileCursors.put(id, link));
+      linkIds.findHeadId(file, inFile.rowCount()).ifPresent(id -> fileCursors.put(id, link));
       sender.send(
           chunk,
           chunks

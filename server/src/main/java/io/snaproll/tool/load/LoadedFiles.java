@@ -1,5 +1,7 @@
 package io.snaproll.tool.load;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.snaproll.lake.LoadStatus;
 import io.snaproll.tool.load.LegacyLoads.StatusSource;
 import io.snaproll.tool.load.LoadPlanner.EarlierLoad;
@@ -24,7 +26,7 @@ final class LoadedFiles {
 
   /**
    * @param original has the position if the file was copied, moved or rewritten since
-   * @param hasGrown whether the file was rewritten, and only its first rows are known to be loaded
+   * @param hasGrown whether only the file's first rows are known to be loaded
    */
   private record LoadedFile(
       SourceFile file, FilePosition position, @Nullable FileLink original, boolean hasGrown) {
@@ -38,7 +40,8 @@ final class LoadedFiles {
 
     String describeFile() {
       if (hasGrown) {
-        return file + ", which has grown since";
+        return file
+            + (isRewritten() ? ", which has grown since" : ", which starts with a loaded file");
       }
       return file + (original == null ? ", which is unchanged" : ", which equals a loaded file");
     }
@@ -51,6 +54,8 @@ final class LoadedFiles {
   private final StatusSource statuses;
   private final Map<String, LoadStatus> statusesById = new HashMap<>();
   private final Map<String, Integer> indexesByFileId = new HashMap<>();
+  private final Table<SourceFile, FilePosition, Boolean> prefixMatches = HashBasedTable.create();
+  private final Map<String, SourceFile> rotatedFilesByHeadId = new HashMap<>();
   private int unchangedFileCount;
 
   LoadedFiles(LoadRequest request, Plan plan, FileLinkIds linkIds, StatusSource statuses) {
@@ -77,6 +82,13 @@ final class LoadedFiles {
       PendingResends resends =
           createResends(remaining, PendingResends.isReload(continued.position().resendDigest()));
       if (remaining.isEmpty() || continuesResend(continued, remaining, resends)) {
+        addPartialFile(resends);
+        long digest = continued.position().resendDigest();
+        if (PendingResends.isConditional(digest) || !resends.hasSameFiles(digest)) {
+          for (LoadedFile loaded : remaining) {
+            resends.addCondition(loaded.file, loaded.position.rowCount(), continued.commandId());
+          }
+        }
         return resends;
       }
       if (continued.position().requiresResends()) {
@@ -92,7 +104,7 @@ final class LoadedFiles {
     List<LoadedFile> resent = new ArrayList<>();
     for (LoadedFile loaded : loadedFiles) {
       checkRetained(loaded);
-      if (!isNewLoad || !isReplacement(loaded, hasChangedFile)) {
+      if (!isNewLoad || !isReplacement(loaded, hasChangedFile, isOfOnlyWriter(loaded.position))) {
         resent.add(loaded);
       }
     }
@@ -112,7 +124,40 @@ final class LoadedFiles {
               ? "pass --resume to skip them"
               : "name only the new files");
     }
-    return createResends(loadedFiles, false);
+    PendingResends resends = createResends(loadedFiles, false);
+    addPartialFile(resends);
+    for (LoadedFile loaded : loadedFiles) {
+      if (!isNewLoad || !isReplacement(loaded, hasChangedFile, false)) {
+        resends.addCondition(loaded.file, loaded.position.rowCount(), loaded.position.commandId());
+      }
+    }
+    return resends;
+  }
+
+  /** Continues a file in which a resend was interrupted, or throws after another write. */
+  private void addPartialFile(PendingResends resends) throws IOException, InterruptedException {
+    LoadedFile loaded =
+        chunks.peekRows() == null || chunks.countConsumedFileRows() == 0
+            ? null
+            : findLoadedFile(chunks.getFile());
+    if (loaded == null || loaded.position.equals(EXPIRED)) {
+      return;
+    }
+    String commandId = loaded.position.commandId();
+    LoadPosition run = fetchRun(commandId);
+    if (run != null
+        && run.rowCount() == loaded.position.runRowCount()
+        && PendingResends.hasPartialFile(run.resendDigest())) {
+      if (!fetchStatus(commandId).onlyWriter()) {
+        throw createInterruptionError(loaded.file);
+      }
+      resends.addPartialFile(loaded.file, commandId);
+    }
+  }
+
+  /** Returns the files that start with a loaded file of another path, by that file's head. */
+  Map<String, SourceFile> getRotatedFiles() {
+    return rotatedFilesByHeadId;
   }
 
   private LoadedFile findRefusedFile(List<LoadedFile> resent)
@@ -132,13 +177,14 @@ final class LoadedFiles {
     long digest = interrupted.position().resendDigest();
     boolean isReload = PendingResends.isReload(digest);
     boolean onlyWriter = fetchStatus(interrupted.commandId()).onlyWriter();
-    if (resends.computeDigest() != digest) {
+    if (!resends.hasSameFiles(digest)) {
       return interrupted.commandId().equals(request.computeCommandId())
           && ((isReload && onlyWriter) || hasOnlyOwnWritesSince(remaining));
     }
     return isReload
         || onlyWriter
-        || remaining.stream().allMatch(loaded -> loaded.isRewritten() && !loaded.hasGrown);
+        || (!PendingResends.isConditional(digest)
+            && remaining.stream().allMatch(loaded -> loaded.isRewritten() && !loaded.hasGrown));
   }
 
   /** Returns whether a file has new rows, or was rewritten to others than this command last had. */
@@ -176,19 +222,18 @@ final class LoadedFiles {
    * table's only writer. With {@code --resume} it must be the only file, which then differs from
    * this command's last run, or of the table's only writer.
    */
-  private boolean isReplacement(LoadedFile loaded, boolean hasChangedFile)
-      throws IOException, InterruptedException {
+  private boolean isReplacement(LoadedFile loaded, boolean hasChangedFile, boolean isOfOnlyWriter) {
     if (loaded.hasGrown) {
-      return hasChangedFile && (request.mode() != Mode.RESUME || isOfOnlyWriter(loaded.position));
+      // The changed file may be a log that was rotated, and this one a log that was not.
+      return loaded.isRewritten() && hasChangedFile && isOfOnlyWriter;
     }
     if (request.mode() == Mode.RESUME) {
-      return loaded.isRewritten()
-          && (request.files().size() == 1 || isOfOnlyWriter(loaded.position));
+      return loaded.isRewritten() && (request.files().size() == 1 || isOfOnlyWriter);
     }
     return (loaded.isRewritten() && hasChangedFile)
         || (loaded.original != null
             && loaded.original.modifiedMillis() != loaded.file.modifiedMillis()
-            && isOfOnlyWriter(loaded.position));
+            && isOfOnlyWriter);
   }
 
   private boolean isOfOnlyWriter(FilePosition loaded) throws IOException, InterruptedException {
@@ -321,7 +366,7 @@ final class LoadedFiles {
       link = fetchStatus(linkIds.computeValueId(file).orElse(linkId));
     }
     if (link.position() == null) {
-      return link.expired() ? new LoadedFile(file, EXPIRED, null) : findGrownFile(file);
+      return link.expired() ? new LoadedFile(file, EXPIRED, null) : findLoadedPrefix(file);
     }
     FileLink original = FileLink.parsePosition(link.position());
     position = fetchPosition(original.fileId());
@@ -340,6 +385,25 @@ final class LoadedFiles {
     return isAppendedAgain(loaded) || isUnloadedRepeat ? null : loaded;
   }
 
+  private @Nullable LoadedFile findLoadedPrefix(SourceFile file)
+      throws IOException, InterruptedException {
+    LoadedFile grown = findGrownFile(file);
+    for (String headId : linkIds.listHeadIds(file).reversed()) {
+      String link = fetchStatus(headId).position();
+      if (link != null) {
+        LoadedFile rotated =
+            findRotatedFile(
+                file,
+                headId,
+                FileLink.parsePosition(link),
+                grown == null ? 0 : grown.position.rowCount());
+        // The file of a shorter head is already a part of this head's file.
+        return rotated != null ? rotated : grown;
+      }
+    }
+    return grown;
+  }
+
   private @Nullable LoadedFile findGrownFile(SourceFile file)
       throws IOException, InterruptedException {
     String link = fetchStatus(request.computePathId(file)).position();
@@ -349,11 +413,56 @@ final class LoadedFiles {
     PathLink last = PathLink.parsePosition(link);
     FilePosition position = fetchPosition(last.fileId());
     return position != null
-            && (startsWithBytes(file, last, position)
-                || chunks.startsWithRows(file, position)
-                || startsWithValues(file, position))
+            && (startsWithBytes(file, last, position) || startsWithFile(file, position))
         ? new LoadedFile(file, position, FileLink.createLink(request, file), true)
         : null;
+  }
+
+  /**
+   * Finds a file of another path, with over {@code knownRowCount} loaded rows that start {@code
+   * file}.
+   */
+  private @Nullable LoadedFile findRotatedFile(
+      SourceFile file, String headId, FileLink original, long knownRowCount)
+      throws IOException, InterruptedException {
+    if (original.hasSamePath(file) || indexesByFileId.containsKey(original.fileId())) {
+      return null;
+    }
+    FilePosition position = fetchPosition(original.fileId());
+    if (position == null
+        || position.rowCount() <= knownRowCount
+        || !startsWithFile(file, position)
+        || repeatsListedFile(file, position, original)) {
+      return null;
+    }
+    rotatedFilesByHeadId.put(headId, file);
+    return new LoadedFile(file, position, original, true);
+  }
+
+  /** Returns whether the list has the original's rows in their own path or in an earlier file. */
+  private boolean repeatsListedFile(SourceFile file, FilePosition position, FileLink original)
+      throws IOException, InterruptedException {
+    Optional<String> headId = linkIds.findHeadId(file, position.rowCount());
+    boolean isEarlier = true;
+    for (SourceFile other : request.files()) {
+      isEarlier &= !other.equals(file);
+      if ((isEarlier || original.hasSamePath(other))
+          && linkIds.findHeadId(other, position.rowCount()).equals(headId)
+          && startsWithFile(other, position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean startsWithFile(SourceFile file, FilePosition position)
+      throws IOException, InterruptedException {
+    Boolean isPrefix = prefixMatches.get(file, position);
+    if (isPrefix == null) {
+      isPrefix = chunks.startsWithRows(file, position) || startsWithValues(file, position);
+      prefixMatches.put(file, position, isPrefix);
+    }
+    return isPrefix;
   }
 
   /** Unlike the hash of the rows, this does not depend on the options and the table's columns. */

@@ -1,0 +1,261 @@
+package io.snaproll.acceptance.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.snaproll.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+
+/** Reruns of files that have gained rows. */
+@Order(3)
+class GrownFileLoadTest extends LoadRerunFixture {
+  @Test
+  void sendsOnlyAppendedRowsAndFiles() throws IOException {
+    Path file = directory.resolve("a.csv");
+    assertLoaded(Files.writeString(file, HEADER + formatRow("a", 10).strip()));
+    correctOrder("a", 99);
+
+    Files.writeString(file, "\n" + formatRow("b", 100), APPEND);
+    assertThat(assertLoaded(file))
+        .isEqualTo(
+            "loaded all rows up to %s: line 3 (an earlier run, up to %1$s: line 2)\n"
+                .formatted(file));
+    assertLoaded(file, writeOrder("b.csv", "c", 1_000));
+    assertSellerTotal(3, 1_199);
+
+    Files.writeString(file, formatRow("d", 5).replace(",5,", ",x,"), APPEND);
+    assertRefused(file + ": line 4: column amount_cents", file);
+  }
+
+  @Test
+  void sendsARowThatIsRemovedAndAppendedAgain() throws IOException {
+    for (int cents : List.of(99, 10, 99)) {
+      String lastRow = cents == 99 ? formatRow("a", 99) : "";
+      assertLoaded(Files.writeString(writeOrder("a.csv", "a", 10), lastRow, APPEND));
+      assertSellerTotal(1, cents);
+    }
+  }
+
+  @Test
+  void sendsNoLoadedRowOfFilesThatHaveAllGrown() throws IOException {
+    Path first = writeOrder("1.csv", "a", 1);
+    Path second = writeOrder("2.csv", "b", 2);
+    assertLoaded(directory);
+    Files.writeString(first, formatRow("c", 10), APPEND);
+    Files.writeString(second, formatRow("d", 20), APPEND);
+    assertLoaded(directory);
+    correctOrder("a", 3);
+    correctOrder("b", 4);
+    Files.writeString(first, formatRow("e", 100), APPEND);
+    Files.writeString(second, formatRow("f", 200), APPEND);
+    writeOrder("3.csv", "g", 1_000);
+
+    assertRefused("load that file alone with --resume", directory);
+    assertRefused("load that file alone with --resume", "--resume", directory);
+    assertLoaded("--resume", first);
+    assertLoaded("--resume", second);
+    assertSellerTotal(6, 337);
+  }
+
+  @Test
+  void continuesAFileThatGrowsBeforeItsBlankRows() throws IOException {
+    Path file = Files.writeString(writeOrder("orders.csv", "a", 1), ",,,,,,,\n\n", APPEND);
+    assertLoaded(file);
+    correctOrder("a", 2);
+    Files.writeString(writeOrder("orders.csv", "a", 1), formatRow("b", 10) + "\n", APPEND);
+
+    assertLoaded(file);
+    assertSellerTotal(2, 12);
+  }
+
+  @Test
+  void refusesAGrownFileWhoseLoadedRowsHaveOtherValues() throws IOException {
+    Path file = writeOrder("orders.csv", "a", 1);
+    assertLoaded(file);
+    correctOrder("a", 2);
+    Files.writeString(file, formatRow("b", 10), APPEND);
+
+    assertRefused("which has grown since", "--minor-units=amount_cents=2", file);
+    assertRefused("with other options", "--resume", "--minor-units=amount_cents=2", file);
+    assertSellerTotal(1, 2);
+  }
+
+  @Test
+  void needsAnOptionForAGrownFileBesideAChangedOne() throws IOException {
+    writeOrder("1.csv", "a", 1);
+    Path second = writeOrder("2.csv", "b", 2);
+    assertLoaded(directory);
+    correctOrder("c", 100);
+    writeOrder("1.csv", "b", 5);
+    Files.writeString(second, formatRow("d", 20), APPEND);
+
+    assertRefused(second + ", which has grown since", directory);
+    assertSellerTotal(3, 103);
+    assertLoaded("--reload", directory);
+    assertSellerTotal(4, 123);
+  }
+
+  @Test
+  void resumeSkipsTheRowsOfAMirrorThatWereLoadedFromItsOriginal() throws IOException {
+    Path original = writeOrder("orders.csv", "a", 1);
+    assertLoaded(original);
+    Path mirror = Files.copy(original, directory.resolve("mirror.csv"));
+    assertLoaded("--resume", mirror);
+    assertLoaded(Files.writeString(original, formatRow("b", 10), APPEND));
+    correctOrder("b", 20);
+
+    assertLoaded(
+        "--resume", Files.writeString(mirror, formatRow("b", 10) + formatRow("c", 100), APPEND));
+    assertSellerTotal(3, 121);
+  }
+
+  @Test
+  void resumeContinuesAConvertedFileThatGrowsInAReusedPath() throws IOException {
+    Path current = writeOrder("current.csv", "a", 1);
+    Path incoming = writeOrder("incoming.csv", "b", 10);
+    assertLoaded(directory);
+    correctOrder("b", 20);
+    Files.writeString(current, Files.readString(incoming).replace("USD", "\"USD\""));
+    assertLoaded("--resume", current);
+
+    assertLoaded("--resume", Files.writeString(current, formatRow("c", 100), APPEND));
+    assertSellerTotal(3, 121);
+  }
+
+  @Test
+  void loadsChangedExportsAfterASampleOfTheirFirstRows() throws IOException {
+    assertLoaded(writeOrder("sample.csv", "a", 1));
+    for (int cents : List.of(10, 20)) {
+      assertLoaded(
+          Files.writeString(writeOrder(cents + ".csv", "a", 1), formatRow("b", cents), APPEND));
+      assertSellerTotal(2, 1 + cents);
+      correctOrder("a", 5);
+    }
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the rotated file.*")
+  void recognizesARotatedFileWhoseFirstRowsALaterFileShares() throws IOException {
+    Path first =
+        Files.writeString(
+            writeOrder("1.csv", "a", 1), formatRow("b", 1) + formatRow("c", 1), APPEND);
+    Files.writeString(writeOrder("2.csv", "a", 1), formatRow("b", 1) + formatRow("d", 1), APPEND);
+    assertLoaded(directory);
+    correctOrder("c", 2);
+    Path rotated =
+        Files.move(
+            Files.writeString(first, formatRow("e", 1), APPEND), directory.resolve("1.csv.1"));
+
+    assertThat(runLoad(rotated).getOutput())
+        .as("the load of the rotated file")
+        .contains("an earlier");
+  }
+
+  @Test
+  void recognizesAFileThatHasGrownAndMoved() throws IOException {
+    Path file = writeOrder("orders.csv", "a", 1);
+    assertLoaded(directory);
+    correctOrder("a", 2);
+    Files.move(
+        Files.writeString(file, formatRow("b", 10), APPEND), directory.resolve("orders.csv.1"));
+
+    assertThat(runLoad(directory.resolve("orders.csv.1")).getOutput())
+        .as("the load of the rotated file")
+        .contains("an earlier");
+    assertSellerTotal(1, 2);
+  }
+
+  @Test
+  void resumeSendsOnlyTheNewRowsOfARotatedLog() throws IOException {
+    Path log =
+        Files.writeString(
+            writeOrder("orders.csv", "a", 1), formatRow("b", 1) + formatRow("c", 1), APPEND);
+    assertLoaded(directory);
+    correctOrder("c", 2);
+    Path rotated =
+        Files.move(
+            Files.writeString(log, formatRow("d", 10), APPEND), directory.resolve("orders.csv.1"));
+    writeOrder("orders.csv", "e", 100);
+
+    assertRefused(rotated + ", which starts with a loaded file", directory);
+    assertLoaded("--resume", rotated, log);
+    assertSellerTotal(5, 114);
+  }
+
+  @Test
+  void loadsANewFileThatStartsLikeAListedOrReplacedOne() throws IOException {
+    assertLoaded(writeOrder("in/1.csv", "a", 10).getParent());
+    correctOrder("a", 99);
+    writeOrder("in/1.csv", "a", 10);
+    assertLoaded(
+        Files.writeString(writeOrder("in/2.csv", "a", 10), formatRow("b", 1), APPEND).getParent());
+    assertSellerTotal(2, 11);
+
+    assertLoaded(writeOrder("stock.csv", "c", 100));
+    assertLoaded(writeOrder("stock.csv", "c", 900));
+    assertLoaded(
+        "--resume",
+        Files.writeString(writeOrder("stock.csv", "c", 100), formatRow("d", 1), APPEND));
+    assertSellerTotal(4, 112);
+  }
+
+  @Test
+  void resumeSkipsNoRowOfAGrownPartOfANewExport() throws IOException {
+    Path first = writeOrder("1.csv", "a", 10);
+    writeOrder("2.csv", "a", 99);
+    assertLoaded(directory);
+    Files.writeString(first, formatRow("b", 100), APPEND);
+    writeOrder("2.csv", "c", 1);
+
+    assertLoaded("--resume", directory);
+    assertSellerTotal(3, 111);
+  }
+
+  @Test
+  void resumeRecordsAMovedFileThatGrowsLater() throws IOException {
+    Path file = writeOrder("1.csv", "a", 10);
+    assertLoaded(file);
+    correctOrder("a", 7);
+    Path moved = Files.move(file, directory.resolve("2.csv"));
+    assertLoaded("--resume", moved);
+
+    assertLoaded("--resume", Files.writeString(moved, formatRow("b", 100), APPEND));
+    assertSellerTotal(2, 107);
+  }
+
+  @Test
+  void resumeSkipsTheLoadedValuesOfAGrownFileInAnotherNotation() throws IOException {
+    Path file = writeOrder("1.csv", "a", 10);
+    assertLoaded(file);
+    correctOrder("a", 7);
+    Files.writeString(file, Files.readString(file).replace("USD", "\"USD\"") + formatRow("b", 100));
+
+    assertLoaded("--resume", "--null=NA", file);
+    assertSellerTotal(2, 107);
+  }
+
+  @Test
+  void resumeLoadsAFileWhoseLastValueGainsADigit() throws IOException {
+    Path file = Files.writeString(directory.resolve("1.csv"), HEADER + formatRow("a", 10).strip());
+    assertLoaded(file);
+    correctOrder("b", 7);
+
+    assertThat(assertLoaded("--resume", Files.writeString(file, "5", APPEND))).startsWith("loaded");
+  }
+
+  @Test
+  void recognizesTheBytesOfAGrownUtf16File() throws IOException {
+    Path file = directory.resolve("1.csv");
+    assertLoaded(Files.writeString(file, "\uFEFF" + HEADER + formatRow("a", 1), UTF_16LE));
+    correctOrder("a", 2);
+    Files.writeString(file, formatRow("b", 10), UTF_16LE, APPEND);
+
+    assertRefused("which has grown since", "--minor-units=amount_cents=2", file);
+  }
+}
