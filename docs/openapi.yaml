@@ -22,8 +22,9 @@ paths:
         - { name: Load-Id, in: header, description: "Commits only if this load is at Load-Previous-Position, and moves it to Load-Position.", schema: { type: string } }
         - { name: Load-Previous-Position, in: header, description: Absent if the load has no position yet., schema: { type: string } }
         - { name: Load-Position, in: header, schema: { type: string } }
-        - { name: Load-File-Id, in: header, description: "With Load-Id, up to four more cursors that the commit sets to Load-File-Position. A comma separates the values of both.", schema: { type: string } }
+        - { name: Load-File-Id, in: header, description: "With Load-Id, up to five more cursors that the commit sets to Load-File-Position. A comma separates the values of both.", schema: { type: string } }
         - { name: Load-File-Position, in: header, schema: { type: string } }
+        - { name: Load-Only-Writer, in: header, description: "With Load-Id, a load that is or was the table's only writer. The request gets 409 if any but these two loads has written since.", schema: { type: string } }
       requestBody:
         required: true
         content:
