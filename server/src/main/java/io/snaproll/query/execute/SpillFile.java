@@ -2,14 +2,12 @@ package io.snaproll.query.execute;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.Closeables;
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.snaproll.common.RequestException;
+import io.snaproll.common.ScratchFile;
 import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.WorkLimits;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -35,7 +33,7 @@ public final class SpillFile implements RowSource, AutoCloseable {
   private final Path directory;
   private final WorkLimits limits;
   private final Queue<Run> runs;
-  private volatile @Nullable RandomAccessFile file;
+  private volatile @Nullable ScratchFile file;
 
   /** {@code limits} must end before {@link #close} is called. */
   public SpillFile(Query query, Path directory, WorkLimits limits) {
@@ -59,12 +57,11 @@ public final class SpillFile implements RowSource, AutoCloseable {
    */
   public long appendRun(RowSource source, long minRowCount) {
     try {
-      RandomAccessFile target = openFile();
+      ScratchFile target = openFile();
       if (Files.getFileStore(directory).getUsableSpace() < MIN_FREE_DISK_BYTES) {
         throw new IOException("fewer than " + MIN_FREE_DISK_BYTES + " bytes are free");
       }
-      long startOffset = target.length();
-      target.seek(startOffset);
+      long startOffset = target.getSizeBytes();
       long rowCount = 0;
       Rows block = new Rows(query, WorkLimits.NONE);
       OrderedRows batch;
@@ -80,7 +77,7 @@ public final class SpillFile implements RowSource, AutoCloseable {
         rowCount += batch.order().length;
       }
       writeBlock(block, target);
-      addIfRemaining(new Run(startOffset, target.length()));
+      addIfRemaining(new Run(startOffset, target.getSizeBytes()));
       return rowCount;
     } catch (IOException e) {
       throw refuse(e);
@@ -104,30 +101,26 @@ public final class SpillFile implements RowSource, AutoCloseable {
 
   @Override
   public void close() {
-    try {
-      Closeables.close(file, false);
-    } catch (IOException e) {
-      LOG.warn("Cannot close the file of an export", e);
+    if (file != null) {
+      file.close();
     }
   }
 
-  private static void writeBlock(Rows block, RandomAccessFile target) throws IOException {
+  private static void writeBlock(Rows block, ScratchFile target) throws IOException {
     byte[] encoded = new PartialResult(block).encode(WorkLimits.NONE);
-    target.write(Bytes.concat(Ints.toByteArray(encoded.length), encoded));
+    var _ = target.append(Ints.toByteArray(encoded.length), Integer.BYTES);
+    var _ = target.append(encoded, encoded.length);
   }
 
-  private RandomAccessFile openFile() throws IOException {
+  private ScratchFile openFile() throws IOException {
     if (file == null) {
-      Path path = Files.createTempFile(directory, "export-", "");
+      file = new ScratchFile(directory);
       try {
-        file = new RandomAccessFile(path.toFile(), "rw");
         limits.checkActive();
       } catch (RequestException e) {
         // The export ended before there was a file to close.
         close();
         throw e;
-      } finally {
-        Files.delete(path);
       }
     }
     return requireNonNull(file);
@@ -135,10 +128,9 @@ public final class SpillFile implements RowSource, AutoCloseable {
 
   private void addIfRemaining(Run run) throws IOException {
     if (run.row == run.block.size() && run.offset < run.endOffset) {
-      RandomAccessFile source = requireNonNull(file);
-      source.seek(run.offset);
-      byte[] encoded = new byte[source.readInt()];
-      source.readFully(encoded);
+      ScratchFile source = requireNonNull(file);
+      int length = Ints.fromByteArray(source.read(run.offset, Integer.BYTES));
+      byte[] encoded = source.read(run.offset + Integer.BYTES, length);
       run.offset += Integer.BYTES + encoded.length;
       run.block.releaseMemory();
       run.block = PartialResult.decode(query, encoded, limits).readRows(limits);
