@@ -8,6 +8,7 @@ import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.MoreFiles;
@@ -84,6 +85,8 @@ public abstract class CopiedLakeContract {
     }
     assertTotal(
         querySellerTotal(backup.getClient(), SELLER_ID, "min_snapshot=" + copySnapshotId), 2, 501);
+    assertEraseIsRefused(pointLocation("erase", Store.COPY), nodes.getFirst());
+    assertEraseIsRefused(pointLocation("erase", Store.ORIGINAL), backup);
 
     Waiting.waitUntil(
         "the node on the replica exits",
@@ -140,6 +143,18 @@ public abstract class CopiedLakeContract {
         orderCount,
         orderCount);
     pointLocation("verify", Store.ORIGINAL).runCommand("verify", "--url", client.getUrl());
+  }
+
+  private static void assertEraseIsRefused(LakeLocation lake, Node node) {
+    assertThatThrownBy(
+            () ->
+                lake.runCommand(
+                    "erase",
+                    "--url=" + node.getClient().getUrl(),
+                    "--table=orders",
+                    "--where=seller_id=1",
+                    "--columns=status"))
+        .hasMessageContaining("serves another copy of the lake");
   }
 
   private void commitOrder(Node node) {

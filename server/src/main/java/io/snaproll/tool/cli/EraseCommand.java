@@ -6,6 +6,7 @@ import io.snaproll.lake.Erasure;
 import io.snaproll.lake.Lake;
 import io.snaproll.schema.Table;
 import io.snaproll.tool.client.NodeClient;
+import io.snaproll.tool.verify.LakeMatch;
 import io.snaproll.tool.verify.RowHistory;
 import io.snaproll.tool.verify.SnapshotSql;
 import io.snaproll.tool.verify.Workspace;
@@ -64,9 +65,7 @@ final class EraseCommand extends BaseCommand {
   public Integer call() throws IOException, InterruptedException {
     Lake lake = lakeOption.openLake();
     NodeClient client = urlOption.createClient();
-    if (!client.fetchStatus().lakeId().equals(lake.config().lakeId())) {
-      throw new IOException(client + " does not serve the lake " + lake.store().locate(""));
-    }
+    LakeMatch.checkHistory(lake, client);
     SnapshotSql snapshot = SnapshotSql.load(lake, null);
     Table table = rowOptions.getTable(snapshot.getSchema());
     Map<Integer, List<String>> filter = rowOptions.parseFilter(table);

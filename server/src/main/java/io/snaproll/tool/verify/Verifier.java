@@ -1,5 +1,6 @@
 package io.snaproll.tool.verify;
 
+import io.snaproll.lake.CommitLog;
 import io.snaproll.lake.Lake;
 import io.snaproll.schema.Column;
 import io.snaproll.schema.Table;
@@ -64,6 +65,7 @@ public final class Verifier {
     try (SnapshotPin pin = new SnapshotPin(client, requestedId, log)) {
       long snapshotId = pin.getSnapshotId();
       SnapshotSql snapshot = SnapshotSql.load(lake, snapshotId);
+      LakeMatch.checkSnapshot(lake, new CommitLog(lake).loadLatestState(), client, snapshotId);
       // A node that lacks a shard cannot stream an export: it first collects the other nodes' rows.
       boolean hasEveryShard = status.countOwnShards() == lake.config().shardCount();
       Predicate<View> isPrefetched =

@@ -8,12 +8,14 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.CommitLog;
 import io.snaproll.tool.verify.LakeBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -45,6 +47,7 @@ final class VerifyCommandTest {
   private LakeBuilder builder;
   private HttpServer server;
   private volatile String lakeId = LakeBuilder.LAKE_ID;
+  private volatile Instant commitTime;
   private volatile String totals = "currency,cents\nUSD,120\n";
   private volatile HttpHandler groupHandler = exchange -> sendReply(exchange, 200, GROUPS);
 
@@ -54,6 +57,14 @@ final class VerifyCommandTest {
     builder.commitEvents(EVENTS);
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/status", exchange -> sendReply(exchange, 200, formatStatus()));
+    commitTime =
+        Instant.ofEpochMilli(
+            new CommitLog(builder.lake).loadLatestState().getLatest().commitTimeMillis());
+    server.createContext(
+        "/v1/snapshots",
+        exchange ->
+            sendReply(
+                exchange, 200, "{\"snapshot_id\":1,\"committed_at\":\"" + commitTime + "\"}"));
     server.createContext(
         "/v1/pins",
         exchange -> {
@@ -143,6 +154,12 @@ final class VerifyCommandTest {
     lakeId = "other";
     runVerify().requireError("serves lake_id other");
     assertThat(pinRequests).isEmpty();
+  }
+
+  @Test
+  void nodeOfADivergedCopyIsAnError() {
+    commitTime = commitTime.minusMillis(1);
+    runVerify().requireError("serves another copy of the lake");
   }
 
   @Test
