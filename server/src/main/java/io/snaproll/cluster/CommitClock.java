@@ -6,6 +6,7 @@ import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
@@ -19,9 +20,10 @@ import org.slf4j.LoggerFactory;
  * Chooses the times of new entries, so that no single wall clock decides them.
  *
  * <p>The time is the median of the members' clocks, each behind its {@link StepFilter}. Of two
- * middle clocks, the one nearer to the log counts. For a node that is alone, the {@link StoreClock}
- * is the second. Without one it has to believe its own, since downtime looks the same as a clock
- * that is ahead; so the log can get ahead, and is then corrected ({@link CommitTimes}).
+ * middle clocks, the one that the store confirmed at this process's start counts, or else the one
+ * nearer to the log. For a node that is alone, the {@link StoreClock} is the second. Without one it
+ * has to believe its own, since downtime looks the same as a clock that is ahead; so the log can
+ * get ahead, and is then corrected ({@link CommitTimes}).
  *
  * <p>A correction that only shortens gaps is made at once. One that contradicts the time that
  * monotonic clocks have measured suggests clocks that are behind, and would erase true commit
@@ -39,6 +41,10 @@ final class CommitClock {
   private final LongUnaryOperator logClock;
   private final LongFunction<List<Long>> peerClocks;
   private final LongFunction<OptionalLong> storeClock;
+
+  /** Later readings could repeat the step of a member that hosts the store. */
+  private final OptionalLong initialStoreOffsetMillis;
+
   private final StepFilter filter;
   private @Nullable Long disagreementStartMillis;
   private long filteredTimeMillis;
@@ -56,6 +62,7 @@ final class CommitClock {
     this.state = state;
     this.logClock = logClock;
     this.peerClocks = peerClocks;
+    initialStoreOffsetMillis = storeClock.apply(0);
     filter = new StepFilter(environment);
   }
 
@@ -75,18 +82,24 @@ final class CommitClock {
     long monotonicMillis = environment.monotonicMillis();
     long logTimeMillis = logClock.applyAsLong(monotonicMillis);
     Snapshot latest = state.get().getLatest();
-    long continuedMillis = latest.commitTimeMillis() + logTimeMillis - latest.logTimeMillis();
+    long continuedMillis = continueCommitTime(latest, logTimeMillis);
     long measuredMillis = continuedMillis - state.get().getCommitTimes().sumGapMillis();
     filteredTimeMillis = filter.readTime(monotonicMillis, measuredMillis);
     List<Long> votes = peerClocks.apply(monotonicMillis);
-    if (votes.isEmpty()) {
+    boolean isAlone = votes.isEmpty();
+    if (isAlone) {
       // The store's time is coarse, so it votes only against a clock that is clearly different.
       storeClock.apply(monotonicMillis).stream()
           .filter(vote -> Math.abs(vote - filteredTimeMillis) > CommitTimes.MAX_SLIP_MILLIS)
           .forEach(votes::add);
     }
     votes.add(filteredTimeMillis);
-    long medianMillis = selectMedian(votes, continuedMillis);
+    long medianMillis =
+        selectMedian(
+            votes,
+            isAlone
+                ? continuedMillis
+                : findConfirmedStoreTime(votes, monotonicMillis).orElse(continuedMillis));
 
     long timeMillis = medianMillis;
     // The machine that ran init has one vote too, and an empty lake has no history to lose.
@@ -104,12 +117,31 @@ final class CommitClock {
         latest.id() + 1, timeMillis, logTimeMillis, List.of(), latest.commitTimeMillis());
   }
 
-  private long selectMedian(List<Long> votes, long continuedMillis) {
+  /** Returns the commit time that follows from {@code latest} by the log's clock alone. */
+  static long continueCommitTime(Snapshot latest, long logTimeMillis) {
+    return latest.commitTimeMillis() + logTimeMillis - latest.logTimeMillis();
+  }
+
+  /** Returns the store's time if the votes clearly differ and one of them is near to it. */
+  private OptionalLong findConfirmedStoreTime(List<Long> votes, long monotonicMillis) {
+    if (Collections.max(votes) - Collections.min(votes) <= 2 * CommitTimes.MAX_SLIP_MILLIS) {
+      return OptionalLong.empty();
+    }
+    return initialStoreOffsetMillis.stream()
+        .map(offset -> monotonicMillis + offset)
+        .filter(
+            time ->
+                votes.stream()
+                    .anyMatch(vote -> Math.abs(vote - time) <= CommitTimes.MAX_SLIP_MILLIS))
+        .findAny();
+  }
+
+  private long selectMedian(List<Long> votes, long referenceMillis) {
     votes.sort(null);
     long lower = votes.get((votes.size() - 1) / 2);
     long upper = votes.get(votes.size() / 2);
     long median =
-        Math.abs(lower - continuedMillis) <= Math.abs(upper - continuedMillis) ? lower : upper;
+        Math.abs(lower - referenceMillis) <= Math.abs(upper - referenceMillis) ? lower : upper;
     return agrees(median, filteredTimeMillis) ? filteredTimeMillis : median;
   }
 

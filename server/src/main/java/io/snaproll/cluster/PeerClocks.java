@@ -1,6 +1,8 @@
 package io.snaproll.cluster;
 
+import io.snaproll.lake.CommitTimes;
 import io.snaproll.lake.Member;
+import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,12 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /**
  * The neighbors' clocks, as offsets from this node's monotonic clock. A new node asks all of them,
  * and later one at a time. A reading outlives its node, so a survivor with a wrong clock stays
- * outvoted during a failure. The log executor owns it.
+ * outvoted during a failure, unless the log has overruled it: replacements of one wrong node must
+ * not add up to a majority. The log executor owns it.
  */
 final class PeerClocks {
   private static final long TICK_MILLIS = 100;
@@ -26,21 +28,27 @@ final class PeerClocks {
 
   record ClockReply(ReadClock request, long timeMillis) implements Message {}
 
-  private record Reading(long offsetMillis, long receiveMillis) {}
+  private record Reading(Member member, long offsetMillis, long receiveMillis, long snapshotId) {}
 
   private final Environment environment;
   private final Transport transport;
   private final Member self;
-  private final Supplier<List<Member>> members;
+  private final Peers peerStates;
+  private final LogFollower follower;
   private final Map<String, Reading> readingsByNodeId = new HashMap<>();
   private long tickCount;
 
   PeerClocks(
-      Environment environment, Transport transport, Member self, Supplier<List<Member>> members) {
+      Environment environment,
+      Transport transport,
+      Member self,
+      Peers peerStates,
+      LogFollower follower) {
     this.environment = environment;
     this.transport = transport;
     this.self = self;
-    this.members = members;
+    this.peerStates = peerStates;
+    this.follower = follower;
   }
 
   void start(Executor logExecutor, LongSupplier ownClock) {
@@ -68,9 +76,7 @@ final class PeerClocks {
 
   private void sendRequests() {
     long nowMillis = environment.monotonicMillis();
-    readingsByNodeId
-        .values()
-        .removeIf(reading -> nowMillis - reading.receiveMillis() > READING_LIFETIME_MILLIS);
+    readingsByNodeId.values().removeIf(reading -> isObsolete(reading, nowMillis));
     List<Member> peers = listPeers();
     for (int index = 0; index < peers.size(); index++) {
       Member peer = peers.get(index);
@@ -82,17 +88,32 @@ final class PeerClocks {
     tickCount++;
   }
 
+  private boolean isObsolete(Reading reading, long nowMillis) {
+    Snapshot latest = follower.getState().getLatest();
+    long commitTimeMillis =
+        CommitClock.continueCommitTime(latest, follower.toLogTimeMillis(nowMillis));
+    return nowMillis - reading.receiveMillis() > READING_LIFETIME_MILLIS
+        || (!peerStates.isLive(reading.member())
+            && latest.id() > reading.snapshotId()
+            && Math.abs(nowMillis + reading.offsetMillis() - commitTimeMillis)
+                > CommitTimes.MAX_SLIP_MILLIS);
+  }
+
   private void recordReply(Member sender, ClockReply reply) {
     long nowMillis = environment.monotonicMillis();
     long roundTripMillis = nowMillis - reply.request().sendMillis();
     if (reply.request().incarnation() == self.incarnation()
         && roundTripMillis <= StepFilter.TOLERANCE_MILLIS) {
       long offsetMillis = reply.timeMillis() + roundTripMillis / 2 - nowMillis;
-      readingsByNodeId.put(sender.nodeId(), new Reading(offsetMillis, nowMillis));
+      readingsByNodeId.put(
+          sender.nodeId(),
+          new Reading(sender, offsetMillis, nowMillis, follower.getState().getLatest().id()));
     }
   }
 
   private List<Member> listPeers() {
-    return members.get().stream().filter(member -> !member.nodeId().equals(self.nodeId())).toList();
+    return peerStates.listNeighbors().stream()
+        .filter(member -> !member.nodeId().equals(self.nodeId()))
+        .toList();
   }
 }

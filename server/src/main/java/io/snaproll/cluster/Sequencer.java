@@ -88,7 +88,7 @@ final class Sequencer {
     this.self = self;
     config = lake.config();
     this.logExecutor = logExecutor;
-    peerClocks = new PeerClocks(environment, transport, self, peers::listNeighbors);
+    peerClocks = new PeerClocks(environment, transport, self, peers, follower);
     storeClock = new StoreClock(environment, lake.store(), follower.getState().getLatest());
     clock =
         new CommitClock(

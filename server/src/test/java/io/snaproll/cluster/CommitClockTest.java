@@ -43,6 +43,7 @@ class CommitClockTest {
 
   private final NavigableMap<Long, Long> trueTimesBySnapshotId = new TreeMap<>();
   private List<Long> peerErrorsMillis = List.of();
+  private OptionalLong storeErrorMillis = OptionalLong.empty();
   private long trueTimeMillis;
   private long errorMillis;
   private long nextProposalId;
@@ -98,6 +99,44 @@ class CommitClockTest {
     assertThat(state.getCommitTimes().shifts()).isEmpty();
     assertThat(listTags())
         .containsExactly("daily-1970-01-04=86", "daily-1970-01-05=110", "daily-1970-01-06=134");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-20 * HOUR, -DAY, 20 * HOUR})
+  void storeDecidesBetweenTwoClocksAfterADowntime(long wrongClockMillis) throws IOException {
+    storeErrorMillis = OptionalLong.of(0);
+    peerErrorsMillis = List.of(wrongClockMillis);
+    restartNode(DAY, 0);
+    commitEntries(3, HOUR);
+    peerErrorsMillis = List.of(0L);
+    restartNode(DAY, wrongClockMillis);
+    commitEntries(3, HOUR);
+
+    assertTrueTimes();
+  }
+
+  @Test
+  void stepOfAPeerThatHostsTheStoreHasNoEffect() throws IOException {
+    storeErrorMillis = OptionalLong.of(0);
+    restartNode(SECOND, 0);
+    storeErrorMillis = OptionalLong.of(2 * DAY);
+    peerErrorsMillis = List.of(2 * DAY);
+    commitEntries(3, HOUR);
+
+    assertTrueTimes();
+  }
+
+  /** The nodes read the same times as after a downtime of 4 hours with one clock ahead. */
+  @Test
+  @ExpectedFailure("the commit time")
+  void twoNodesWithoutAStoreClockIgnoreOneThatIsBehindAfterADowntime() throws IOException {
+    peerErrorsMillis = List.of(-20 * HOUR);
+    restartNode(DAY, 0);
+    commitEntries(1, SECOND);
+
+    assertThat(state.getLatest().commitTimeMillis())
+        .as("the commit time")
+        .isEqualTo(trueTimeMillis);
   }
 
   @ParameterizedTest
@@ -241,7 +280,7 @@ class CommitClockTest {
             millis -> millis + logOffsetMillis,
             millis ->
                 new ArrayList<>(peerErrorsMillis.stream().map(error -> millis + error).toList()),
-            _ -> OptionalLong.empty());
+            millis -> storeErrorMillis.stream().map(error -> millis + error).findAny());
   }
 
   private void commitEntries(int entryCount, long intervalMillis) throws IOException {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Member;
 import io.snaproll.lake.Outcome;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.simulation.ScriptedCluster.Reply;
@@ -101,6 +102,29 @@ class ClockScenarioTest {
 
       cluster.readAnswer(node, createRequest(VIEW_NAME, snapshotId, null));
       assertThat(cluster.scheduler.getCoverageCounts()).containsKey(Coverage.REGENERATION);
+    }
+  }
+
+  @ScriptedTest
+  void replacedNodesWithOneWrongClockDoNotOutvoteTheRunningNodes(long seed) {
+    try (ScriptedCluster cluster = new ScriptedCluster(seed, 2, ALL_REPLICAS, 60_000)) {
+      Machine node = cluster.getNode(0);
+      long startMillis = node.getCluster().state().getLatest().commitTimeMillis();
+      for (int i = 0; i < 4; i++) {
+        cluster.simulation.addMachine(List.of(Member.Role.SERVE));
+        Machine reader = cluster.simulation.machines.getLast();
+        reader.setClockErrorMillis(2 * 86_400_000L);
+        reader.crash();
+        reader.start();
+        cluster.waitUntil("the reader joins", () -> cluster.isMember(reader));
+        cluster.scheduler.runFor(10 * SECOND);
+        cluster.commitRequest(node);
+        reader.crash();
+        cluster.scheduler.runFor(2 * SECOND);
+      }
+
+      assertThat(node.getCluster().state().getLatest().commitTimeMillis() - startMillis)
+          .isLessThan(3_600_000);
     }
   }
 
