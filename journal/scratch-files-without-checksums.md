@@ -8,7 +8,8 @@
 
 **Fix.** `ScratchFile` keeps the CRC-32C of each 2 KiB on the heap, which also detects a lost write, and exports use that class. A merge that meets a bad page fails and starts again from the lake; an export fails.
 A checksum for each append would not do, because the key index reads single entries.
+The mapped arrays from which segments are written had the same gap. Their values change in place, so each write updates a weighted sum, which is checked before the result is used.
 
-**Test.** `ScratchFileTest`.
+**Tests.** `ScratchFileTest`, `ScratchChecksumTest`.
 
-**Cost.** 2 MiB of heap for each GiB of file, and whole pages for each read. The time was not measured; ordinary commits and tiles use no such file.
+**Cost.** 2 MiB of heap for each GiB of file, whole pages for each read, and one more pass over a mapped array. The time was not measured; ordinary commits and tiles use no such file.

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.Closer;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +35,7 @@ public final class Scratch implements Closeable {
   private final @Nullable Path directory;
   private final Closer closer = Closer.create();
   private final BooleanSupplier isCancelled;
+  private final List<LongArray> mappedArrays = new ArrayList<>();
   private long heapBytes;
   private int writeCount;
 
@@ -57,9 +61,16 @@ public final class Scratch implements Closeable {
     return array;
   }
 
+  /** Throws if the disk changed a mapped array; the job must then discard its result. */
   @Override
   public void close() throws IOException {
-    closer.close();
+    try (closer) {
+      for (LongArray array : mappedArrays) {
+        if (array.computeChecksum() != array.checksum) {
+          throw new IOException("a temporary array in " + directory + " failed its checksum");
+        }
+      }
+    }
   }
 
   /** A growable array. Its growth throws UncheckedIOException if the disk fails or is full. */
@@ -67,6 +78,9 @@ public final class Scratch implements Closeable {
     private MemorySegment memory = EMPTY;
     private @Nullable FileChannel file;
     private long length;
+
+    /** A weighted sum that each write updates, so it keeps the error of an overwritten value. */
+    private long checksum;
 
     private LongArray() {}
 
@@ -82,6 +96,7 @@ public final class Scratch implements Closeable {
       if (++writeCount % WRITES_PER_CANCELLATION_CHECK == 0 && isCancelled.getAsBoolean()) {
         throw new UncheckedIOException(new WriteCancelledException());
       }
+      checksum += (value - get(index)) * computeWeight(index);
       memory.setAtIndex(ValueLayout.JAVA_LONG, index, value);
     }
 
@@ -102,6 +117,19 @@ public final class Scratch implements Closeable {
       length = 0;
     }
 
+    private long computeChecksum() {
+      long sum = 0;
+      for (long index = 0; index < memory.byteSize() / Long.BYTES; index++) {
+        sum += get(index) * computeWeight(index);
+      }
+      return sum;
+    }
+
+    /** An odd weight detects any change of one value. */
+    private static long computeWeight(long index) {
+      return HashCommon.mix(index) | 1;
+    }
+
     private void ensureCapacity(long capacity) {
       long sizeBytes = capacity * Long.BYTES;
       try {
@@ -118,6 +146,7 @@ public final class Scratch implements Closeable {
           Path path = Files.createTempFile(directory, FILE_PREFIX, "");
           file = closer.register(FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE));
           memory = mapFile(file, sizeBytes);
+          mappedArrays.add(this);
         }
         memory.copyFrom(previous);
       } catch (IOException e) {
