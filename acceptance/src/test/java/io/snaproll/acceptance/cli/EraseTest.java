@@ -313,6 +313,14 @@ class EraseTest {
     assertThat(listFilesWithEmail()).isEmpty();
   }
 
+  @Test
+  void commandRefusesAnUnknownColumnAlthoughNoRowMatches() {
+    changeSchema(client, "ALTER TABLE orders ADD COLUMN email VARCHAR");
+
+    assertThat(Launcher.runCommand(listArguments("typo").toArray()).standardError())
+        .contains("has no column 'typo'");
+  }
+
   private long findCheckpointId(int shardId, long minSnapshotId) {
     return Directories.listFiles(cluster.getLakeDirectory().resolve("checkpoints/" + shardId))
         .stream()

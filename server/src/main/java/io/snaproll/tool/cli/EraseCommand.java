@@ -68,6 +68,7 @@ final class EraseCommand extends BaseCommand {
     LakeMatch.checkHistory(lake, client);
     SnapshotSql snapshot = SnapshotSql.load(lake, null);
     Table table = rowOptions.getTable(snapshot.getSchema());
+    columnNames.forEach(name -> RowOptions.getColumnIndex(table, name));
     Map<Integer, List<String>> filter = rowOptions.parseFilter(table);
     if (filter.isEmpty()) {
       throw new IllegalArgumentException("--where is required");

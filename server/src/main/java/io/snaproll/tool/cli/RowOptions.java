@@ -46,7 +46,7 @@ final class RowOptions {
     return filter;
   }
 
-  private static int getColumnIndex(Table table, String name) {
+  static int getColumnIndex(Table table, String name) {
     int index = table.findColumnIndex(name);
     if (index < 0) {
       throw new IllegalArgumentException("table %s has no column '%s'".formatted(table, name));
