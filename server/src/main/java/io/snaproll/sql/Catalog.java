@@ -9,6 +9,7 @@ import io.snaproll.schema.ValueText;
 import io.snaproll.schema.View;
 import io.snaproll.sql.engine.PostgresEngine;
 import io.snaproll.sql.error.SqlState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ final class Catalog {
   private final Schema schema;
   private final List<View> views;
   private final Map<String, ViewRelation> relationsByName = new HashMap<>();
-  private final Supplier<String> engineSql = Suppliers.memoize(() -> formatEngineSql(Set.of()));
+  private final Supplier<List<String>> engineSql =
+      Suppliers.memoize(() -> formatEngineSql(Set.of()));
 
   Catalog(Schema schema, List<View> views) {
     this.schema = schema;
@@ -55,17 +57,18 @@ final class Catalog {
     return relation;
   }
 
-  /** Returns the script that replaces an engine's views with these, spelled for {@code query}. */
-  String getEngineSql(String query) {
+  /** Returns the scripts that replace an engine's views with these, spelled for {@code query}. */
+  List<String> getEngineSql(String query) {
     Set<String> foldedNames = new NameFolding(query, this).getFoldedColumnNames();
     return foldedNames.isEmpty() ? engineSql.get() : formatEngineSql(foldedNames);
   }
 
-  private String formatEngineSql(Set<String> foldedNames) {
-    StringBuilder sql =
-        new StringBuilder(
-            "SET allow_system_table_mods = on; DROP SCHEMA IF EXISTS pg_shards CASCADE; CREATE"
-                + " SCHEMA pg_shards;");
+  /** Each view has its own script, because an engine frees its memory only at the end of one. */
+  private List<String> formatEngineSql(Set<String> foldedNames) {
+    List<String> scripts = new ArrayList<>();
+    scripts.add(
+        "SET allow_system_table_mods = on; DROP SCHEMA IF EXISTS pg_shards CASCADE; CREATE"
+            + " SCHEMA pg_shards;");
     for (View view : views) {
       ViewRelation relation = getRelation(view.name());
       List<String> names =
@@ -73,6 +76,7 @@ final class Catalog {
               .map(ResultColumn::name)
               .map(name -> foldedNames.contains(name) ? Ascii.toLowerCase(name) : name)
               .toList();
+      StringBuilder sql = new StringBuilder();
       sql.append(
           """
           CREATE FOREIGN TABLE pg_shards."%1$s" (%2$s) SERVER shards OPTIONS (filename '%3$s');
@@ -104,7 +108,9 @@ final class Catalog {
                     !relation.isNullable(i),
                     relation.columns().get(i).field().typeModifier()));
       }
+      scripts.add(sql.toString());
     }
-    return sql + "GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC";
+    scripts.add("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC");
+    return scripts;
   }
 }

@@ -37,7 +37,7 @@ public final class PostgresEngine {
   private final Process process;
   private final List<Path> viewFiles = new ArrayList<>();
   private @Nullable EngineConnection connection;
-  private String installedCatalogSql = "";
+  private List<String> installedCatalogSql = List.of();
 
   private PostgresEngine(Path directory, Process process) {
     this.directory = directory;
@@ -92,11 +92,13 @@ public final class PostgresEngine {
   }
 
   /** Returns the unprivileged connection, after {@code catalogSql} has defined the views. */
-  public EngineConnection connect(String catalogSql) throws IOException {
+  public EngineConnection connect(List<String> catalogSql) throws IOException {
     if (!catalogSql.equals(installedCatalogSql)) {
-      installedCatalogSql = "";
+      installedCatalogSql = List.of();
       try (EngineConnection owner = new EngineConnection(directory, OWNER_ROLE, DATABASE)) {
-        owner.runScript(catalogSql);
+        for (String script : catalogSql) {
+          owner.runScript(script);
+        }
       }
       installedCatalogSql = catalogSql;
     }

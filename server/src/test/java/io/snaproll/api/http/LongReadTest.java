@@ -6,6 +6,7 @@ import static io.snaproll.cluster.LocalCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.snaproll.access.Caller;
+import io.snaproll.access.Principal;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Hold;
@@ -25,6 +27,7 @@ import io.snaproll.sql.Prepared;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.Session;
 import io.snaproll.sql.SqlService;
+import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,15 +84,7 @@ class LongReadTest {
 
   @Test
   void aStatementOfASessionKeepsItsSnapshotBetweenItsViews() throws Exception {
-    Session.Listener listener =
-        new Session.Listener() {
-          @Override
-          public void deallocate(String name) {}
-
-          @Override
-          public void handleTransactionEnd() {}
-        };
-    Session session = new Session(sql, Caller.LOCAL, "test", Map.of(), tasks::add, listener);
+    Session session = createSession();
     Prepared statement = runWithExpiries(session.prepare(SQL, List.of())).getFirst();
 
     Result result = runWithExpiries(session.execute(statement, List.of(), new boolean[0]));
@@ -118,6 +113,46 @@ class LongReadTest {
 
     assertThat(readBody(response.get()).lines().count()).isEqualTo(1 + 20_003);
     waitUntilCallerHasNoPin();
+  }
+
+  @Test
+  @ExpectedFailure("snapshot=[0-9]+ expired")
+  void aTransactionKeepsItsSnapshotIfAnotherPinEndsAfterItsFirstSelect() throws Exception {
+    Principal owner = Caller.LOCAL.getPrincipal();
+    commit(cluster, new Command.CreatePin("other", null, 600_000, owner));
+    long snapshotId = cluster.state().getRetention().listHeldSnapshotIds()[0];
+    expireNewestSnapshot();
+    Session session = createSession();
+    runScript(session, "SET snaproll.snapshot = " + snapshotId + "; BEGIN; SELECT 1");
+
+    commit(cluster, new Command.DeletePin("other", owner));
+    runScript(session, "SELECT 1");
+
+    assertThat(session.lastSnapshotId()).isEqualTo(snapshotId);
+  }
+
+  private void runScript(Session session, String script) throws Exception {
+    for (String text : Splitter.on(';').split(script)) {
+      CompletableFuture<Result> result =
+          session
+              .prepare(text, List.of())
+              .thenCompose(
+                  prepared -> session.execute(prepared.getFirst(), List.of(), new boolean[0]));
+      runTasksUntil(result::isDone);
+      result.get().release();
+    }
+  }
+
+  private Session createSession() {
+    Session.Listener listener =
+        new Session.Listener() {
+          @Override
+          public void deallocate(String name) {}
+
+          @Override
+          public void handleTransactionEnd() {}
+        };
+    return new Session(sql, Caller.LOCAL, "test", Map.of(), tasks::add, listener);
   }
 
   private ApiRequest createRequest(String body) {

@@ -22,7 +22,7 @@ class PostgresEngineTest {
     PostgresEngine engine =
         PostgresEngine.start(PostgresBinaries.extractBundle(directory), 128 << 20);
     try {
-      EngineConnection abandoned = engine.connect("");
+      EngineConnection abandoned = engine.connect(List.of());
       assertThatThrownBy(
               () ->
                   abandoned.execute(
@@ -36,7 +36,7 @@ class PostgresEngineTest {
       assertThat(engine.tryReset()).isTrue();
       StringBuilder rows = new StringBuilder();
       engine
-          .connect("")
+          .connect(List.of())
           .execute(
               bindQuery(
                   "SELECT current_setting('is_superuser') || '/' ||"
