@@ -26,10 +26,7 @@ record CaseBranch(
     return branches;
   }
 
-  /**
-   * Returns the branches in which {@code factor} is neither 0 nor NULL, if it has the same constant
-   * value in all of them, as a cast boolean has. Otherwise returns none.
-   */
+  /** Returns the branches in which {@code factor} is 1, if it is 0 or NULL in all others. */
   static List<CaseBranch> listIndicatorBranches(QueryTree factor) {
     QueryTree node = factor.removeCasts();
     if (node.isCondition()) {
@@ -39,10 +36,8 @@ record CaseBranch(
       return List.of();
     }
     List<CaseBranch> branches = listBranches(node);
-    branches.removeIf(branch -> branch.result.removeCasts().isZeroOrNull());
-    List<QueryTree> results = Lists.transform(branches, CaseBranch::result);
-    return results.stream().map(QueryTree::hashStructure).distinct().count() == 1
-            && results.getFirst().findFreeColumns().isEmpty()
+    branches.removeIf(branch -> branch.result.isNullLiteral() || branch.result.isByteLiteral(0));
+    return branches.stream().allMatch(branch -> branch.result.isByteLiteral(1))
         ? branches
         : List.of();
   }

@@ -176,10 +176,18 @@ public final class QueryTree {
     return CONDITION_TAGS.contains(tag) || getTypeOid() == BOOLEAN_OID;
   }
 
-  /** Returns whether this is the literal NULL or the integer 0. */
-  boolean isZeroOrNull() {
-    return is("CONST")
-        && (!has("constvalue") || listLiteralBytes().stream().allMatch(value -> value == 0));
+  boolean isNullLiteral() {
+    return removeCasts().get("constisnull").is("true");
+  }
+
+  /** Returns whether this is the integer {@code value}, which fits in a byte. */
+  boolean isByteLiteral(int value) {
+    QueryTree literal = removeCasts();
+    if (!literal.has("constvalue")) {
+      return false;
+    }
+    List<Integer> bytes = literal.listLiteralBytes();
+    return bytes.getFirst() == value && bytes.stream().skip(1).allMatch(other -> other == 0);
   }
 
   /** Returns the bytes of a CONST other than NULL, which follow their count in brackets. */

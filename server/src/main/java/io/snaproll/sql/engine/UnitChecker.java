@@ -373,12 +373,17 @@ public final class UnitChecker {
       results.replaceAll(result -> convertValue(node, result.mapAmounts(Unit::convertSelection)));
     }
     Quantity all = Quantity.unite(results);
+    return finishValue(
+        node, factorLists.size() == 1 ? uniteSelections(all, selections, scope) : all);
+  }
+
+  /** Returns {@code all} with the unit that all of its {@code selections} have, if there is one. */
+  private Quantity uniteSelections(Quantity all, List<Quantity> selections, UnitScope scope) {
     Set<Unit> units = Quantity.unite(selections).amounts();
     boolean selectsOneUnit =
-        factorLists.size() == 1
-            && units.stream().noneMatch(unit -> unit.kind() == Unit.Kind.MIXED)
+        units.stream().noneMatch(unit -> unit.kind() == Unit.Kind.MIXED)
             && (units.stream().allMatch(Unit::isUniform) || !isGroupedByUnit(all, scope));
-    return finishValue(node, selectsOneUnit ? all.withAmounts(units) : all);
+    return selectsOneUnit ? all.withAmounts(units) : all;
   }
 
   private Quantity selectAmounts(
@@ -421,7 +426,8 @@ public final class UnitChecker {
     }
     for (QueryTree call :
         Iterables.concat(node.findAll("OPEXPR").reversed(), node.findAll("FUNCEXPR"))) {
-      if (PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))
+      if ((PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))
+              && listIndicatorBranches(call).isEmpty())
           || "div".equals(catalog.findImmutableFunctionName(call))) {
         factors.add(Objects.requireNonNullElseGet(findConstantFactor(call), call::hashStructure));
       }
@@ -429,27 +435,24 @@ public final class UnitChecker {
     return factors;
   }
 
-  /** A factor that is 0 or one constant only filters, so it must select one unit to convert. */
+  private static List<CaseBranch> listIndicatorBranches(QueryTree product) {
+    return product.getList("args").stream()
+        .flatMap(factor -> CaseBranch.listIndicatorBranches(factor).stream())
+        .toList();
+  }
+
+  /** A factor that is 0 or 1 only filters. */
   private Quantity evaluateProduct(QueryTree call, List<Quantity> operands, UnitScope scope) {
     Quantity all = Quantity.combine(operands);
-    List<Quantity> factors = new ArrayList<>(operands);
-    for (int i = 0; i < factors.size(); i++) {
-      if (!factors.get(i).mentions().isEmpty()) {
-        List<Quantity> selections =
-            CaseBranch.listIndicatorBranches(call.getList("args").get(i)).stream()
-                .map(branch -> equalities.restrictToBranch(all, branch, scope))
-                .toList();
-        if (Quantity.unite(selections).amounts().stream()
-            .anyMatch(
-                unit ->
-                    unit.kind() == Unit.Kind.MIXED
-                        || (!unit.isUniform() && all.amounts().contains(unit)))) {
-          factors.set(i, factors.get(i).removeMentions());
-        }
-      }
+    List<Quantity> selections =
+        listIndicatorBranches(call).stream()
+            .map(branch -> selectAmounts(all, branch, List.of(), scope))
+            .toList();
+    if (!selections.isEmpty()) {
+      return finishValue(call, uniteSelections(all, selections, scope));
     }
     Object factor = findConstantFactor(call);
-    return convertValue(call, Quantity.combine(factors))
+    return convertValue(call, all)
         .mapAmounts(unit -> factor == null ? unit.convertSelection() : unit.applyFactor(factor));
   }
 

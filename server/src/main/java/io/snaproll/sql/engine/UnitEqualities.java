@@ -151,7 +151,9 @@ final class UnitEqualities {
           for (QueryTree failedTest : branch.failedTests()) {
             for (List<QueryTree> pair : branch.listEqualPairs(failedTest, false, catalog)) {
               // A test also fails in the rows that an outer join has added.
-              if (pair.stream().allMatch(side -> isConstant(side) || isRootUnit(side, scope))) {
+              if (pair.stream()
+                  .allMatch(
+                      side -> isConstant(side) ? !side.isNullLiteral() : isRootUnit(side, scope))) {
                 addComparison(pair.getFirst(), pair.getLast(), test, scope);
               }
             }

@@ -108,6 +108,9 @@ class SqlUnitsTest {
     SELECT SUM(gross_cents * CASE WHEN currency IN ('USD', 'JPY') THEN 1 ELSE 0 END) FROM revenue
     SELECT SUM(gross_cents * CASE currency WHEN 'EUR' THEN NULL ELSE 1 END) FROM revenue
     SELECT SUM(gross_cents * (currency <> 'EUR')::int) FROM revenue
+    SELECT SUM(gross_cents * (currency = 'USD')::int) + SUM(gross_cents * (currency = 'JPY')::int) FROM revenue
+    SELECT SUM(CASE currency WHEN 'USD' THEN gross_cents * (seller_id = 1)::int ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency <> NULL THEN 0 ELSE gross_cents END) FROM revenue
     SELECT SUM(CASE WHEN region = 'west' THEN gross_cents END) FROM revenue JOIN (VALUES ('USD', 'west'), ('EUR', 'west')) c(currency, region) USING (currency)
     SELECT SUM(CASE WHEN h.currency <> 'USD' THEN 0 ELSE r.gross_cents END) FROM revenue r LEFT JOIN shipments h USING (currency)
     SELECT SUM(CASE WHEN r.currency = h.currency THEN r.gross_cents END) FROM revenue r, shipments h
