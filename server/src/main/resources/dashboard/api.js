@@ -1,4 +1,4 @@
-/** The HTTP API. Every number in an answer becomes a BigInt, parsed from the JSON text. */
+/** The HTTP API. Every integer in an answer becomes a BigInt, parsed from the JSON text. */
 
 import { getClaims, getMinSnapshotId, getToken, raiseMinSnapshotId } from "./session.js";
 
@@ -236,8 +236,13 @@ function reviveInteger(_key, value, context) {
   if (typeof value !== "number") {
     return value;
   }
+  const source = context?.source ?? String(value);
+  if (source.includes(".")) {
+    // A view may have further DECIMAL measures, so only the use of such a value throws.
+    return { [Symbol.toPrimitive]: () => BigInt(source) };
+  }
   if (!context && !Number.isSafeInteger(value)) {
     throw new Error("This browser would round an integer above 2^53. Use a newer one.");
   }
-  return BigInt(context?.source ?? value);
+  return BigInt(source);
 }

@@ -5,15 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A query of one view. Immutable: each method returns a copy with one more parameter. Values are
@@ -112,14 +109,16 @@ public final class Query {
       throw new IllegalArgumentException(
           name + " needs a single value, but got a " + value.getClass().getTypeName());
     }
-    // The toString of a time omits zero seconds, and that of a BigDecimal may have an exponent.
+    // The text must be that of a written row. The toString of a BigDecimal may have an exponent.
     String valueText =
         switch (value) {
           case BigDecimal number -> number.toPlainString();
-          case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
-          case OffsetDateTime time -> time.toInstant().toString();
-          case ZonedDateTime time -> time.toInstant().toString();
-          default -> value.toString();
+          case String string -> string;
+          case Number number -> number.toString();
+          default -> {
+            JsonNode json = Json.MAPPER.valueToTree(value);
+            yield json.isValueNode() ? json.asString() : value.toString();
+          }
         };
     return encode(name) + "=" + encode(valueText) + "&";
   }

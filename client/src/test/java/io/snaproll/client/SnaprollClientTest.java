@@ -17,8 +17,10 @@ import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -105,6 +107,22 @@ class SnaprollClientTest {
     assertThat(row.getBigDecimal("net_cents")).isEqualTo(new BigDecimal("18446744073709551614"));
     assertThatThrownBy(() -> row.getLong("net_cents")).isInstanceOf(ArithmeticException.class);
     assertThat(answer.results().get(1).rows()).isEmpty();
+  }
+
+  @Test
+  void filtersByTheTextThatItWroteForAnObject() {
+    SnaprollClient client = configureClient().build();
+    OffsetDateTime time = OffsetDateTime.parse("2027-01-05T10:00:00+09:00");
+    for (Object value : List.of(Locale.US, time, time.toLocalTime(), time.toLocalDateTime(), time.plusDays(1).toZonedDateTime())) {
+      Map<?, ?> order = Json.MAPPER.convertValue(new Order("object-" + value, 913, 1), Map.class);
+      Map<Object, Object> row = new HashMap<>(order);
+      row.put("currency", value);
+      client.write("orders", List.of(row));
+
+      Answer answer = client.query(Query.from("seller_daily_revenue").where("currency", value));
+
+      assertThat(answer.rows()).as("rows of %s", value).hasSize(1);
+    }
   }
 
   @Test

@@ -85,7 +85,9 @@ final class TransactionPins {
     lastReportsByIncarnation.forEach(
         (incarnation, last) -> {
           if (isSilent(last.received())) {
-            silentTransactions.put(incarnation, listPossibleSnapshotIds(last));
+            // An earlier leader may have had a later report.
+            silentTransactions.merge(incarnation, listPossibleSnapshotIds(last),
+                (logged, own) -> Stream.concat(logged.stream(), own.stream()).distinct().toList());
           } else {
             silentTransactions.remove(incarnation);
             neededIds.addAll(last.received().report().transactions().snapshotIds());

@@ -137,6 +137,17 @@ class TransactionPinsTest {
   }
 
   @Test
+  void aLeaderWithAnOlderReportPinsWhatTheLogLists() throws IOException {
+    receiveReport(100, new OpenTransactions.Summary(true, List.of(99L)));
+    listPinnedIdsAfter(600);
+    restartLeader();
+    commitUpTo(200);
+    receiveReport(1, new OpenTransactions.Summary(true, List.of()));
+
+    assertThat(listPinnedIdsAfter(BEYOND_RETENTION_MILLIS)).contains(99);
+  }
+
+  @Test
   void aRestartedLeaderPinsNothingForAPeerThatHadResumed() throws IOException {
     receiveReport(100, new OpenTransactions.Summary(true, List.of(7L)));
     listPinnedIdsAfter(600);

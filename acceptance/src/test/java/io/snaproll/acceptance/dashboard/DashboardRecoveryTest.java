@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The dashboard shows nothing outdated after its selection, caller, node or lake has changed. */
 class DashboardRecoveryTest {
@@ -67,6 +68,22 @@ class DashboardRecoveryTest {
 
     browser.waitUntilTextIs("#net", "¥900");
     assertThat((String) browser.runScript(TOOLTIP_SCRIPT)).doesNotContain("$");
+  }
+
+  @Test
+  void unusedDecimalMeasureIsIgnored(@TempDir Path directory) throws IOException {
+    String ddl =
+        Files.readString(Launcher.MARKETPLACE_SCHEMA)
+            .replace("AS net_cents", "AS net_cents, SUM(amount_cents * 0.15) AS fee_cents");
+    Path schemaFile = Files.writeString(directory.resolve("schema.sql"), ddl);
+    try (Cluster other = Cluster.builder("decimal-measure").setSchema(schemaFile).addNodes(1).startCluster()) {
+      commitMarchOrders(other.getClient(0));
+      proxy.setUpstream(other.getClient(0));
+
+      openSeller42();
+
+      assertThat(browser.readText("#currency-table")).contains("¥900");
+    }
   }
 
   @Test
