@@ -113,7 +113,13 @@ class SnaprollClientTest {
   void filtersByTheTextThatItWroteForAnObject() {
     SnaprollClient client = configureClient().build();
     OffsetDateTime time = OffsetDateTime.parse("2027-01-05T10:00:00+09:00");
-    for (Object value : List.of(Locale.US, time, time.toLocalTime(), time.toLocalDateTime(), time.plusDays(1).toZonedDateTime())) {
+    for (Object value :
+        List.of(
+            Locale.US,
+            time,
+            time.toLocalTime(),
+            time.toLocalDateTime(),
+            time.plusDays(1).toZonedDateTime())) {
       Map<?, ?> order = Json.MAPPER.convertValue(new Order("object-" + value, 913, 1), Map.class);
       Map<Object, Object> row = new HashMap<>(order);
       row.put("currency", value);

@@ -86,7 +86,9 @@ final class TransactionPins {
         (incarnation, last) -> {
           if (isSilent(last.received())) {
             // An earlier leader may have had a later report.
-            silentTransactions.merge(incarnation, listPossibleSnapshotIds(last),
+            silentTransactions.merge(
+                incarnation,
+                listPossibleSnapshotIds(last),
                 (logged, own) -> Stream.concat(logged.stream(), own.stream()).distinct().toList());
           } else {
             silentTransactions.remove(incarnation);

@@ -76,7 +76,8 @@ class DashboardRecoveryTest {
         Files.readString(Launcher.MARKETPLACE_SCHEMA)
             .replace("AS net_cents", "AS net_cents, SUM(amount_cents * 0.15) AS fee_cents");
     Path schemaFile = Files.writeString(directory.resolve("schema.sql"), ddl);
-    try (Cluster other = Cluster.builder("decimal-measure").setSchema(schemaFile).addNodes(1).startCluster()) {
+    try (Cluster other =
+        Cluster.builder("decimal-measure").setSchema(schemaFile).addNodes(1).startCluster()) {
       commitMarchOrders(other.getClient(0));
       proxy.setUpstream(other.getClient(0));
 
