@@ -156,6 +156,29 @@ class KafkaFaultTest {
   }
 
   @Test
+  void keyUpdateWithoutItsCreateStopsThePartition() throws IOException {
+    broker.createTopic("changes", 3, Map.of());
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      for (int id : List.of(1, 2)) {
+        String change = formatJson("{'ts_us':%d,", id) + formatChange(id, "").substring(1);
+        if (id == 1) {
+          change = change.replace(formatJson("'c','after'"), formatJson("'d','before'"));
+        }
+        ProducerRecord<String, String> record =
+            new ProducerRecord<>("changes", id, formatKey(id), change);
+        record.headers().add("__debezium.context.runId", ("run" + id).getBytes(ISO_8859_1));
+        if (id == 1) {
+          record.headers().add("__debezium.newkey", formatKey(9).getBytes(ISO_8859_1));
+        }
+        KafkaBroker.await(producer.send(record));
+      }
+    }
+    try (Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
+      waitForLog(cluster, "did not send the create");
+    }
+  }
+
+  @Test
   void loadsACompressedBacklogThatExceedsTheHeap() throws IOException {
     produceRows(0, 6_000, "x".repeat(40_000));
     try (Cluster cluster = startCluster()) {

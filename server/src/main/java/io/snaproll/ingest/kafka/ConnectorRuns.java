@@ -78,6 +78,13 @@ final class ConnectorRuns {
     }
   }
 
+  /** Returns how long before {@code timeMillis} of its own clock the run started; 0 if unknown. */
+  static long computeAgeMillis(String runId, long timeMillis) {
+    return TIME_ORDERED_ID.matcher(runId).matches()
+        ? Math.max(0, timeMillis - parseStartMillis(runId))
+        : 0;
+  }
+
   private static long parseStartMillis(String runId) {
     return UUID.fromString(runId).getMostSignificantBits() >>> 16;
   }

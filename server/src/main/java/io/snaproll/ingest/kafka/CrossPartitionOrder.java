@@ -1,5 +1,6 @@
 package io.snaproll.ingest.kafka;
 
+import com.google.common.collect.Maps;
 import io.snaproll.ingest.kafka.ChangeOrder.Change;
 import java.util.ArrayList;
 import java.util.List;
@@ -263,6 +264,13 @@ final class CrossPartitionOrder {
       }
     }
     return version;
+  }
+
+  /** Returns the committed positions of all partitions of the topic, by cursor name. */
+  Map<String, KafkaPosition> loadTopicPositions() {
+    return Maps.transformValues(
+        positionsByPrefix.apply(KafkaPosition.formatCursorPrefix(table) + topic + "/"),
+        KafkaPosition::decode);
   }
 
   /** Returns the table's other cursors that have assigned a version. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -72,6 +73,7 @@ final class DebeziumDecoder {
   private final ConnectJsonReader valueReader = new ConnectJsonReader();
   private final int partitionCount;
   private final CrossPartitionOrder crossPartitionOrder;
+  private final SplitUpdateCheck splitUpdateCheck;
   private final DeferredRows.Limits limits;
   private final Supplier<Optional<Duration>> deleteRetention;
   private final LongPredicate mayBeCompactedSince;
@@ -92,6 +94,8 @@ final class DebeziumDecoder {
     limits = DeferredRows.Limits.computeShare(partitionCount * Math.max(1, topicCount));
     this.partitionCount = partitionCount;
     this.crossPartitionOrder = crossPartitionOrder;
+    splitUpdateCheck =
+        new SplitUpdateCheck(crossPartitionOrder::loadTopicPositions, this::isCompacted);
   }
 
   /** Returns a state to update, so that {@code state} is intact if the update throws. */
@@ -111,6 +115,22 @@ final class DebeziumDecoder {
 
   void checkSource(DebeziumState state) {
     crossPartitionOrder.checkSource(state);
+  }
+
+  void updateLostCreates(DebeziumState state, Supplier<Map<String, Long>> endOffsetsByCursorName) {
+    splitUpdateCheck.updateLostCreates(state.splitUpdates, endOffsetsByCursorName);
+  }
+
+  /** Records the zero key columns of a record that an earlier release has read. */
+  void recoverZeroKeyColumns(
+      Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state) {
+    try {
+      if (record.value() != null) {
+        DebeziumRows.recordZeroKeyColumns(table, valueReader.readMessage(record.value()), state);
+      }
+    } catch (JacksonException _) {
+      // That release has skipped the record, so it has no row in the table.
+    }
   }
 
   /**
@@ -139,6 +159,18 @@ final class DebeziumDecoder {
       throw new IllegalArgumentException("invalid Debezium JSON: " + e.getOriginalMessage(), e);
     } catch (ArithmeticException e) {
       throw new IllegalArgumentException("the source position is out of range for BIGINT", e);
+    }
+  }
+
+  void checkKeyEncoding(
+      Table table,
+      ConsumerRecord<byte[], byte[]> record,
+      long readStartMillis,
+      DebeziumState state) {
+    // A truncate has no key.
+    if (record.key() != null) {
+      state.keyEncodingGaps.checkRecord(
+          () -> computeKeyEncoding(table, record.key()), readStartMillis, deleteRetention);
     }
   }
 
@@ -183,6 +215,9 @@ final class DebeziumDecoder {
       JsonNode envelope = valueReader.readMessage(record.value()).payload();
       recordDelete(record, envelope, state);
       Change change = findChange(record, envelope);
+      if (change != null && change.operation().matches("[cud]")) {
+        recordLastChange(record, envelope, change, state);
+      }
       if (change != null && change.operation().equals("t")) {
         state.recordTruncate(change.position());
         sequencer.discardDeferredRows(isNewChange(change, state));
@@ -206,6 +241,21 @@ final class DebeziumDecoder {
       sequencer.recordUnreadable();
     }
     return null;
+  }
+
+  private static void recordLastChange(
+      ConsumerRecord<byte[], byte[]> record,
+      JsonNode envelope,
+      Change change,
+      DebeziumState state) {
+    long connectorTimeMicros = envelope.path("ts_us").longValue(0);
+    if (!change.runId().isEmpty() && connectorTimeMicros > 0) {
+      state.splitUpdates.recordChange(
+          change,
+          connectorTimeMicros,
+          record.headers().lastHeader(NEW_KEY_HEADER) != null,
+          () -> isNewChange(change, state));
+    }
   }
 
   /** Also true for a change in another log, which stops the partition. */
@@ -342,15 +392,38 @@ final class DebeziumDecoder {
       return Relation.EARLIER;
     }
     ChangeOrder order = sequencer.order;
+    boolean initial = !isIncremental(message) && !continuesStream(source, position);
+    if (initial) {
+      position = computeSnapshotStart(runId, message, position, sequencer);
+    }
     Relation relation = order.classifyRead(position, runId);
     // Compaction may have removed a later change, and an initial snapshot may be of another log.
     boolean unordered =
         relation == Relation.NEW
             ? order.hasGapAfterLatest() && isCompacted()
-            : !isIncremental(message)
-                && !continuesStream(source, position)
-                && order.classifySnapshot(position) == Relation.DIVERGED;
+            : initial && order.classifySnapshot(position) == Relation.DIVERGED;
     return unordered ? Relation.UNKNOWN : relation;
+  }
+
+  /**
+   * A MySQL read has the time at which its table began, which may follow a pause of the worker. For
+   * a replaced run, returns {@code read} with the source's time of that run's start instead.
+   */
+  private static SourcePosition computeSnapshotStart(
+      String runId, Message message, SourcePosition read, RowSequencer sequencer) {
+    if (read.database() != SourcePosition.Database.MYSQL || !sequencer.runs.isReplaced(runId)) {
+      return read;
+    }
+    long timeMicros =
+        read.timeMicros()
+            - 1000 * ConnectorRuns.computeAgeMillis(runId, readConnectorTimeMicros(message) / 1000);
+    return new SourcePosition(
+        read.database(),
+        read.segment(),
+        read.offset(),
+        read.step(),
+        read.transaction(),
+        Math.max(0, timeMicros));
   }
 
   /**
@@ -376,7 +449,10 @@ final class DebeziumDecoder {
         // A later run repeats an unfinished initial snapshot, without the rows deleted meanwhile.
         if (replaced
             && !blocking
-            && state.sequencer.order.precedesLastPosition(change.position(), 0)) {
+            && state.sequencer.order.precedesLastPosition(
+                computeSnapshotStart(
+                    readHeader(record, RUN_ID_HEADER), message, change.position(), state.sequencer),
+                0)) {
           return true;
         }
         if (state.hasChangedEncoding(keyEncoding) && blocking) {
@@ -392,6 +468,7 @@ final class DebeziumDecoder {
     if (change == null || !operation.matches("[cud]")) {
       return false;
     }
+    recordLastChange(record, message.payload(), change, state);
     if (isNewChange(change, state)) {
       // No run sends the row's delete if that also precedes the later run's initial snapshot.
       return replaced && state.sequencer.precedesInitialReads(change.position());
@@ -594,6 +671,7 @@ final class DebeziumDecoder {
           "source has neither PostgreSQL's lsn nor MySQL's file and pos: "
               + ValueText.quote(envelope.path("source").toString()));
     }
+    recordLastChange(record, envelope, change, state);
     RowSequencer sequencer = state.sequencer;
     Relation relation = sequencer.order.classifyChange(change);
     if (relation == Relation.DIVERGED) {

@@ -22,9 +22,13 @@ import tools.jackson.databind.node.ObjectNode;
  * which the connector or the converter may have left out or substituted a value.
  */
 final class DebeziumRows {
-  /** Empty text, zero as text or Base64, the nil UUID, and the epoch. */
+  /**
+   * Empty text, zero as text or Base64, the nil UUID, the epoch, midnight and an empty interval or
+   * hstore.
+   */
   private static final Pattern ZERO_TEXT =
-      Pattern.compile("[0.-]*|AA==|1970-01-01(T00:00(:00(\\.0+)?)?)?Z?");
+      Pattern.compile(
+          "[0.-]*|AA==|1970-01-01(T00:00(:00(\\.0+)?)?)?Z?|00:00:00Z|P0Y0M0DT0H0M0S|\\{}");
 
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -53,7 +57,7 @@ final class DebeziumRows {
         state.ambiguousValues.checkValue(column, entry.getValue(), message);
       }
     }
-    state.zeroKeyColumns.addAll(listZeroKeyColumns(table, after, message));
+    recordZeroKeyColumns(table, message, state);
     state.knownKeys.recordRow(table, row);
     state.decimalScales.recordRow(table, row, message);
     checkColumns(table, after, state);
@@ -159,13 +163,18 @@ final class DebeziumRows {
     if (!state.zeroKeyColumns.containsAll(names)
         && classifyOldRow(table, message) != OldRow.WHOLE) {
       throw new PartitionStoppedException(
-          ("key columns %s of the old row are zero or the default, as in no earlier row, so they"
-               + " may be outside the source table's REPLICA IDENTITY, which must cover the primary"
-               + " key. A skip takes such values for real from now on")
+          ("key columns %s of the old row are zero or the default, as in no earlier row that the"
+               + " node has checked, so they may be outside the source table's REPLICA IDENTITY,"
+               + " which must cover the primary key. A skip takes such values for real from now on")
               .formatted(names),
           accepted -> accepted.zeroKeyColumns.addAll(names));
     }
     return convertKey(table, before, message);
+  }
+
+  static void recordZeroKeyColumns(Table table, Message message, DebeziumState state) {
+    state.zeroKeyColumns.addAll(
+        listZeroKeyColumns(table, message.payload().path("after"), message));
   }
 
   private static List<String> listZeroKeyColumns(Table table, JsonNode image, Message message) {

@@ -38,6 +38,8 @@ final class DebeziumState {
   KnownKeys knownKeys = new KnownKeys();
   AmbiguousValues ambiguousValues = new AmbiguousValues();
   DecimalScales decimalScales = new DecimalScales();
+  KeyEncodingGaps keyEncodingGaps = new KeyEncodingGaps();
+  SplitUpdates splitUpdates = new SplitUpdates();
 
   /** The last truncates that an operator has skipped; see {@link SourcePosition#formatEventId}. */
   private List<String> truncateIds = new ArrayList<>();
@@ -230,6 +232,8 @@ final class DebeziumState {
   void recordGap() {
     sequencer.recordGap();
     knownKeys.recordGap();
+    keyEncodingGaps.recordGap(maxTimestampMillis);
+    splitUpdates.recordGap();
     keyMoves.recordGap();
     repeatedKeyMoves.recordGap();
     if (sequencer.order.isReplaying()) {

@@ -71,6 +71,10 @@ public final class KafkaPosition {
    */
   @Nullable Long readStartMillis;
 
+  /** The cursor had format 2, and the records before it are still to be read for their keys. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean lacksZeroKeyColumns;
+
   /** Null for plain JSON, and before the first record. */
   @Nullable DebeziumState debezium;
 
@@ -103,7 +107,14 @@ public final class KafkaPosition {
       position.debezium = new DebeziumState();
       position.debezium.sequencer.versions.inheritVersion(highestVersion);
     }
+    position.lacksZeroKeyColumns |=
+        formatVersion == 2 && position.debezium != null && !position.lacksChangeOrder();
     return position;
+  }
+
+  /** Returns whether the Debezium state is still that of format 1. */
+  boolean lacksChangeOrder() {
+    return debezium != null && debezium.runId == null && leaderEpoch == null;
   }
 
   public String encode() {

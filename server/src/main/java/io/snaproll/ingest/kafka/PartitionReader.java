@@ -1,5 +1,7 @@
 package io.snaproll.ingest.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.kafka.DebeziumDecoder.Output;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,7 +41,9 @@ import org.slf4j.LoggerFactory;
 final class PartitionReader {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionReader.class);
 
-  /** How many offsets before a cursor of format 1 are read again for their source positions. */
+  /**
+   * How many offsets before a cursor of format 1 or 2 are read again for the state that it lacks.
+   */
   private static final int RECOVERY_OFFSET_COUNT = 1_000;
 
   private final String cursorName;
@@ -55,6 +60,8 @@ final class PartitionReader {
 
   /** Whether the next fetch starts at the last record that was read. */
   private boolean expectsLastRecord;
+
+  private boolean keyRecoveryStarted;
 
   /** {@code currentSchema} returns a schema with every change from before the last poll. */
   PartitionReader(
@@ -85,12 +92,27 @@ final class PartitionReader {
       return new OffsetAndMetadata(
           position.lastRecord.offset(), Optional.ofNullable(position.leaderEpoch), "");
     }
-    DebeziumState state = position.debezium;
-    if (state != null && state.runId == null && position.leaderEpoch == null) {
-      long start = Math.max(firstOffset.getAsLong(), position.offset - RECOVERY_OFFSET_COUNT);
-      return new OffsetAndMetadata(Math.min(start, position.offset));
+    if (position.lacksChangeOrder()) {
+      return new OffsetAndMetadata(findRecoveryStart(firstOffset));
     }
     return new OffsetAndMetadata(position.offset, Optional.ofNullable(position.leaderEpoch), "");
+  }
+
+  private long findRecoveryStart(LongSupplier firstOffset) {
+    return Math.clamp(
+        firstOffset.getAsLong(), position.offset - RECOVERY_OFFSET_COUNT, position.offset);
+  }
+
+  /**
+   * Returns once from where to fetch the keys before a cursor of format 2, and otherwise null. A
+   * fetch from the cursor itself must have validated its leader epoch.
+   */
+  @Nullable Long startKeyRecovery(LongSupplier firstOffset) {
+    if (!position.lacksZeroKeyColumns || keyRecoveryStarted) {
+      return null;
+    }
+    keyRecoveryStarted = true;
+    return findRecoveryStart(firstOffset);
   }
 
   /**
@@ -141,6 +163,13 @@ final class PartitionReader {
     return null;
   }
 
+  /** Records a key update without its create, at which {@link #checkState} then stops. */
+  void updateLostCreates(Supplier<Map<String, Long>> endOffsetsByCursorName) {
+    if (position.debezium != null && position.debezium.splitUpdates.hasIncompleteUpdates()) {
+      updateState(state -> debezium.updateLostCreates(state, endOffsetsByCursorName));
+    }
+  }
+
   /** Throws {@link PartitionStoppedException} for a cause that no record has. */
   void checkState(Schema schema) {
     if (position.debezium == null) {
@@ -150,6 +179,7 @@ final class PartitionReader {
         () -> {
           updateState(debezium::checkSource);
           checkDeferredRows(schema);
+          requireNonNull(position.debezium).splitUpdates.checkLostCreate();
         };
     try {
       check.run();
@@ -297,8 +327,9 @@ final class PartitionReader {
     for (ConsumerRecord<byte[], byte[]> record : records) {
       if (record.offset() >= position.offset) {
         unread.add(record);
+        position.lacksZeroKeyColumns = false;
       } else if (position.lastRecord == null) {
-        decodeRows(schema, output, (state, rows) -> debezium.observeRecord(record, state, rows));
+        recoverState(record, schema, output);
       }
     }
     // Only the current schema shows that a field is no column, or that a record is invalid.
@@ -312,6 +343,16 @@ final class PartitionReader {
         passGap(record.offset(), record.leaderEpoch().orElse(null));
         readOrSkipRecord(record, current, findTable(current), output);
       }
+    }
+  }
+
+  private void recoverState(
+      ConsumerRecord<byte[], byte[]> record, Schema schema, Consumer<RowBatch> output) {
+    if (position.debezium != null) {
+      debezium.recoverZeroKeyColumns(findTable(schema), record, position.debezium);
+    }
+    if (!position.lacksZeroKeyColumns) {
+      decodeRows(schema, output, (state, rows) -> debezium.observeRecord(record, state, rows));
     }
   }
 
@@ -406,6 +447,9 @@ final class PartitionReader {
         state.recordGap();
       }
       expectedOffset = record.offset() + 1;
+      if (position.readStartMillis != null) {
+        debezium.checkKeyEncoding(table, record, position.readStartMillis, state);
+      }
       debezium.decodeRecord(table, record, state, rows);
     }
   }

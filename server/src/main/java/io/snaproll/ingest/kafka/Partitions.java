@@ -24,6 +24,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -179,6 +181,7 @@ final class Partitions {
         partition,
         true,
         reader -> {
+          reader.updateLostCreates(() -> fetchEndOffsets(partition.topic()));
           reader.checkState(schema);
           stops.computeIfPresent(partition, (_, stop) -> stop.ofState ? null : stop);
         });
@@ -316,6 +319,9 @@ final class Partitions {
       fetchOffsets.put(partition, next.offset());
       Long recheckOffset =
           reader.findRecheckOffset(records, millis -> fetchOffsetByTimestamp(partition, millis));
+      if (recheckOffset == null) {
+        recheckOffset = reader.startKeyRecovery(() -> fetchFirstOffset(partition));
+      }
       if (recheckOffset != null) {
         seek(partition, new OffsetAndMetadata(recheckOffset));
         return;
@@ -525,6 +531,20 @@ final class Partitions {
             .offsetsForTimes(Map.of(partition, timestampMillis), REQUEST_TIMEOUT)
             .get(partition);
     return first == null ? Long.MAX_VALUE : first.offset();
+  }
+
+  /** Returns the end offset of each of the topic's partitions, by the name of its cursor. */
+  private Map<String, Long> fetchEndOffsets(String topic) {
+    String table = requireNonNull(settings.sourcesByTopic().get(topic)).table();
+    List<TopicPartition> partitions =
+        IntStream.range(0, fetchTopic(topic).partitionCount)
+            .mapToObj(index -> new TopicPartition(topic, index))
+            .toList();
+    return consumer.endOffsets(partitions, REQUEST_TIMEOUT).entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                end -> KafkaPosition.formatCursorName(table, topic, end.getKey().partition()),
+                Map.Entry::getValue));
   }
 
   private long fetchEndOffset(TopicPartition partition) {

@@ -1,16 +1,20 @@
 package io.snaproll.ingest.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.snaproll.common.Json;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Keys that move between rows, partitions and topics. */
 final class DebeziumKeyTest extends DebeziumFixture {
@@ -83,6 +87,40 @@ final class DebeziumKeyTest extends DebeziumFixture {
     moveRow(1, 2, 10, 300);
     moveRow(2, 1, 10, 400);
     assertRows("1=10 2=10");
+  }
+
+  /**
+   * Under the default identity, Debezium fills a NOT NULL timetz, interval or hstore with these.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"00:00:00Z", "P0Y0M0DT0H0M0S", "{}"})
+  void appliesADeleteWithATextPlaceholder(String placeholder) {
+    schema =
+        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN cutoff VARCHAR;")
+            .compileChange(schema);
+    readRecord(0, "{'op':'c','after':{'id':0,'cents':1,'cutoff':'x'},'source':{'lsn':100}}");
+    readRecord(
+        0,
+        "{'op':'d','before':{'id':0,'cents':0,'cutoff':'%s'},'source':{'lsn':200}}"
+            .formatted(placeholder));
+    assertRows("");
+  }
+
+  @Test
+  void recoversTheZeroKeysBeforeACursorOfFormat2() {
+    String create = formatChange("c", 0, 10, formatWal(1, 50, 100));
+    readRecord(0, create);
+    ObjectNode cursor = Json.MAPPER.readTree(decodeCursor().encode()).asObject().put("format", 2);
+    cursor.remove(List.of("last_record", "timestamp_bound"));
+    cursor.withObjectProperty("debezium").retain("sequencer", "run_id");
+    PartitionReader reader = createReader(KafkaPosition.decode(cursor.toString()));
+    assertThat(reader.startKeyRecovery(() -> 0)).isZero();
+    assertThat(reader.startKeyRecovery(() -> 0)).isNull();
+    byte[] value = create.replace('\'', '"').getBytes(UTF_8);
+    reader.readRecords(List.of(new ConsumerRecord<>("topic", 0, 0, null, value)), schema, _ -> {});
+    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
+    readChange("d", 0, 0, formatWal(2, 150, 200));
+    assertRows("");
   }
 
   /** Both changes precede another transaction's commit, and the later one is read first. */

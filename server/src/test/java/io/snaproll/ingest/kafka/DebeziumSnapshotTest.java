@@ -55,6 +55,38 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
     assertThat(formatRows()).startsWith("1=12");
   }
 
+  /** The first worker resumes before it reads the table, so its reads have the latest time. */
+  @ParameterizedTest
+  @CsvSource({"binlog,false", "binlog,true", "gtid,true"})
+  void dropsAReplacedInitialSnapshotThatWasPausedBetweenTables(String shape, boolean hasStreamed) {
+    selectRun(9_000);
+    recordTimeMillis = 9_000;
+    readChange("r", 2, 20, formatInitialPosition(shape, 9_000));
+    if (hasStreamed) {
+      readChange("u", 2, 20, formatPosition(shape, 9_001));
+    }
+    selectRun(1_000);
+    recordTimeMillis = 20_000;
+    readRecord(
+        1,
+        formatChange("r", 1, 10, formatBinlog("", 6, 100, 20_000))
+            .replace("'op'", "'ts_ms':20000,'op'"));
+    readChange("d", 1, 10, formatPosition(shape, 2_000));
+    recordIdle();
+    assertRows("2=20");
+  }
+
+  /** The second run repeats the initial snapshot, and finds the table empty. */
+  @Test
+  @ExpectedFailure("1=10 2=20")
+  void removesTheRowsOfATableThatIsEmptiedBetweenTwoInitialSnapshots() {
+    selectRun(1);
+    readChange("r", 1, 10, formatInitialPosition("sequence", 1));
+    selectRun(9_000);
+    readChange("c", 2, 20, formatPosition("sequence", 9_001));
+    assertRows("2=20");
+  }
+
   /** The gap is a transaction marker, and the first worker's clock is ahead. */
   @ParameterizedTest
   @ValueSource(ints = {1_999, 2_000})

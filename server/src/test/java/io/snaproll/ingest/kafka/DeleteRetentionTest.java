@@ -1,6 +1,7 @@
 package io.snaproll.ingest.kafka;
 
 import io.snaproll.common.Json;
+import io.snaproll.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -81,6 +82,43 @@ final class DeleteRetentionTest extends DebeziumFixture {
         List.of(createRecord(0, READ_MILLIS), createRecord(5, BEFORE_EXPIRY_MILLIS));
     assertStop("delete.retention.ms", () -> checkFetch(AFTER_EXPIRY_MILLIS, records));
     checkFetch(BEFORE_EXPIRY_MILLIS, records);
+  }
+
+  /** A tombstone with the new key type does not remove the record of row 1. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true"})
+  void stopsAFirstReadAtAnExpiredGapBeforeANewKeyType(boolean expired, boolean changesType) {
+    checkFetch(
+        expired ? AFTER_EXPIRY_MILLIS : BEFORE_EXPIRY_MILLIS,
+        List.of(createRecord(0, READ_MILLIS)));
+    recordTimeMillis = READ_MILLIS;
+    readChange("c", 1, 10, formatPosition("sequence", 1));
+    if (changesType) {
+      keyFormat = "{'schema':{'fields':[{'field':'id','type':'int64'}]},'payload':{'id':%d}}";
+    }
+    for (int id : List.of(2, 3)) {
+      gapOffsetCount = 2;
+      passGap();
+      Runnable read = () -> readChange("c", id, id, formatPosition("sequence", id));
+      if (expired && changesType && id == 2) {
+        assertStopAndSkip("earlier encoding", read);
+      } else {
+        read.run();
+      }
+    }
+    assertRows("1=10 2=2 3=3");
+  }
+
+  /** The missing offsets had the delete of row 1 and its tombstone, with a new key type. */
+  @Test
+  @ExpectedFailure("1=10")
+  void omitsARowWhoseExpiredDeleteWasTheOnlyChangeWithANewKeyType() {
+    checkFetch(AFTER_EXPIRY_MILLIS, List.of(createRecord(0, READ_MILLIS)));
+    recordTimeMillis = READ_MILLIS;
+    readChange("c", 1, 10, formatPosition("sequence", 1));
+    gapOffsetCount = 2;
+    passGap();
+    assertRows("");
   }
 
   private void writeFormat2Cursor(String operation, String source) {
