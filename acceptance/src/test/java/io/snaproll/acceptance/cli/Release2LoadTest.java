@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.Waiting;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -98,6 +99,29 @@ class Release2LoadTest extends LoadRerunFixture {
     assertRefused("written after the upgrade", file);
     assertThat(assertLoaded(Files.setLastModifiedTime(file, BEFORE_UPGRADE)))
         .startsWith("an earlier run");
+  }
+
+  @Test
+  void recordsASkippedFileOfRelease2ThatGrowsLater() throws IOException {
+    Path file = directory.resolve("orders.csv");
+    Files.writeString(file, HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n");
+    assertLoaded(Files.setLastModifiedTime(file, BEFORE_UPGRADE));
+    Files.writeString(file, formatRow("a", 10), APPEND);
+
+    assertRefused("which has grown since", file);
+    assertThat(assertLoaded("--resume", file))
+        .contains("an earlier run, up to " + file + ": line 2");
+    assertSellerTotal(1, 10);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the grown file.*")
+  void recognizesAFileOfRelease2ThatGrowsBeforeAnyRerun() throws IOException {
+    Path file = directory.resolve("orders.csv");
+    Files.writeString(
+        file, HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n" + formatRow("a", 10));
+
+    assertThat(runLoad(file).getOutput()).as("the load of the grown file").contains("an earlier");
   }
 
   @Test

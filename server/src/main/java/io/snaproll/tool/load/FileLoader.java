@@ -10,7 +10,9 @@ import io.snaproll.tool.load.LoadPlanner.EarlierLoad;
 import io.snaproll.tool.load.LoadPlanner.Plan;
 import io.snaproll.tool.load.LoadRequest.Mode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +66,7 @@ public final class FileLoader {
         if (lastSkipped != null) {
           progressListener.accept(lastSkipped.fileOffset());
         }
-        if (request.mode() == Mode.RESUME) {
-          recordSkippedPaths(chunks, linkIds);
-        }
+        recordSkippedPaths(chunks, linkIds, upgradeTimeMillis);
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
         } else {
@@ -77,22 +77,51 @@ public final class FileLoader {
     }
   }
 
-  /** Lets a later run recognize a moved file that has grown in its new path. */
-  private void recordSkippedPaths(ChunkSequence chunks, FileLinkIds linkIds)
+  /** Lets a later run recognize a moved file, or one of an earlier release, that has grown. */
+  private void recordSkippedPaths(
+      ChunkSequence chunks, FileLinkIds linkIds, @Nullable Long upgradeTimeMillis)
       throws IOException, InterruptedException {
     int pendingCount = chunks.peekRows() == null ? 0 : chunks.listPendingFiles().size();
     for (SourceFile file : request.files().subList(0, request.files().size() - pendingCount)) {
       String pathId = request.computePathId(file);
-      if (LoadPlanner.fetchStatus(client, pathId).position() != null) {
+      boolean isUpgraded = upgradeTimeMillis != null && upgradeTimeMillis != Long.MAX_VALUE;
+      boolean precedesUpgrade =
+          isUpgraded && file.modifiedMillis() <= Objects.requireNonNull(upgradeTimeMillis);
+      if ((request.mode() != Mode.RESUME && !precedesUpgrade)
+          || LoadPlanner.fetchStatus(client, pathId).position() != null) {
         continue;
       }
       String link = LoadPlanner.fetchStatus(client, linkIds.computeId(file)).position();
-      if (link != null) {
-        PathLink original =
-            new PathLink(FileLink.parsePosition(link).fileId(), linkIds.countContentBytes(file));
+      String fileId = link != null ? FileLink.parsePosition(link).fileId() : pathId + ".rows";
+      if (link != null || (isUpgraded && tryRecordRows(chunks, file, fileId))) {
+        PathLink original = new PathLink(fileId, linkIds.countContentBytes(file));
         createSender(pathId, null).moveCursor(original.formatPosition());
       }
     }
+  }
+
+  /** Stores the position of a skipped file, unless it has no rows or has changed since. */
+  private boolean tryRecordRows(ChunkSequence chunks, SourceFile file, String fileId)
+      throws IOException, InterruptedException {
+    LoadPosition end;
+    try (ChunkSequence single = chunks.openFiles(List.of(file))) {
+      single.skipRows(Long.MAX_VALUE);
+      end = single.getPosition();
+    }
+    if (end.rowCount() == 0 || file.hasChanged()) {
+      return false;
+    }
+    FilePosition position =
+        new FilePosition(
+            end.rowCount(),
+            end.rowsHash(),
+            request.computeCommandId(),
+            end.runId(),
+            end.rowCount(),
+            true);
+    createSender(fileId, LoadPlanner.fetchStatus(client, fileId).position())
+        .moveCursor(position.formatPosition());
+    return true;
   }
 
   /** Otherwise a short file, such as a sample, would match every later export with its rows. */

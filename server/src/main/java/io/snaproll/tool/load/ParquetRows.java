@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.Closer;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.InputFile;
+import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.reader.ColumnReaders;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -73,7 +74,11 @@ final class ParquetRows implements SourceRows {
     columns = new ParquetColumn[mapping.getTargets().size()];
     PandasMetadata pandas = new PandasMetadata(reader.getFileMetaData().keyValueMetadata());
     for (String name : names) {
-      pandas.checkNotPeriod(name);
+      // Arrow keeps pandas' metadata of a column that it has converted.
+      LogicalType type = batches.getColumnReader(name).getColumnSchema().logicalType();
+      if (type == null || type instanceof LogicalType.IntType) {
+        pandas.checkNotPeriod(name);
+      }
       for (TargetColumn target : mapping.findTargets(name)) {
         target.checkUnclaimed(columns[target.getIndex()] != null);
         columns[target.getIndex()] =

@@ -153,6 +153,15 @@ final class AmbiguousFileTest {
   }
 
   @Test
+  void loadsPeriodsThatWereConvertedToStrings() throws Exception {
+    Path file =
+        writeParquet(
+            "'2027-01' AS id, 1 AS v, 1 AS price",
+            "{\"columns\":[{\"field_name\":\"id\",\"numpy_type\":\"period[M]\"}]}");
+    assertThat(readFile(file)).containsExactly("2027-01 1 100");
+  }
+
+  @Test
   void refusesConcatenatedZip64Archives() throws IOException {
     Path file = directory.resolve("a.zip");
     try (ZipArchiveOutputStream archive = new ZipArchiveOutputStream(file)) {
