@@ -1,7 +1,7 @@
 # A rotated log was loaded again from its start
 
 An independent model tester of `load` loaded `orders.csv`, corrected a row, appended another and renamed the file to `orders.csv.1`. The next `load` reverted the correction, with exit code 0, also with `--resume`.
-Another showed the same for a converted copy, a file in a reused path and a mirror, each of which grew after `--resume` had recognized it.
+Another showed the same for a converted copy, a file in a reused path and a mirror, each of which grew after `--resume` had recognized it, and for a moved file that a plain rerun had skipped.
 
 ## Cause
 
