@@ -2,6 +2,7 @@ package io.snaproll.change;
 
 import io.snaproll.common.ByteWriter;
 import java.util.BitSet;
+import java.util.function.Predicate;
 
 /**
  * Operations on change arrays. A change array is a sequence of independent records, so the
@@ -25,14 +26,28 @@ public final class Changes {
   static final int HAS_TIME_FLAG = 2;
   static final int FLAG_BITS = 2;
 
+  private static final int MAX_ORDINARY_ARRAY_BYTES = 2 << 20;
+
   private Changes() {}
+
+  /**
+   * Returns whether a chunk or a frame of {@code sizeBytes} has a group far above today's limit,
+   * which an earlier release stored. Each stage copies it several times, so it takes one at a time.
+   */
+  public static boolean isOversized(int sizeBytes) {
+    return sizeBytes > MAX_ORDINARY_ARRAY_BYTES;
+  }
 
   /** Returns the records of {@code changes} that belong to one of {@code shardIds}. */
   public static byte[] retainShards(byte[] changes, BitSet shardIds) {
+    return retainRecords(changes, reader -> shardIds.get(reader.shardId()));
+  }
+
+  public static byte[] retainRecords(byte[] changes, Predicate<ChangeReader> filter) {
     ByteWriter retained = new ByteWriter(changes.length);
     ChangeReader reader = new ChangeReader(changes);
     while (reader.nextRecord()) {
-      if (shardIds.get(reader.shardId())) {
+      if (filter.test(reader)) {
         reader.copyRecord(retained);
       }
     }

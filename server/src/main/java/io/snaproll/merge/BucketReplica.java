@@ -3,6 +3,7 @@ package io.snaproll.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.snaproll.change.Changes;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.common.CorruptDataException;
 import io.snaproll.lake.Command;
@@ -54,6 +55,10 @@ final class BucketReplica {
   private long bufferBytes;
   private ChangePosition durableEnd;
   private BucketMerger.@Nullable Merge unfinishedMerge;
+
+  /** The end of the last range that had an oversized chunk; see {@link Changes#isOversized}. */
+  private ChangePosition oversizedEnd;
+
   private long unsealedChangeBytes;
   private long nextFlushMillis;
   private long nextCheckpointMillis;
@@ -81,6 +86,7 @@ final class BucketReplica {
     entries = merger.getEntries();
     tail = new ChangeTail(bucketId, index.getSnapshotId());
     durableEnd = tail.getStart();
+    oversizedEnd = durableEnd;
     splitter = new BucketSplitter(context, bucketId);
     updateBucketCount();
     nextFlushMillis = computeNextMillis(getFlushIntervalMillis());
@@ -120,6 +126,10 @@ final class BucketReplica {
   /** Returns whether merging must wait for a flush. Not valid during a merge. */
   boolean isFull() {
     return countFlushableBytes() >= bufferBytes;
+  }
+
+  boolean hasUnflushedOversizedChunk() {
+    return durableEnd.isBefore(oversizedEnd);
   }
 
   /** Returns whether the last merge needs {@link #resumeMerges}. */
@@ -246,6 +256,10 @@ final class BucketReplica {
         diskBound = entries.getDiskReadCount() > diskReadCount;
         tail.append(range, context.getNowMillis());
         unsealedChangeBytes += range.estimateSizeBytes();
+        if (range.chunks().stream()
+            .anyMatch(chunk -> Changes.isOversized(chunk.changes().length))) {
+          oversizedEnd = range.end();
+        }
       };
     } catch (IOException e) {
       return () -> fail(e);
@@ -365,7 +379,7 @@ final class BucketReplica {
             || (getErasures().phase() == Erasures.Phase.KEY_INDEX
                 && getSnapshotId() >= durableEnd.snapshotId())
             || getSnapshotId() + 1 - durableEnd.snapshotId() >= maxEmptyCount;
-    return isFull() || (hasWork && nowMillis >= nextFlushMillis);
+    return isFull() || hasUnflushedOversizedChunk() || (hasWork && nowMillis >= nextFlushMillis);
   }
 
   private void writeSegment(ChangeRange range, Runnable onDurable) {

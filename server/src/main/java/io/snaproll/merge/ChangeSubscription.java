@@ -2,6 +2,7 @@ package io.snaproll.merge;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.snaproll.change.Changes;
 import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.BucketLayout;
 import io.snaproll.lake.Member;
@@ -94,6 +95,9 @@ final class ChangeSubscription implements ChangeFeed.Subscription {
         changeArrays.add(buffer.takeChunk());
         if (wasFull && !buffer.isFull()) {
           refetchTrigger.fire();
+        }
+        if (!endsSnapshot && Changes.isOversized(changeArrays.getLast().length)) {
+          break;
         }
       }
     }

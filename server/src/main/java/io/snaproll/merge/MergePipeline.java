@@ -45,6 +45,9 @@ final class MergePipeline {
   private int runningTaskCount;
   private boolean live;
 
+  /** From its first oversized chunk on, a step merges one bucket at a time. */
+  private boolean hasOversizedChunks;
+
   MergePipeline(MergeContext context, BucketReplica replica) {
     this.context = context;
     createMillis = context.getNowMillis();
@@ -112,7 +115,7 @@ final class MergePipeline {
     Executor mergeExecutor = isLazy() ? context.lazyMergeExecutor() : workers.mergeExecutor();
     if (runningTaskCount == 0 && !mustWaitForFlush()) {
       if (hasUnfinishedMerge()) {
-        startTasks(MAX_TASK_COUNT, List.of(), mergeExecutor);
+        startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, List.of(), mergeExecutor);
       } else {
         skipMergedSnapshots();
         prefetcher.startReads(workers);
@@ -189,7 +192,7 @@ final class MergePipeline {
   private boolean mustWaitForFlush() {
     long sealedBytes = 0;
     for (BucketReplica replica : replicas) {
-      if (replica.isFull()) {
+      if (replica.isFull() || replica.hasUnflushedOversizedChunk()) {
         return true;
       }
       sealedBytes += replica.getSealedBytes();
@@ -206,6 +209,7 @@ final class MergePipeline {
   }
 
   private void startMerge(List<SnapshotEvents> snapshots, Executor workerExecutor) {
+    hasOversizedChunks = false;
     for (BucketReplica replica : replicas) {
       if (replica.getSnapshotId() < snapshots.getLast().snapshotId()) {
         replica.beginMerge(snapshots);
@@ -253,6 +257,7 @@ final class MergePipeline {
     if (--runningTaskCount == 0) {
       completions.forEach(Runnable::run);
       completions.clear();
+      hasOversizedChunks |= replicas.stream().anyMatch(BucketReplica::hasUnflushedOversizedChunk);
     }
   }
 }

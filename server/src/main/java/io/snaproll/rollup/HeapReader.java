@@ -188,19 +188,20 @@ final class HeapReader extends TableReader {
   }
 
   /** Like a scan by time, for all slots of one page and whatever the time ranges. */
-  void scanPage(long pageTime, boolean excess, int[] series, CellConsumer consumer) {
+  void scanPage(long pageTime, boolean excess, int[] series, long[] buffer, CellConsumer consumer) {
     long lastTime =
         LongMath.saturatedAdd(pageTime, (Blocks.SLOT_COUNT - 1) * layout().bucketWidth());
-    shard
-        .openHeapReader(table, TimeRanges.createInterval(pageTime, lastTime), snapshotId)
-        .scan(
-            series,
-            true,
-            (position, startTime, slotMask, addends, shift) -> {
-              if (startTime == pageTime && (shift != 0) == excess) {
-                consumer.accept(position, startTime, slotMask, addends, shift);
-              }
-            });
+    HeapReader reader =
+        shard.openHeapReader(table, TimeRanges.createInterval(pageTime, lastTime), snapshotId);
+    CellScanner.scan(
+        new SeriesSelection[] {new SeriesSelection(reader, series)},
+        true,
+        buffer,
+        (position, startTime, slotMask, addends, shift) -> {
+          if (startTime == pageTime && (shift != 0) == excess) {
+            consumer.accept(position, startTime, slotMask, addends, shift);
+          }
+        });
   }
 
   /** Returns an undo log with every record after {@code afterId}, up to at least the snapshot. */

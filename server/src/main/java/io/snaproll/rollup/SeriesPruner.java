@@ -141,6 +141,7 @@ public final class SeriesPruner {
         startTime,
         false,
         reader.listSeries(),
+        new long[CellScanner.computeBufferLength(width, true)],
         (seriesIndex, _, slotMask, addends, _) -> {
           for (int slots = slotMask, i = accumulatorIndex;
               slots != 0;

@@ -392,12 +392,17 @@ public final class Shard {
 
   /** Returns the tables that may have cells; throws unless {@code snapshotId} is readable. */
   List<Table> openTables(long snapshotId) {
+    List<Table> opened =
+        TableLayout.listLayouts(schema).stream()
+            .map(layout -> findTable(layout.view(), layout.totals()))
+            .filter(Objects::nonNull)
+            .filter(
+                table ->
+                    table.dictionary().catalog().seriesCount() > 0 || !table.listLayers().isEmpty())
+            .toList();
+    // Checked last, because a release of the snapshot may have emptied a table meanwhile.
     var _ = getReadableState(snapshotId);
-    return TableLayout.listLayouts(schema).stream()
-        .map(layout -> findTable(layout.view(), layout.totals()))
-        .filter(Objects::nonNull)
-        .filter(table -> !table.isShared())
-        .toList();
+    return opened;
   }
 
   /**

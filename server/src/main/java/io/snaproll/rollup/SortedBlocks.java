@@ -54,7 +54,10 @@ final class SortedBlocks {
   private int[] cellOffsets = {};
   private int position = -1;
 
-  private final long[] cells;
+  // Empty until the first batch, because the excess rarely has a block.
+  private long[] cells = {};
+  private long[] scanBuffer = {};
+
   private final long[] image;
   private final long[] addends;
 
@@ -66,7 +69,6 @@ final class SortedBlocks {
     this.undoLog = undoLog;
     width = reader.layout().accumulatorCount();
     terms = scratch.createArray(0);
-    cells = new long[SLOT_COUNT * width];
     image = new long[width];
     addends = new long[width];
   }
@@ -195,6 +197,10 @@ final class SortedBlocks {
   /** Reads the current block and some of its successors in the same page. */
   private void readBatch() {
     reader.checkNotFreed(afterId);
+    if (cells.length == 0) {
+      cells = new long[SLOT_COUNT * width];
+      scanBuffer = new long[CellScanner.computeBufferLength(width, true)];
+    }
     IntArrayList series = new IntArrayList();
     for (int term = fromTerm;
         term < countTerms()
@@ -211,6 +217,7 @@ final class SortedBlocks {
         startTime(),
         excess,
         series.toIntArray(),
+        scanBuffer,
         (index, _, slotMask, packed, _) -> {
           slotMasks[index] = slotMask;
           cellOffsets[index] = batchCells.size();

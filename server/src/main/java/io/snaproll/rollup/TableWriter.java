@@ -15,14 +15,12 @@ final class TableWriter {
   private final Deltas excessDeltas;
   private final long[] cell;
   private final long[] oldCell;
-  private final long[] totals;
   private Table table;
 
   TableWriter(Table table) {
     this.table = table;
     cell = new long[table.layout().accumulatorCount()];
     oldCell = new long[cell.length];
-    totals = new long[Blocks.SLOT_COUNT * cell.length];
     deltas = new Deltas(cell.length);
     excessDeltas = new Deltas(cell.length);
   }
@@ -128,6 +126,7 @@ final class TableWriter {
     cells.prefetchCells(source);
     int firstRecord = cells.undoLog().end();
     logOldCells(source, cells, snapshotId);
+    long[] totals = new long[Blocks.SLOT_COUNT * cell.length];
     boolean hasBounds = !isExcess && !table.layout().totals();
     for (int number = 0; number < source.size(); number++) {
       int seriesIndex = source.getSeriesIndex(number);

@@ -70,13 +70,21 @@ public final class TestNode implements AutoCloseable {
       long snapshotRetentionMillis,
       InterceptedStore.Interceptor initialInterceptor)
       throws IOException {
+    this(
+        directory,
+        new LakeConfig("lake", 0, schema, 2, 1, 2, snapshotRetentionMillis, 600_000, "UTC", 0),
+        initialInterceptor);
+  }
+
+  TestNode(Path directory, LakeConfig config, InterceptedStore.Interceptor initialInterceptor)
+      throws IOException {
     interceptor = initialInterceptor;
     Lake lake =
         Lake.create(
             new InterceptedStore(
                 DirectoryStore.create(directory),
                 (operation, key) -> interceptor.intercept(operation, key)),
-            new LakeConfig("lake", 0, schema, 2, 1, 2, snapshotRetentionMillis, 600_000, "UTC", 0));
+            config);
     Member self = new Member("node", 1, "local", 0, List.of(Member.Role.values()));
     node =
         new Node(

@@ -54,6 +54,7 @@ public final class RollupMemory {
   private final Executor evictionExecutor;
   private final ParallelApplier spillApplier;
   private final AtomicInteger shardCount = new AtomicInteger();
+  private final Object oversizedSpillLock = new Object();
   private volatile @Nullable CheckpointReservation checkpointReservation;
 
   public RollupMemory(Environment environment, MemoryAccount account, long maxBytes) {
@@ -118,6 +119,11 @@ public final class RollupMemory {
 
   ParallelApplier getSpillApplier() {
     return spillApplier;
+  }
+
+  /** A {@link SnapshotSpill} holds it while it sums a shard that has a group of megabytes. */
+  Object getOversizedSpillLock() {
+    return oversizedSpillLock;
   }
 
   /** Returns the heap that applying one snapshot may take, beyond the budget. */

@@ -37,6 +37,9 @@ final class SnapshotSpill {
   /** The sums of a frame rarely take more than this multiple of its size. */
   private static final int FRAME_EXPANSION = 128;
 
+  /** Each table of a run has a fixed cost, so a pass over the records takes only some views. */
+  private static final int MIN_VIEWS_PER_PASS = 8;
+
   private static final long SCRATCH_SNAPSHOT_ID = 1;
 
   /** A local segment that is the sum of {@link #FAN_IN} to the power of {@code level} others. */
@@ -106,18 +109,27 @@ final class SnapshotSpill {
       }
       for (Shard shard : shards) {
         SpilledChanges changes = requireNonNull(changesByShardId[shard.shardId()]);
-        if (chunks.endsSnapshot()) {
-          RunWriter runWriter = new RunWriter(shard.shardId());
-          changes.drainFrames(runWriter::addChanges);
-          runWriter.writeRun();
-          newShards.add(createShard(shard, runWriter.runs));
-        } else {
+        if (!chunks.endsSnapshot()) {
           catalog.getSegments().recordUse(changes.getPath());
+        } else if (changes.hasOversizedFrame()) {
+          synchronized (context.memory().getOversizedSpillLock()) {
+            applyChanges(shard, changes);
+          }
+        } else {
+          applyChanges(shard, changes);
         }
       }
     } catch (IOException | MissingExtentException | SnapshotUnavailableException e) {
       failure = e;
     }
+  }
+
+  private void applyChanges(Shard shard, SpilledChanges changes) throws IOException {
+    RunWriter runWriter = new RunWriter(shard.shardId());
+    changes.drainFrames(
+        Math.clamp(schema.views().size() / MIN_VIEWS_PER_PASS, 1, FAN_IN), runWriter::addChanges);
+    runWriter.writeRun();
+    newShards.add(createShard(shard, runWriter.runs));
   }
 
   private void checkNotCancelled() throws IOException {

@@ -1,6 +1,7 @@
 package io.snaproll.rollup.replica;
 
 import io.snaproll.change.ChangeReader;
+import io.snaproll.change.Changes;
 import io.snaproll.common.ByteWriter;
 import io.snaproll.common.CorruptDataException;
 import java.io.IOException;
@@ -45,14 +46,37 @@ final class SpilledChanges {
     }
   }
 
-  /** Passes on all records, and deletes the file. */
-  void drainFrames(FrameConsumer consumer) throws IOException {
-    consumer.accept(buffer.toByteArray());
+  boolean hasOversizedFrame() {
+    return frames.stream().anyMatch(frame -> Changes.isOversized(frame.sizeBytes()));
+  }
+
+  /**
+   * Passes on all records, ordered by their view id modulo {@code passCount}, and deletes the file.
+   */
+  void drainFrames(int passCount, FrameConsumer consumer) throws IOException {
+    byte[] buffered = buffer.toByteArray();
     buffer = new ByteWriter();
+    try {
+      for (int i = 0; i < passCount; i++) {
+        int passIndex = i;
+        FrameConsumer filter =
+            changes ->
+                consumer.accept(
+                    Changes.retainRecords(
+                        changes, reader -> reader.viewId() % passCount == passIndex));
+        filter.accept(buffered);
+        readFrames(filter);
+      }
+    } finally {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  private void readFrames(FrameConsumer consumer) throws IOException {
     if (frames.isEmpty()) {
       return;
     }
-    try (InputStream input = Files.newInputStream(path, StandardOpenOption.DELETE_ON_CLOSE)) {
+    try (InputStream input = Files.newInputStream(path)) {
       for (Frame frame : frames) {
         byte[] changes = new byte[frame.sizeBytes()];
         if (!describeFrame(changes, input.readNBytes(changes, 0, changes.length)).equals(frame)) {
@@ -72,7 +96,7 @@ final class SpilledChanges {
       output.write(buffer.array(), 0, buffer.size());
     }
     frames.add(describeFrame(buffer.array(), buffer.size()));
-    buffer.clear();
+    buffer = new ByteWriter();
   }
 
   private static Frame describeFrame(byte[] changes, int sizeBytes) {

@@ -3,6 +3,7 @@ package io.snaproll.rollup.segment;
 import static com.google.common.math.LongMath.saturatedAdd;
 import static io.snaproll.rollup.segment.Block.SLOT_COUNT;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,16 +65,21 @@ final class PageSummary {
     private final int accumulatorIndex;
     private final PriorityQueue<Leader> leaders =
         new PriorityQueue<>(Comparator.comparingLong(Leader::bound));
-    private final long[] nodes = new long[TREE_LENGTH];
-    private final long[] cellBounds = new long[SLOT_COUNT];
+    private final boolean mayWriteSummary;
+    private final long[] nodes;
+    private long[] cellBounds = LongArrays.EMPTY_ARRAY;
 
     /** All zeros between calls. */
-    private final long[] nodeSums = new long[TREE_LENGTH];
+    private final long[] nodeSums;
 
     private long maxBound;
 
-    Builder(int accumulatorIndex) {
+    /** Without {@code mayWriteSummary}, it computes only {@link #getMaxBound}. */
+    Builder(int accumulatorIndex, boolean mayWriteSummary) {
       this.accumulatorIndex = accumulatorIndex;
+      this.mayWriteSummary = mayWriteSummary;
+      nodes = new long[mayWriteSummary ? TREE_LENGTH : 0];
+      nodeSums = new long[nodes.length];
     }
 
     /** Returns the highest bound over all slots of the added blocks. */
@@ -84,12 +90,16 @@ final class PageSummary {
     void addBlock(int blockIndex, Block block) {
       long bound = 0;
       int cellCount = 0;
+      cellBounds = LongArrays.grow(cellBounds, Integer.bitCount(block.slotMask()));
       for (int slots = block.slotMask(); slots != 0; slots &= slots - 1, cellCount++) {
         cellBounds[cellCount] =
             block.computeBound(Integer.numberOfTrailingZeros(slots), accumulatorIndex);
         bound = saturatedAdd(bound, cellBounds[cellCount]);
       }
       maxBound = Math.max(maxBound, bound);
+      if (!mayWriteSummary) {
+        return;
+      }
       if (bound > (leaders.size() < LEADER_COUNT ? 0 : leaders.element().bound)) {
         leaders.add(
             new Leader(blockIndex, bound, block.slotMask(), Arrays.copyOf(cellBounds, cellCount)));

@@ -42,8 +42,10 @@ final class SummaryWriter {
             .asList()
             .subList(0, unitTags.length() < MIN_BLOCK_COUNT ? 0 : partitionCount - 1);
     builders = new PageSummary.Builder[partitionTags.size() + 1][source.width()];
+    // A page has at most one block for each series.
+    boolean mayWriteSummary = hasSummaries(source.seriesCount(), builders.length);
     for (PageSummary.Builder[] partition : builders) {
-      Arrays.setAll(partition, PageSummary.Builder::new);
+      Arrays.setAll(partition, i -> new PageSummary.Builder(i, mayWriteSummary));
     }
   }
 
