@@ -44,6 +44,12 @@ final class WarmUp {
   private static final Duration MAX_BACKGROUND_DURATION = Duration.ofSeconds(20);
   private static final int MAX_REQUEST_COUNT = 100_000;
 
+  /**
+   * Its scans keep evicted tables, for which a smaller heap has no room during a load. Some
+   * collectors report -Xmx512m as up to a ninth less.
+   */
+  private static final long MIN_HEAP_BYTES = 448L << 20;
+
   /** {@code tokens} is null without a secret, and {@code tls} without a certificate. */
   record Listener(
       Supplier<ApiRouter> routerFactory, @Nullable Tokens tokens, @Nullable TlsContext tls) {}
@@ -65,7 +71,8 @@ final class WarmUp {
 
   /** Warms {@code node} up once its lake has {@code minRowCount} events. */
   static void start(Node node, Listener listener, long minRowCount) {
-    if (node.findServe().isPresent()) {
+    if (node.findServe().isPresent()
+        && node.getCluster().environment().heapBytes() >= MIN_HEAP_BYTES) {
       WarmUp warmUp = new WarmUp(node, listener, minRowCount);
       boolean delaysReadiness = warmUp.isLakeLarge();
       node.setWarmingUp(delaysReadiness);
