@@ -21,6 +21,7 @@ import io.snaproll.simulation.EventModel.ViewModel;
 import io.snaproll.simulation.HoldClients.Grant;
 import io.snaproll.simulation.ReadClients.Request;
 import io.snaproll.simulation.ScriptedCluster.Reply;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +55,26 @@ class ServingScenarioTest {
       assertThat(cluster.awaitResult(tagReply).refusal().code()).isEqualTo(ErrorCode.NOT_FOUND);
       assertThat(cluster.awaitResult(snapshotReply).refusal().code())
           .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  /** The transport also drops a reply while 32 MiB of other replies are queued. */
+  @Test
+  @ExpectedFailure("the read took more than")
+  void scanSurvivesALostReplyOfTheOnlyReplica() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 2, 1, 60_000)) {
+      Machine node = cluster.getNode(0);
+      long snapshotId = cluster.commitRequest(node);
+      cluster.scheduler.runFor(30 * SECOND);
+      cluster.simulation.network.cutLink(
+          cluster.getNode(1).getNodeId(),
+          node.getNodeId(),
+          cluster.scheduler.getNowMicros() + 100 * MILLISECOND);
+
+      Reply reply =
+          cluster.awaitResult(cluster.sendRead(node, createRequest(VIEW_NAME, 0, snapshotId)));
+
+      assertThat(reply.refusal()).isNull();
     }
   }
 

@@ -3,6 +3,7 @@ package io.snaproll.query.execute;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.snaproll.change.DimensionValue;
+import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.query.plan.Query;
 import io.snaproll.rollup.ScanMemory;
@@ -111,31 +112,38 @@ final class RowStream implements RowSource {
     if (nextPartIndex == parts.length) {
       return null;
     }
-    Rows rows = readParts(nextPartIndex, nextPartIndex + 1, WorkLimits.NONE);
+    Rows rows = readParts(nextPartIndex, nextPartIndex + 1, WorkLimits.NONE, ErrorCode.UNAVAILABLE);
     nextPartIndex++;
     return new OrderedRows(
         rows, new RowSorter(query.order()).sort(rows, query.limit(), WorkLimits.NONE));
   }
 
+  /**
+   * Returns the rows of all parts.
+   *
+   * @throws RequestException UNPROCESSABLE if a shard is lost, so that the export is divided into
+   *     partitions, which find their shards anew
+   */
   Rows readAllParts(WorkLimits limits) {
-    return readParts(0, parts.length, limits);
+    return readParts(0, parts.length, limits, ErrorCode.UNPROCESSABLE);
   }
 
-  private Rows readParts(int fromIndex, int toIndex, WorkLimits limits) {
+  private Rows readParts(int fromIndex, int toIndex, WorkLimits limits, ErrorCode lostShardCode) {
     Rows rows = new Rows(query, limits);
     QueryExecutor executor = new QueryExecutor(query, filter, rows, limits);
     try {
       for (int i = fromIndex; i < toIndex; i++) {
         Shard shard = parts[i].shard.get();
         if (shard == null) {
-          throw RequestException.unavailable("a shard was replaced during the export; retry");
+          throw new RequestException(
+              lostShardCode, "a shard was replaced during the export; retry");
         }
         TableReader reader = TableReader.openAll(List.of(shard), filter, snapshotId)[0];
         executor.addRows(reader, reader.selectSeries(filter, parts[i].value));
       }
       return rows;
     } catch (SnapshotUnavailableException | MissingExtentException e) {
-      throw RequestException.unavailable(e.getMessage() + "; retry the export");
+      throw new RequestException(lostShardCode, e.getMessage() + "; retry the export");
     }
   }
 }

@@ -120,6 +120,24 @@ final class QueryResultTest {
   }
 
   @Test
+  void mergeOfAStreamThatLostItsSnapshotDividesTheExport() {
+    fixture.addRow(1, 0, "USD", 1);
+    long id = fixture.commitSnapshot();
+    Query query = fixture.parser.parse("daily?format=csv");
+    PartialResult streamed =
+        QueryExecutor.execute(query, List.of(fixture.shards), id, WorkLimits.NONE, 0);
+    fixture.addRow(1, 0, "USD", 1);
+    fixture.release(fixture.commitSnapshot());
+
+    RequestException error =
+        catchThrowableOfType(
+            RequestException.class,
+            () -> QueryResult.merge(query, List.of(streamed, streamed), WorkLimits.NONE));
+
+    assertThat(error.code()).isEqualTo(ErrorCode.UNPROCESSABLE);
+  }
+
+  @Test
   void streamedExportRetainsNoReplacedShard() {
     for (int seller = 0; seller < 500; seller++) {
       fixture.addRow(seller, 0, "USD", seller);
