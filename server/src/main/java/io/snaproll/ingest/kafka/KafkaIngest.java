@@ -73,6 +73,8 @@ public final class KafkaIngest implements AutoCloseable {
   private final Admin admin;
   private final @Nullable DeadLetters deadLetters;
   private final Partitions partitions;
+  private final GroupMembership groupMembership;
+  private final SharedGroupMonitor sharedGroupMonitor;
   private final FailureLog failureLog;
   private final CountDownLatch closeRequested = new CountDownLatch(1);
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -107,6 +109,8 @@ public final class KafkaIngest implements AutoCloseable {
     failureLog = new FailureLog(environment);
     Map<String, Object> properties =
         settings.buildClientProperties(cluster.lake().config().lakeId(), cluster.self().nodeId());
+    groupMembership = new GroupMembership(cluster);
+    properties.put(ClusterAssignor.MEMBERSHIP_PROPERTY, groupMembership);
     String deadLetterTopic = settings.deadLetterTopic();
     try {
       consumer = new KafkaConsumer<>(properties, keyDeserializer, valueDeserializer);
@@ -118,6 +122,7 @@ public final class KafkaIngest implements AutoCloseable {
           "--kafka-config: " + Throwables.getRootCause(e).getMessage(), e);
     }
     partitions = new Partitions(cluster, settings, consumer, admin, deadLetters);
+    sharedGroupMonitor = new SharedGroupMonitor(cluster, groupMembership, admin);
   }
 
   /** Joins the consumer group once {@code ready}, so that a node that catches up holds nothing. */
@@ -211,6 +216,10 @@ public final class KafkaIngest implements AutoCloseable {
     if (nowMillis >= nextStatisticsMillis) {
       nextStatisticsMillis = nowMillis + STATISTICS_INTERVAL_MILLIS;
       partitions.updateStatistics(statistics);
+      sharedGroupMonitor.checkIfDue(consumer.groupMetadata(), this::reportFailure);
+      if (groupMembership.requiresRebalance()) {
+        consumer.enforceRebalance("the cluster has a new ingest node");
+      }
     }
     if (nowMillis >= nextProbeMillis) {
       probeTopics();

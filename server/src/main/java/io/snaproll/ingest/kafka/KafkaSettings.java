@@ -61,9 +61,10 @@ public record KafkaSettings(
     Map<String, Object> all = new HashMap<>(DEFAULT_PROPERTIES);
     all.put("group.id", "snaproll-" + lakeId);
     all.put("client.id", "snaproll-" + nodeId);
-    // With the newer protocol the broker sets the timeout.
+    // With the newer protocol the broker sets the timeout and assigns the partitions.
     if (!"consumer".equals(properties.get("group.protocol"))) {
       all.put("session.timeout.ms", "10000");
+      all.put("partition.assignment.strategy", ClusterAssignor.class.getName());
     }
     all.putAll(properties);
     all.putAll(REQUIRED_PROPERTIES);
