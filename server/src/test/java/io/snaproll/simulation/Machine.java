@@ -43,6 +43,7 @@ final class Machine {
   private final String region;
   private final List<Disk> disks = new ArrayList<>();
   private Disk disk;
+  private Storage storage;
   private long rollupHeapBytes = 1L << 30;
   private KeyIndexFactory indexFactory;
   private WriteStall writeStall;
@@ -64,6 +65,7 @@ final class Machine {
     this.simulation = simulation;
     this.roles = roles;
     scheduler = simulation.scheduler;
+    storage = simulation.storage;
     nodeId = "n" + index;
     port = (index + 1) * PORTS_PER_MACHINE;
     addDisk();
@@ -244,6 +246,13 @@ final class Machine {
     this.rollupHeapBytes = rollupHeapBytes;
   }
 
+  /** Applies from the next process on. */
+  void useReadOnlyCopy() {
+    storage = new Storage(scheduler);
+    simulation.storage.list("").forEach(key -> storage.put(key, simulation.storage.get(key)));
+    denyWrites("");
+  }
+
   Disk getDisk() {
     return disk;
   }
@@ -323,7 +332,7 @@ final class Machine {
     Scenario scenario = simulation.scenario;
     Member self = new Member(nodeId, started.nextRandomLong(), nodeId, port, roles, false, region);
     SimulatedStore store =
-        new SimulatedStore(scheduler, scenario, simulation.storage, started, this::interceptStore);
+        new SimulatedStore(scheduler, scenario, storage, started, this::interceptStore);
     Lake lake = new Lake(store, scenario.config(), EventModel.SCHEMA);
     Transport transport = simulation.network.connect(self, started);
     try {

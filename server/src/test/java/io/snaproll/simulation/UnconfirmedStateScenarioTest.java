@@ -81,6 +81,37 @@ class UnconfirmedStateScenarioTest {
     }
   }
 
+  @Test
+  void nodeOnAReadOnlyCopyDoesNotPreventReadsDuringAnOutage() {
+    try (ScriptedCluster cluster = startCluster(2)) {
+      startNodeOnReadOnlyCopy(cluster);
+      cutStore(cluster, 0, 1);
+      cluster.scheduler.runFor(6 * SECOND);
+
+      assertThat(readTag(cluster, cluster.getNode(0)).refusal()).isNull();
+      assertThat(readTag(cluster, cluster.getNode(1)).refusal()).isNull();
+    }
+  }
+
+  @Test
+  void nodeRefusesATagThatAFormerlyReadOnlyProcessRecreated() {
+    try (ScriptedCluster cluster = startCluster(1)) {
+      cluster.simulation.addMachine(List.of(Role.values()));
+      cluster.getNode(1).denyWrites("");
+      startNodeOnReadOnlyCopy(cluster);
+      cutStore(cluster, 0);
+      cluster.getNode(1).denyWrites(null);
+
+      assertRecreatedTagIsRefused(cluster, cluster.getNode(1));
+    }
+  }
+
+  private static void startNodeOnReadOnlyCopy(ScriptedCluster cluster) {
+    cluster.simulation.addMachine(List.of(Role.values()));
+    cluster.simulation.machines.getLast().useReadOnlyCopy();
+    cluster.scheduler.runFor(10 * SECOND);
+  }
+
   private static ScriptedCluster startCluster(int nodeCount) {
     ScriptedCluster cluster = new ScriptedCluster(1, nodeCount, ALL_REPLICAS, 600_000);
     Machine node = cluster.getNode(0);
