@@ -5,11 +5,14 @@ import static io.snaproll.simulation.Scheduler.SECOND;
 import static io.snaproll.simulation.ScriptedCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.cluster.Cluster;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.merge.RowLookups.FoundRow;
 import io.snaproll.schema.RowText;
 import io.snaproll.schema.Table;
+import io.snaproll.testing.ExpectedFailure;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,51 @@ class UnwritableLakeScenarioTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest(name = "{0} replicas")
+  @ValueSource(ints = {1, 2})
+  void restartedNodeServesEveryShardUntilTheLakeIsWritable(int replicaCount) {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 3, replicaCount, 60_000)) {
+      Machine restarted = cluster.getNode(2);
+      assertPartitionedAnswer(cluster, restarted, restarted);
+
+      cluster.simulation.machines.forEach(machine -> machine.denyWrites(null));
+
+      Cluster node = restarted.getCluster();
+      cluster.waitUntil(
+          "the node serves only its assigned shards",
+          () ->
+              BitSet.valueOf(node.peers().getServeProgress(node.self()).shardIds())
+                  .equals(node.state().getMembership().getShardIds(restarted.getNodeId())));
+      cluster.waitUntilReady();
+      long snapshotId = cluster.commitRequest(restarted);
+      cluster.readAnswer(restarted, createRequest("orders_daily", snapshotId, null));
+    }
+  }
+
+  @Test
+  @ExpectedFailure("the refusal of n0")
+  void peerAnswersForTheOnlyReplicaAfterItsRestartOnAReadOnlyLake() {
+    try (ScriptedCluster cluster = new ScriptedCluster(1, 3, 1, 60_000)) {
+      assertPartitionedAnswer(cluster, cluster.getNode(2), cluster.getNode(0));
+    }
+  }
+
+  private static void assertPartitionedAnswer(
+      ScriptedCluster cluster, Machine restarted, Machine queried) {
+    long snapshotId = cluster.commitRequest(cluster.getNode(0));
+    cluster.simulation.machines.forEach(machine -> machine.denyWrites(ALL_KEYS));
+    restarted.crash();
+    restarted.start();
+    cluster.waitUntil("the node has read the log", restarted::hasNode);
+    restarted.getCluster().markLakeUnwritable();
+    cluster.scheduler.runFor(20 * SECOND);
+
+    ScriptedCluster.Reply reply =
+        cluster.awaitResult(
+            cluster.sendRead(queried, createRequest("orders_daily", snapshotId, null)));
+    assertThat(reply.refusal()).as("the refusal of %s", queried.getNodeId()).isNull();
   }
 
   /** Returns null if the lookup is refused. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskReserve {
   /** Replaced segments stay for a while beside their successors. */
-  private static final int SEGMENT_SHARE_DIVISOR = 2;
+  static final int SEGMENT_SHARE_DIVISOR = 2;
 
   private static final long MIN_RESERVE_BYTES = 1 << 20;
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private static final int SHARDS_PER_COPY = 32;
   private static final long CAUGHT_UP_STALENESS_MILLIS = 1_000;
   private static final long MIN_ANNOUNCE_INTERVAL_MILLIS = 10;
+
+  /** Leaves time to discover the peers, and to measure the disk after a restore. */
+  private static final long TAKEOVER_DELAY_MILLIS = 2_000;
 
   private final ShardReplay.Context context;
   private final Cluster cluster;
@@ -51,6 +55,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
   private boolean replayPublished;
   private boolean restoring;
   private boolean peersReadShardsHere;
+  private long lastRestoreMillis;
   private long nextAnnounceMillis = Long.MIN_VALUE;
 
   public ShardReplicator(ShardReplay.Context context, DiskReserve diskReserve) {
@@ -62,6 +67,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
     backgroundRestorer =
         new ShardRestorer(context, this::isCaughtUp, environment::createBackgroundExecutor);
     foregroundRestorer = new ShardRestorer(context, this::isCaughtUp, environment::createExecutor);
+    lastRestoreMillis = environment.monotonicMillis();
     waiters = new SnapshotWaiters();
     sliceReplicator = new SliceReplicator(cluster, context.memory(), executor);
     slices = sliceReplicator.getSlices();
@@ -182,11 +188,42 @@ public final class ShardReplicator implements ShardReplay.Listener {
     } else if (!restoring) {
       copyNextShards(assignedIds);
     }
+    if (!restoring) {
+      restoreUnreachableShards(membership, assignedIds.cardinality());
+    }
     sliceReplicator.reconcile(served.shardIds());
     served = served.withSlices(slices.getIndex());
     reportProgress();
     waiters.expire(cluster.environment().monotonicMillis());
     wake();
+  }
+
+  /**
+   * A process that started on a read-only lake reaches no peer, and the placement cannot change. It
+   * then serves the other shards too, and adds them in batches that its {@link DiskReserve} covers.
+   */
+  private void restoreUnreachableShards(Membership membership, int assignedCount) {
+    if (cluster.isMember()
+        || !cluster.isActingMember()
+        || diskReserve.getMissingBytes() > 0
+        || cluster.environment().monotonicMillis() - lastRestoreMillis < TAKEOVER_DELAY_MILLIS) {
+      return;
+    }
+    BitSet reachableIds = new BitSet();
+    getShardsById().keySet().forEach(reachableIds::set);
+    membership.members().stream()
+        .map(cluster.peers()::resolveProcess)
+        .map(cluster.peers()::getServeProgress)
+        .forEach(progress -> reachableIds.or(BitSet.valueOf(progress.shardIds())));
+    BitSet shardIds = new BitSet();
+    IntStream.range(0, membership.shardOwners().size())
+        .filter(shardId -> !reachableIds.get(shardId))
+        .limit(Math.max(1, assignedCount / DiskReserve.SEGMENT_SHARE_DIVISOR))
+        .forEach(shardIds::set);
+    if (!shardIds.isEmpty()) {
+      restoring = true;
+      backgroundRestorer.restore(shardIds, ShardRestorer.Mode.COPY, createRestoreCallback());
+    }
   }
 
   private void copyNextShards(BitSet assignedIds) {
@@ -224,6 +261,7 @@ public final class ShardReplicator implements ShardReplay.Listener {
 
   private void adopt(List<Shard> restored) {
     restoring = false;
+    lastRestoreMillis = cluster.environment().monotonicMillis();
     restored.forEach(shard -> uncopiedShardIds.clear(shard.shardId()));
     uncopiedShardIds.or(foregroundRestorer.takeDeferredIds());
     uncopiedShardIds.or(backgroundRestorer.takeDeferredIds());
