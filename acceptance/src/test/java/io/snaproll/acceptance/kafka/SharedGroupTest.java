@@ -5,10 +5,12 @@ import static io.snaproll.acceptance.Fixtures.querySellerTotal;
 import static io.snaproll.acceptance.Fixtures.readMetric;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 import static io.snaproll.acceptance.kafka.KafkaBroker.await;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import io.snaproll.acceptance.harness.Cluster;
 import io.snaproll.acceptance.harness.Directories;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -65,8 +67,10 @@ class SharedGroupTest {
     }
   }
 
+  /** Only the last assertion may fail: both clusters must report the cause. */
   @Test
-  void clustersReportEachOtherIfTheBrokerAssignsThePartitions() throws IOException {
+  @ExpectedFailure("the partition counts of both clusters")
+  void clustersEachGetEveryPartitionIfTheBrokerAssignsThem() throws IOException {
     Path config =
         broker.writeClientConfig(Map.of("group.protocol", "consumer", "group.id", "shared"));
     try (Cluster first = createBuilder(config, 1).startCluster();
@@ -79,6 +83,9 @@ class SharedGroupTest {
                     && contentOf(cluster.getDirectory().resolve("node-0.log").toFile())
                         .contains("outside this cluster hold partitions of group shared"));
       }
+      assertThat(List.of(readPartitionCounts(first), readPartitionCounts(second)))
+          .as("the partition counts of both clusters")
+          .isEqualTo(List.of(List.of(6L), List.of(6L)));
     }
   }
 
