@@ -20,10 +20,10 @@ import org.slf4j.LoggerFactory;
  * Chooses the times of new entries, so that no single wall clock decides them.
  *
  * <p>The time is the median of the members' clocks, each behind its {@link StepFilter}. Of two
- * middle clocks, the one that the store confirmed at this process's start counts, or else the one
- * nearer to the log. For a node that is alone, the {@link StoreClock} is the second. Without one it
- * has to believe its own, since downtime looks the same as a clock that is ahead; so the log can
- * get ahead, and is then corrected ({@link CommitTimes}).
+ * middle clocks, the one that the store confirms counts, or else the one nearer to the log. For a
+ * node that is alone, the {@link StoreClock} is the second. Without one it has to believe its own,
+ * since downtime looks the same as a clock that is ahead; so the log can get ahead, and is then
+ * corrected ({@link CommitTimes}).
  *
  * <p>A correction that only shortens gaps is made at once. One that contradicts the time that
  * monotonic clocks have measured suggests clocks that are behind, and would erase true commit
@@ -42,7 +42,7 @@ final class CommitClock {
   private final LongFunction<List<Long>> peerClocks;
   private final LongFunction<OptionalLong> storeClock;
 
-  /** Later readings could repeat the step of a member that hosts the store. */
+  /** A reading that departs from it shows a suspend of this node, or a step of the store's host. */
   private final OptionalLong initialStoreOffsetMillis;
 
   private final StepFilter filter;
@@ -127,8 +127,11 @@ final class CommitClock {
     if (Collections.max(votes) - Collections.min(votes) <= 2 * CommitTimes.MAX_SLIP_MILLIS) {
       return OptionalLong.empty();
     }
-    return initialStoreOffsetMillis.stream()
-        .map(offset -> monotonicMillis + offset)
+    return storeClock.apply(monotonicMillis).stream()
+        .filter(
+            time ->
+                Math.abs(time - monotonicMillis - initialStoreOffsetMillis.orElseThrow())
+                    <= CommitTimes.MAX_SLIP_MILLIS)
         .filter(
             time ->
                 votes.stream()

@@ -126,6 +126,18 @@ class CommitClockTest {
     assertTrueTimes();
   }
 
+  @Test
+  void suspendedNodeDoesNotConfirmItsClockWithAnOldReadingOfTheStore() throws IOException {
+    // After a suspend, the first reading is as far behind as the node's own clock.
+    storeErrorMillis = OptionalLong.of(-40 * SECOND);
+    peerErrorsMillis = List.of(0L);
+    restartNode(0, -40 * SECOND);
+    storeErrorMillis = OptionalLong.of(0);
+    commitEntries(3, HOUR);
+
+    assertTrueTimes();
+  }
+
   /** The nodes read the same times as after a downtime of 4 hours with one clock ahead. */
   @Test
   @ExpectedFailure("the commit time")
