@@ -1,11 +1,17 @@
-# Concurrent large exports wait for a reply that was dropped
+# Concurrent large exports waited for a reply that was dropped
 
-**Found by** an independent model tester of the core. It is still open.
+**Found by** an independent model tester of the core.
 
 **Symptom.** With `--replicas 1` and three exports of 800,000 groups at once, 2 of 6 at 200 Mbit/s and 1 of 12 at 1 Gbit/s got 503 after 120 s. One alone took 6 to 8 s.
 
-**Cause,** by reading. `TcpTransport` drops a message while 32 MiB are queued. `CoordinatedRead` takes the missing reply for a long scan, and has no other replica to try.
+**Cause.** A reply was one message, and `TcpTransport` drops a message while 32 MiB are queued. `CoordinatedRead` took the missing reply for a long scan, and had no other replica to try. Any lost request or reply had that effect.
 
-**No fix was attempted,** for lack of time. A large reply would have to wait for the connection, within its request's memory.
+**Fix.** A reply over 64 KiB stays on its node, within its request's memory, and the requester fetches it in chunks of 1 MiB. A scan without progress repeats its fetch after 1 s, with a backoff to 8 s.
+If the node does not know the request, the read is sent again under a new id. No reply approaches the frame limit of 1 GiB any more; one of that size was not tried.
+A queue in the transport was rejected, because it would not survive a broken connection.
 
-**Test.** `ServingScenarioTest.scanSurvivesALostReplyOfTheOnlyReplica` is an expected failure. It loses the reply through a cut link.
+**Result.** On two real nodes, all 12 exports succeeded at 200 Mbit/s, in 13 to 15 s, and all 12 at 1 Gbit/s, in 5 to 10 s.
+
+**Cost.** One round trip for each MiB, and three message types in the unreleased protocol version. If the final acknowledgement is lost, the reply stays reserved for up to 40 s.
+
+**Tests.** `RemoteReadScenarioTest` and `ServingScenarioTest.scanSurvivesALostReplyOfTheOnlyReplica`.

@@ -4,12 +4,17 @@ import static io.snaproll.simulation.Scheduler.MILLISECOND;
 import static io.snaproll.simulation.Scheduler.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.access.Caller;
+import io.snaproll.cluster.Cluster;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Command;
 import io.snaproll.lake.Member;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.Outcome;
 import io.snaproll.query.coordinate.Answer;
+import io.snaproll.query.plan.Query;
+import io.snaproll.runtime.MemoryPool;
+import io.snaproll.runtime.RequestContext;
 import io.snaproll.simulation.EventModel.Question;
 import io.snaproll.simulation.ReadClients.Request;
 import java.util.List;
@@ -84,6 +89,21 @@ final class ScriptedCluster implements AutoCloseable {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     simulation.reads.send(
         machine, request, (answer, refusal) -> reply.complete(new Reply(answer, refusal)));
+    return reply;
+  }
+
+  CompletableFuture<Reply> sendExport(Machine machine, String viewName) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    machine.<Answer>call(
+        (node, loop) -> {
+          Cluster cluster = node.getCluster();
+          Query query = node.getServe().parse(Caller.LOCAL, viewName + "?format=csv");
+          RequestContext context =
+              new RequestContext(
+                  cluster.environment(), cluster.memory(), MemoryPool.QUERIES, "client");
+          return node.getServe().read(List.of(query), query.options(), loop, context);
+        },
+        (answer, refusal) -> reply.complete(new Reply(answer, refusal)));
     return reply;
   }
 

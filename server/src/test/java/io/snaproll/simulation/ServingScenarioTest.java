@@ -21,7 +21,6 @@ import io.snaproll.simulation.EventModel.ViewModel;
 import io.snaproll.simulation.HoldClients.Grant;
 import io.snaproll.simulation.ReadClients.Request;
 import io.snaproll.simulation.ScriptedCluster.Reply;
-import io.snaproll.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,9 +57,7 @@ class ServingScenarioTest {
     }
   }
 
-  /** The transport also drops a reply while 32 MiB of other replies are queued. */
   @Test
-  @ExpectedFailure("the read took more than")
   void scanSurvivesALostReplyOfTheOnlyReplica() {
     try (ScriptedCluster cluster = new ScriptedCluster(1, 2, 1, 60_000)) {
       Machine node = cluster.getNode(0);

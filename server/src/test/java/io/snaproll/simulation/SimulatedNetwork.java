@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 
 /**
  * Delivers messages in their wire form to whichever process has the recipient's port by then. It
@@ -32,6 +33,7 @@ final class SimulatedNetwork {
   private final Map<Link, Long> cutEndMicrosByLink = new HashMap<>();
   private final Multiset<String> messageCountsByNodeId = HashMultiset.create();
   private final Multiset<String> shardReadCountsByRecipientId = HashMultiset.create();
+  private BiPredicate<String, Integer> dropFilter = (_, _) -> false;
 
   SimulatedNetwork(Scheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -46,6 +48,11 @@ final class SimulatedNetwork {
 
   void cutLink(String sourceHost, String targetHost, long endMicros) {
     cutEndMicrosByLink.merge(new Link(sourceHost, targetHost), endMicros, Math::max);
+  }
+
+  /** Drops each message whose type name and encoded size satisfy {@code dropFilter}. */
+  void setDropFilter(BiPredicate<String, Integer> dropFilter) {
+    this.dropFilter = dropFilter;
   }
 
   /** Returns how many requests for remote shards were sent. */
@@ -110,7 +117,9 @@ final class SimulatedNetwork {
       scheduler.addToTraceHash(Arrays.hashCode(encoded));
       messageCountsByNodeId.add(self.nodeId());
       messageCountsByNodeId.add(recipient.nodeId());
-      transmit(self, recipient, encoded);
+      if (!dropFilter.test(type, encoded.length)) {
+        transmit(self, recipient, encoded);
+      }
     }
 
     @Override

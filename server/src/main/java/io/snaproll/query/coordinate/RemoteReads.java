@@ -10,6 +10,7 @@ import io.snaproll.cluster.Message;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.Member;
+import io.snaproll.query.coordinate.ChunkedReply.ReplyChunk;
 import io.snaproll.query.execute.PartialResult;
 import io.snaproll.query.format.QueryResult;
 import io.snaproll.query.plan.KeyPartition;
@@ -27,7 +28,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +38,20 @@ import org.jspecify.annotations.Nullable;
  * message costs more than a tile, so the requests of one event-loop iteration share one, or under
  * load those of some milliseconds, and so do their replies. A cheap read runs in the thread that
  * receives it, and a scan in its owner's share of that node. Thread-safe.
+ *
+ * <p>The transport drops messages behind a full send buffer. A large reply therefore stays on the
+ * node that computed it, and the requester fetches one chunk at a time. A scan without progress
+ * repeats its fetch, which recovers a lost chunk and detects a lost request or small reply.
  */
 final class RemoteReads {
   private static final int BULK_REPLY_BYTES = 64 * 1024;
   private static final int MAX_BATCH_SIZE = 32;
+  private static final long MIN_REFETCH_DELAY_MILLIS = 1_000;
+  private static final long MAX_REFETCH_DELAY_MILLIS = 8_000;
+  private static final long REPLY_IDLE_TIMEOUT_MILLIS = 20_000;
+
+  /** Keeps a {@link ReadUnknown} from overtaking the reply that has just ended its request. */
+  private static final long UNKNOWN_REQUEST_DELAY_MILLIS = 500;
 
   /** A batch waits this long at most for an event-loop iteration to end, if more requests come. */
   private static final long MAX_ITERATION_WAIT_MILLIS = 4;
@@ -90,14 +103,14 @@ final class RemoteReads {
   record ReadShards(List<Request> requests) implements Message {}
 
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record ShardsRead(List<Reply> replies) implements Message {
-    /** A large reply is always sent alone. */
-    @Override
-    public boolean usesBulkConnection() {
-      return isLarge(replies.getFirst());
-    }
-  }
+  record ShardsRead(List<Reply> replies) implements Message {}
 
+  record FetchReplyChunk(long requestId, long offset) implements Message {}
+
+  /** Answers a fetch if the request or its small reply was lost, or its large reply has expired. */
+  record ReadUnknown(long requestId) implements Message {}
+
+  /** Also releases a large reply whose last chunk has arrived. */
   record CancelRead(long requestId) implements Message {}
 
   private record ReadId(long senderIncarnation, long requestId) {}
@@ -106,7 +119,43 @@ final class RemoteReads {
       Member member,
       boolean isTile,
       long startMillis,
+      Download download,
+      Supplier<CompletableFuture<List<EncodedResult>>> retry,
       CompletableFuture<List<EncodedResult>> results) {}
+
+  /** The received prefix of a large reply. */
+  private static final class Download {
+    private final WorkLimits limits;
+    private @Nullable ChunkedReply reply;
+    private long offset;
+
+    Download(WorkLimits limits) {
+      this.limits = limits;
+    }
+
+    synchronized long getOffset() {
+      return offset;
+    }
+
+    /** Returns the possibly incomplete reply, or null if {@code chunk} is a duplicate. */
+    synchronized @Nullable ChunkedReply appendChunk(ReplyChunk chunk) {
+      if (chunk.offset() != offset) {
+        return null;
+      }
+      if (reply == null) {
+        reply = ChunkedReply.allocateResults(chunk.headers(), limits);
+      }
+      reply.writeChunk(chunk);
+      offset += chunk.bytes().length;
+      if (offset == reply.countBytes()) {
+        // The caller reserves the results of a complete reply, whatever its size.
+        limits.release(offset);
+      }
+      return reply;
+    }
+  }
+
+  private record RetainedReply(ChunkedReply reply, AtomicBoolean recentlyFetched) {}
 
   private record Batch(long startMillis, List<Request> requests) {}
 
@@ -117,6 +166,7 @@ final class RemoteReads {
   private final Executor executor;
   private final PeerLoad peerLoad = new PeerLoad();
   private final Map<ReadId, RequestContext> contextsById = new ConcurrentHashMap<>();
+  private final Map<ReadId, RetainedReply> retainedById = new ConcurrentHashMap<>();
   private final Map<Long, PendingRead> pendingById = new ConcurrentHashMap<>();
 
   /** The requests that are not sent yet. It is its own lock. */
@@ -134,6 +184,11 @@ final class RemoteReads {
     executor = cluster.environment().createExecutor("remote-read", 1);
     cluster.transport().register(ReadShards.class, Runnable::run, this::serveBatch);
     cluster.transport().register(CancelRead.class, Runnable::run, this::cancelRead);
+    cluster.transport().register(FetchReplyChunk.class, Runnable::run, this::serveChunk);
+    cluster.transport().register(ReplyChunk.class, Runnable::run, this::receiveChunk);
+    cluster
+        .transport()
+        .register(ReadUnknown.class, Runnable::run, (_, unknown) -> retryRead(unknown.requestId()));
     cluster
         .transport()
         .register(
@@ -157,7 +212,14 @@ final class RemoteReads {
     CompletableFuture<List<EncodedResult>> reply = new CompletableFuture<>();
     peerLoad.recordStart(member);
     pendingById.put(
-        requestId, new PendingRead(member, isTile, cluster.environment().monotonicMillis(), reply));
+        requestId,
+        new PendingRead(
+            member,
+            isTile,
+            cluster.environment().monotonicMillis(),
+            new Download(context),
+            () -> read(member, parts, snapshotId, isTile, callerExecutor, context),
+            reply));
     List<EncodedPart> encodedParts = new ArrayList<>(parts.size());
     for (QueryPart part : parts) {
       Query query = part.query();
@@ -184,6 +246,9 @@ final class RemoteReads {
             cluster.transport().send(member, new CancelRead(requestId));
           }
         });
+    if (!isTile) {
+      scheduleRefetch(requestId, 0, MIN_REFETCH_DELAY_MILLIS);
+    }
     return reply;
   }
 
@@ -255,23 +320,112 @@ final class RemoteReads {
   private void sendWhenComplete(
       Member sender, long requestId, CompletableFuture<Reply> pending, RequestContext context) {
     ReadId id = new ReadId(sender.incarnation(), requestId);
-    contextsById.put(id, context);
+    if (contextsById.putIfAbsent(id, context) != null) {
+      // A duplicate may encode its rows in another order, so its chunks must not be sent.
+      context.close();
+      return;
+    }
+    context.addCancelListener(_ -> contextsById.remove(id, context));
     var _ =
-        pending
-            .thenAccept(reply -> cluster.transport().send(sender, new ShardsRead(List.of(reply))))
-            .whenComplete(
-                (_, _) -> {
-                  contextsById.remove(id, context);
-                  context.close();
-                });
+        pending.thenAccept(
+            reply -> {
+              if (isLarge(reply)) {
+                ChunkedReply chunked = new ChunkedReply(reply.results());
+                retainedById.put(id, new RetainedReply(chunked, new AtomicBoolean()));
+                context.addCancelListener(_ -> retainedById.remove(id));
+                scheduleExpiry(id, context);
+                cluster.transport().send(sender, chunked.readChunk(requestId, 0));
+              } else {
+                cluster.transport().send(sender, new ShardsRead(List.of(reply)));
+                context.close();
+              }
+            });
   }
 
+  private void scheduleExpiry(ReadId id, RequestContext context) {
+    Runnable expiry =
+        () -> {
+          RetainedReply retained = retainedById.get(id);
+          if (retained != null && retained.recentlyFetched().getAndSet(false)) {
+            scheduleExpiry(id, context);
+          } else {
+            context.close();
+          }
+        };
+    cluster.environment().schedule(REPLY_IDLE_TIMEOUT_MILLIS, executor, expiry);
+  }
+
+  private void serveChunk(Member sender, FetchReplyChunk fetch) {
+    ReadId id = new ReadId(sender.incarnation(), fetch.requestId());
+    RetainedReply retained = retainedById.get(id);
+    if (retained != null) {
+      retained.recentlyFetched().set(true);
+      cluster
+          .transport()
+          .send(sender, retained.reply().readChunk(fetch.requestId(), fetch.offset()));
+    } else if (!contextsById.containsKey(id)) {
+      Runnable send = () -> cluster.transport().send(sender, new ReadUnknown(fetch.requestId()));
+      cluster.environment().schedule(UNKNOWN_REQUEST_DELAY_MILLIS, executor, send);
+    }
+  }
+
+  /** Repeats the fetch at {@code offset} unless a chunk arrives within {@code delayMillis}. */
+  private void scheduleRefetch(long requestId, long offset, long delayMillis) {
+    Runnable refetch =
+        () -> {
+          PendingRead pending = pendingById.get(requestId);
+          if (pending == null) {
+            return;
+          }
+          long currentOffset = pending.download().getOffset();
+          if (currentOffset == offset) {
+            cluster.transport().send(pending.member(), new FetchReplyChunk(requestId, offset));
+            scheduleRefetch(requestId, offset, Math.min(2 * delayMillis, MAX_REFETCH_DELAY_MILLIS));
+          } else {
+            scheduleRefetch(requestId, currentOffset, delayMillis);
+          }
+        };
+    cluster.environment().schedule(delayMillis, executor, refetch);
+  }
+
+  private void receiveChunk(Member sender, ReplyChunk chunk) {
+    long requestId = chunk.requestId();
+    PendingRead pending = pendingById.get(requestId);
+    if (pending == null) {
+      cluster.transport().send(sender, new CancelRead(requestId));
+      return;
+    }
+    try {
+      ChunkedReply reply = pending.download().appendChunk(chunk);
+      if (reply == null) {
+        return;
+      }
+      long nextOffset = chunk.offset() + chunk.bytes().length;
+      if (nextOffset < reply.countBytes()) {
+        cluster.transport().send(pending.member(), new FetchReplyChunk(requestId, nextOffset));
+        return;
+      }
+      completeRead(new Reply(requestId, reply.results(), null, ""));
+    } catch (RequestException refusal) {
+      completeRead(new Reply(requestId, List.of(), refusal.code(), refusal.detail()));
+    }
+    cluster.transport().send(pending.member(), new CancelRead(requestId));
+  }
+
+  /** Leaves only the encoded results reserved in {@code context}. */
   private CompletableFuture<Reply> createReply(Request request, RequestContext context) {
-    return readLocally(request, context)
+    RequestContext scanContext = context.createChild();
+    return readLocally(request, scanContext)
         .thenApply(
-            results ->
-                List.copyOf(
-                    Lists.transform(results, result -> EncodedResult.encode(result, context))))
+            results -> {
+              List<EncodedResult> encoded =
+                  List.copyOf(
+                      Lists.transform(
+                          results, result -> EncodedResult.encode(result, scanContext)));
+              scanContext.close();
+              context.reserve(countBytes(encoded));
+              return encoded;
+            })
         .handle(
             (encoded, failure) -> {
               if (failure == null) {
@@ -318,6 +472,20 @@ final class RemoteReads {
       return views.getParser(cluster.state().findReadSchema(snapshotId)).parse(queryText);
     } catch (RequestException e) {
       return null;
+    }
+  }
+
+  /** The retry has a new request id, so that chunks of two executions are never combined. */
+  private void retryRead(long requestId) {
+    PendingRead pending = pendingById.remove(requestId);
+    if (pending != null) {
+      peerLoad.recordEnd(pending.member());
+      var _ =
+          pending
+              .retry()
+              .get()
+              .thenApply(pending.results()::complete)
+              .exceptionally(pending.results()::completeExceptionally);
     }
   }
 
