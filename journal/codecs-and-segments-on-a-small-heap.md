@@ -2,7 +2,7 @@
 
 **Found by** more seeds of `RandomLimitsTest`.
 
-**Symptom.** Seed 115 of `noMixOfWorkEndsANodeWhateverTheHeaps` ended its node of 256 MiB in 6 of 6 runs, on requests that its node of 1 GiB had accepted.
+**Symptom.** Seed 115 of `nodesWithUnequalHeapsSurviveARandomWorkload` ended its node of 256 MiB in 6 of 6 runs, on requests that its node of 1 GiB had accepted.
 
 **Cause.** Heap dumps showed two things that no limit covered.
 

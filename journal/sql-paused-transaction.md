@@ -16,7 +16,7 @@ about 97 pins, and `erase` refuses a column of a view that they have, as with an
 
 **Limits.** A transaction still gets 72000 after a pause that outlasts the pins, or if it began outside that range while its node reached no other.
 The leader cannot tell such a node from a killed one, so covering them would keep history without bound. `TransactionPinsTest.pinsForAsLongAsThePauseLasts` and
-`pinsWhatAPeerReadsWhileItIsCutOff` are expected failures.
+`pinsATransactionThatBeginsOnAPartitionedPeer` are expected failures.
 
 **Failed attempt.** The range first ended at the snapshot at which the silence was detected. A node that resumed, began a transaction and was paused again before
 a heartbeat's round trip lost that snapshot.

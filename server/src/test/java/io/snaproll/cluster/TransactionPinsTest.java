@@ -179,7 +179,7 @@ class TransactionPinsTest {
   /** A peer that reaches only the lake still applies new snapshots, and reads at them. */
   @Test
   @ExpectedFailure("pinned snapshots.*could not find.*200L")
-  void pinsWhatAPeerReadsWhileItIsCutOff() {
+  void pinsATransactionThatBeginsOnAPartitionedPeer() {
     receiveReport(100, new OpenTransactions.Summary(true, List.of()));
     commitUpTo(300);
 

@@ -93,6 +93,20 @@ class UnconfirmedStateScenarioTest {
     }
   }
 
+  /** Without the lake, the nodes cannot tell that process from a replacement that commits. */
+  @Test
+  @ExpectedFailure("the refusal of the tag")
+  void nodeThatStartsOnAReadOnlyCopyDuringAnOutageDoesNotPreventReads() {
+    try (ScriptedCluster cluster = startCluster(2)) {
+      cutStore(cluster, 0, 1);
+      startNodeOnReadOnlyCopy(cluster);
+
+      assertThat(readTag(cluster, cluster.getNode(0)).refusal())
+          .as("the refusal of the tag")
+          .isNull();
+    }
+  }
+
   @Test
   void nodeRefusesATagThatAFormerlyReadOnlyProcessRecreated() {
     try (ScriptedCluster cluster = startCluster(1)) {

@@ -95,14 +95,14 @@ class RandomLimitsTest {
   /** Each seed has every kind of step once, in a random order, between large requests. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listMixedSeeds")
-  void noMixOfWorkEndsANodeWhateverTheHeaps(long seed) throws IOException {
+  void nodesWithUnequalHeapsSurviveARandomWorkload(long seed) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
     RandomTable table = RandomTable.draw(random);
-    RandomWork work = new RandomWork(random, table);
-    List<RandomWork.Step> steps = Arrays.asList(RandomWork.Step.values());
+    RandomWorkload work = new RandomWorkload(random, table);
+    List<RandomWorkload.Step> steps = Arrays.asList(RandomWorkload.Step.values());
     Collections.shuffle(steps, random);
     try (Cluster cluster = startUnequalCluster(random, work.drawDdl(), "mixed-limits-" + seed)) {
-      for (RandomWork.Step step : steps) {
+      for (RandomWorkload.Step step : steps) {
         System.out.println(step);
         if (requestCount == 0 || random.nextBoolean()) {
           sendRequests(cluster, table, random, RandomLimitsTest::postUntilDecided);

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** Work other than large requests that takes heap. The reads go to node 0, which has the least. */
-final class RandomWork {
+final class RandomWorkload {
   private static final int MAX_VIEW_COUNT = 10;
   private static final int MAX_SIDE_TABLE_COUNT = 60;
   private static final int MAX_SIDE_COLUMN_COUNT = 120;
@@ -54,7 +54,7 @@ final class RandomWork {
   private final RandomTable table;
   private final int sideTableCount;
 
-  RandomWork(RandomGenerator random, RandomTable table) {
+  RandomWorkload(RandomGenerator random, RandomTable table) {
     this.random = random;
     this.table = table;
     sideTableCount = drawSize(random, MAX_SIDE_TABLE_COUNT);
