@@ -78,7 +78,7 @@ public final class Cluster {
             self,
             lake,
             logExecutor);
-    failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers);
+    failoverMonitor = new FailoverMonitor(self, follower, sequencer, proposer, peers, transport);
   }
 
   public void start() {

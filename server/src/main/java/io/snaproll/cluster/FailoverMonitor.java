@@ -57,6 +57,7 @@ final class FailoverMonitor {
   private final Sequencer sequencer;
   private final Proposer proposer;
   private final Peers peers;
+  private final SameStoreTransport transport;
   private final Reachability reachability;
 
   /** Kept across terms, or a leadership that keeps moving would never remove a failed member. */
@@ -72,12 +73,18 @@ final class FailoverMonitor {
   private boolean joining;
 
   FailoverMonitor(
-      Member self, LogFollower follower, Sequencer sequencer, Proposer proposer, Peers peers) {
+      Member self,
+      LogFollower follower,
+      Sequencer sequencer,
+      Proposer proposer,
+      Peers peers,
+      SameStoreTransport transport) {
     this.self = self;
     this.follower = follower;
     this.sequencer = sequencer;
     this.proposer = proposer;
     this.peers = peers;
+    this.transport = transport;
     reachability = peers.getReachability();
   }
 
@@ -236,7 +243,8 @@ final class FailoverMonitor {
             "--node-id %s is in use by the node at %s"
                 .formatted(self.nodeId(), current.formatUrl()));
       }
-      if (tickCount < STARTUP_TICKS) {
+      // A member that has sent a message runs, but its admission may take seconds.
+      if (tickCount < (transport.hasReceivedFrom(current) ? REMOVAL_TICKS : STARTUP_TICKS)) {
         return;
       }
     }

@@ -147,6 +147,12 @@ final class SameStoreTransport implements Transport {
     return environment.monotonicMillis() - lastUnadmittedMillis;
   }
 
+  /** Returns whether {@code member} has sent a message, and is not known to use another store. */
+  boolean hasReceivedFrom(Member member) {
+    Peer peer = peersByIncarnation.getIfPresent(member.incarnation());
+    return peer != null && !peer.usesOtherStore;
+  }
+
   private Peer getPeer(Member member) {
     return peersByIncarnation.getUnchecked(member.incarnation());
   }
