@@ -11,4 +11,4 @@ but would refuse a replica that lags and has the snapshot.
 
 **Tests.** `CopiedLakeContract`, `VerifyCommandTest.nodeOfADivergedCopyIsAnError`.
 
-**Cost.** At most two empty commits, so `erase --dry-run` needs a lake that can be written.
+**Cost.** At most two empty commits, so `erase --dry-run` needs a lake that can be written. A copy from before a clock correction is refused too, as a second tester found; the error now names the commit time.

@@ -44,7 +44,7 @@ public final class LakeMatch {
 
   private static IOException createMismatch(Lake lake, NodeClient client, long snapshotId) {
     return new IOException(
-        "%s serves another copy of the lake %s: they differ at snapshot %d"
+        "%s serves another copy of the lake %s: snapshot %d is missing or has another commit time"
             .formatted(client, lake.store().locate(""), snapshotId));
   }
 }

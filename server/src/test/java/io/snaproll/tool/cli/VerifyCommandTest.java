@@ -160,6 +160,7 @@ final class VerifyCommandTest {
   void nodeOfADivergedCopyIsAnError() {
     commitTime = commitTime.minusMillis(1);
     runVerify().requireError("serves another copy of the lake");
+    runVerify().requireError("snapshot 1 is missing or has another commit time");
   }
 
   @Test
