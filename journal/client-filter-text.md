@@ -8,4 +8,6 @@
 
 **Fix.** A filter gets Jackson's text too.
 
+**Cost.** A second tester showed the other side: text that another producer wrote in UTC, or as `MAY`, no longer matches such an object. One text cannot serve both, so the changelog has the upgrade step.
+
 **Test.** `SnaprollClientTest.filtersByTheTextThatItWroteForAnObject`.
