@@ -1,5 +1,7 @@
 package io.snaproll.ingest.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.snaproll.common.Json;
 import io.snaproll.testing.ExpectedFailure;
 import java.time.Duration;
@@ -124,9 +126,10 @@ final class DeleteRetentionTest extends DebeziumFixture {
   private void writeFormat2Cursor(String operation, String source) {
     readChange(operation, 1, 10, source);
     ObjectNode cursor = Json.MAPPER.readTree(decodeCursor().encode()).asObject().put("format", 2);
-    cursor.remove(List.of("lastRecord", "readStartMillis"));
-    cursor.withObjectProperty("debezium").retain("sequencer", "runId");
+    cursor.retain("format", "topic_id", "offset", "debezium");
+    cursor.withObjectProperty("debezium").retain("sequencer", "run_id");
     cursorsByName.put(getCursorName(), cursor.toString());
+    assertThat(decodeCursor().lacksZeroKeyColumns).as("decoded as format 2").isTrue();
   }
 
   private void checkGap(long nowMillis) {
