@@ -7,4 +7,4 @@ Stopping at every new type was rejected, because widening is common and changes 
 
 **Cost.** One skip in each such partition, also if a snapshot has already repaired the rows. The effect on throughput was not measured.
 
-**What remains.** The check needs schemas, and values that were read since the upgrade. `USING amount + 1` leaves the schema as it is, so no record shows it. A narrowed time type changes the schema too, and is not checked.
+**What remains.** The check needs schemas, and values that were read since the upgrade. `USING amount + 1` leaves the schema as it is, so no record shows it. [Timestamps](debezium-narrowed-timestamp.md) have the same check.

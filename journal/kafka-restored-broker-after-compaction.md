@@ -8,6 +8,6 @@ If that is before the cursor, it fetches from there, and stops at a committed re
 **Tests.** `KafkaFaultTest.restoredBrokerStopsThePartitionAfterCompactionOfTheLastReadOffset` and `PartitionReaderTest.rechecksTheOffsetsBeforeACompactedLastRecordOnce`.
 
 **What remains.** The restore is missed if no new record before the cursor has a timestamp above all that were read, as when producers set old timestamps; `PartitionReaderTest` has the expected failure.
-An exact check needs a digest of each read record, since compaction may leave any subset. Requiring a later record with the absent record's key would narrow the case, and was not built.
+An exact check needs a digest of each read record, since compaction may leave any subset. [Requiring a later record with the absent record's key](kafka-restored-broker-with-old-timestamps.md) narrows the case.
 
 **Cost.** One request at a reconnection after such a compaction. A transactional topic with old timestamps may be fetched again from its first marker.

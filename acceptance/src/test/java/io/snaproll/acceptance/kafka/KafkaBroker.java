@@ -3,6 +3,7 @@ package io.snaproll.acceptance.kafka;
 import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.PortRange;
+import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
@@ -17,9 +18,12 @@ import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -165,6 +169,18 @@ final class KafkaBroker implements AutoCloseable {
         admin
             .createTopics(List.of(new NewTopic(name, partitionCount, (short) 1).configs(config)))
             .all());
+  }
+
+  /** Returns once the broker reports the new value. */
+  void setTopicConfig(String name, ConfigEntry entry) {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+    AlterConfigOp operation = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
+    await(admin.incrementalAlterConfigs(Map.of(topic, List.of(operation))).all());
+    Waiting.waitUntil(
+        "the broker has " + entry,
+        () ->
+            await(admin.describeConfigs(List.of(topic)).all()).values().stream()
+                .allMatch(config -> config.get(entry.name()).value().equals(entry.value())));
   }
 
   Properties createProperties(Map<String, String> overrides) {

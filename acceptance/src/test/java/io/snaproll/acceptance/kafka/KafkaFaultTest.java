@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that each need a broker or a node of their own. */
 class KafkaFaultTest {
@@ -48,6 +51,7 @@ class KafkaFaultTest {
 
   @TempDir private Path directory;
   @AutoClose private KafkaBroker broker;
+  private long recordAgeMillis;
 
   @BeforeEach
   void startBroker() throws IOException {
@@ -71,8 +75,12 @@ class KafkaFaultTest {
     }
   }
 
-  @Test
-  void restoredBrokerStopsThePartitionAfterCompactionOfTheLastReadOffset() throws IOException {
+  /** With current timestamps, key 3 reappears, so only the timestamps reveal the restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredBrokerStopsThePartitionAfterCompactionOfTheLastReadOffset(boolean hasOldTimestamps)
+      throws IOException {
+
     broker.createTopic(
         "keyed",
         1,
@@ -84,13 +92,18 @@ class KafkaFaultTest {
       waitForMetric(cluster, "snaproll_events_total", 3);
       assertThat(cluster.getNode(0).terminateProcess()).isZero();
       restoreBroker(backupDirectory);
+      recordAgeMillis = hasOldTimestamps ? Duration.ofDays(1).toMillis() : 0;
       produceKeyedRows(4, 5, 6);
+      recordAgeMillis = 0;
       waitUntil(
           "compaction removes offset 2",
           () -> {
             produceKeyedRows(5);
             return readNextOffset("keyed", 2) > 2;
           });
+      if (!hasOldTimestamps) {
+        produceKeyedRows(3);
+      }
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
       postSkip(cluster, "'topic':'keyed','offset':3").requireStatus(204);
@@ -152,6 +165,39 @@ class KafkaFaultTest {
       waitForLog(cluster, "lacks DescribeConfigs");
       grant.accept(AclOperation.DESCRIBE_CONFIGS);
       waitForMetric(cluster, "snaproll_events_total", 2);
+    }
+  }
+
+  /** Both runs started in 1970, so the first sent row 2 after the second's start and a marker. */
+  @Test
+  void laterCompactionSettingsDoNotEndAStop() throws IOException {
+    broker.createTopic("changes", 1, Map.of("cleanup.policy", "compact"));
+    try (KafkaProducer<String, String> producer =
+        broker.createProducer(Map.of("transactional.id", "connector", "max.block.ms", "180000"))) {
+      producer.initTransactions();
+      for (int id : List.of(1, 2, 3)) {
+        ProducerRecord<String, String> record =
+            new ProducerRecord<>("changes", formatKey(id), formatChange(id, ""));
+        String runId = "00000000-000%d-7000-8000-000000000000".formatted(id / 3);
+        record.headers().add("__debezium.context.runId", runId.getBytes(ISO_8859_1));
+        producer.beginTransaction();
+        KafkaBroker.await(producer.send(record));
+        producer.commitTransaction();
+      }
+    }
+    try (Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
+      waitForLog(cluster, "had started");
+      for (ConfigEntry entry :
+          List.of(
+              new ConfigEntry("min.compaction.lag.ms", Long.toString(Long.MAX_VALUE)),
+              new ConfigEntry("cleanup.policy", "delete"))) {
+        assertThat(cluster.getNode(0).terminateProcess()).isZero();
+        broker.setTopicConfig("changes", entry);
+        cluster.startAllNodes();
+        waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      }
+      postSkip(cluster, "'topic':'changes','offset':4").requireStatus(204);
+      waitForMetric(cluster, "snaproll_events_total", 3);
     }
   }
 
@@ -315,7 +361,9 @@ class KafkaFaultTest {
         broker.createProducer(Map.of("max.block.ms", "180000"))) {
       for (int id : ids) {
         String row = formatJson("{'id':%d,'v':1,'kind':1}", id);
-        KafkaBroker.await(producer.send(new ProducerRecord<>("keyed", formatKey(id), row)));
+        long timestampMillis = System.currentTimeMillis() - recordAgeMillis;
+        KafkaBroker.await(
+            producer.send(new ProducerRecord<>("keyed", 0, timestampMillis, formatKey(id), row)));
       }
     }
   }

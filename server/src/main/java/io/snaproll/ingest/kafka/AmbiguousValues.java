@@ -24,11 +24,15 @@ final class AmbiguousValues {
   /** The columns in which an operator has accepted negative integers, or the epoch. */
   private Set<String> acceptedColumns = new TreeSet<>();
 
-  /** The source table of the last update with an old row; a table's partitions may differ. */
+  /** The source table of the last change with an old row; a table's partitions may differ. */
   private @Nullable String oldRowTable;
+
+  /** That of the last delete with the old values of other message.key.columns. */
+  private @Nullable String oldRecordKeyTable;
 
   private boolean acceptsUpdatesWithoutOldRow;
   private boolean acceptsDeletesWithoutOldRow;
+  private boolean acceptsReadsOfSharedKeys;
 
   /** The example connectors' header; they have always had bigint.unsigned.handling.mode=precise. */
   transient boolean hasExampleHeader;
@@ -68,11 +72,24 @@ final class AmbiguousValues {
    * Debezium discards an incremental snapshot's read of a deleted row by the delete's record key.
    *
    * @param hasOtherRecordKey whether that key has a column outside the primary key
+   * @param hasLoggedKey whether the old row has the logged value of each column of that key
    */
-  void checkDelete(Table table, Message message, BooleanSupplier hasOtherRecordKey) {
-    if (!acceptsDeletesWithoutOldRow
-        && message.payload().path("source").path("table").asString("").equals(oldRowTable)
-        && DebeziumRows.classifyOldRow(table, message) == OldRow.KEY_ONLY
+  void checkDelete(
+      Table table,
+      Message message,
+      BooleanSupplier hasOtherRecordKey,
+      BooleanSupplier hasLoggedKey) {
+    if (acceptsDeletesWithoutOldRow || !message.payload().path("source").has("lsn")) {
+      return;
+    }
+    String sourceTable = message.payload().path("source").path("table").asString("");
+    OldRow oldRow = DebeziumRows.classifyOldRow(table, message);
+    if (oldRow != OldRow.KEY_ONLY) {
+      if (hasOtherRecordKey.getAsBoolean() && hasLoggedKey.getAsBoolean()) {
+        oldRecordKeyTable = sourceTable;
+        oldRowTable = oldRow == OldRow.WHOLE ? sourceTable : oldRowTable;
+      }
+    } else if ((sourceTable.equals(oldRowTable) || sourceTable.equals(oldRecordKeyTable))
         && hasOtherRecordKey.getAsBoolean()) {
       throw new PartitionStoppedException(
           "the delete's old row has only the primary key, unlike earlier ones, so the source"
@@ -80,6 +97,18 @@ final class AmbiguousValues {
               + " concurrent incremental snapshot may restore the row. A skip applies such deletes"
               + " from now on; set the identity to FULL, and delete the rows that the source lacks",
           accepted -> accepted.ambiguousValues.acceptsDeletesWithoutOldRow = true);
+    }
+  }
+
+  /** Debezium buffers a chunk's reads by record key, and starts the next chunk above that key. */
+  void checkIncrementalRead(Table table, BooleanSupplier lacksKeyColumn) {
+    if (!acceptsReadsOfSharedKeys && lacksKeyColumn.getAsBoolean()) {
+      throw new PartitionStoppedException(
+          ("the record key lacks a key column of table %s, and an incremental snapshot sends one"
+                  + " row for each record key, so it may omit rows. A skip applies such snapshots"
+                  + " from now on; unless message.key.columns are unique, take a blocking snapshot")
+              .formatted(table),
+          accepted -> accepted.ambiguousValues.acceptsReadsOfSharedKeys = true);
     }
   }
 

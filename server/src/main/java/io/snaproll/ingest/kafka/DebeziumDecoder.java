@@ -177,13 +177,7 @@ final class DebeziumDecoder {
   /** Compaction keeps one record for all the rows that share a record key. */
   private void checkCompactedKey(
       Table table, ConsumerRecord<byte[], byte[]> record, DebeziumState state) {
-    Message key =
-        state.sequencer.runs.hasUnacceptedGap() && isCompacted() ? readKey(record.key()) : null;
-    if (key != null
-        && !key.payload().propertyNames().stream()
-            .map(table::findColumnIndex)
-            .toList()
-            .containsAll(table.keyColumnIndexes())) {
+    if (state.sequencer.runs.hasUnacceptedGap() && isCompacted() && lacksKeyColumn(table, record)) {
       throw new PartitionStoppedException(
           ("offsets are missing, and the record key lacks a key column of table %s, so compaction"
                   + " may have removed the last records of other rows; add the primary key to"
@@ -561,6 +555,9 @@ final class DebeziumDecoder {
       Output output) {
     RowSequencer sequencer = state.sequencer;
     Change read = findChange(record, message.payload());
+    if (isIncremental(message)) {
+      state.ambiguousValues.checkIncrementalRead(table, () -> lacksKeyColumn(table, record));
+    }
     if (record.offset() == 0
         && read != null
         && read.position().database() == SourcePosition.Database.POSTGRESQL
@@ -624,6 +621,15 @@ final class DebeziumDecoder {
     return !state.hasOldRecordKeys
         && position.database() == SourcePosition.Database.POSTGRESQL
         && hasOtherRecordKey(table, record);
+  }
+
+  private boolean lacksKeyColumn(Table table, ConsumerRecord<byte[], byte[]> record) {
+    Message key = readKey(record.key());
+    return key != null
+        && !key.payload().propertyNames().stream()
+            .map(table::findColumnIndex)
+            .toList()
+            .containsAll(table.keyColumnIndexes());
   }
 
   private boolean hasOtherRecordKey(Table table, ConsumerRecord<byte[], byte[]> record) {
@@ -711,7 +717,11 @@ final class DebeziumDecoder {
       state.ambiguousValues.checkOldRow(table, change.operation(), message);
       state.decimalScales.checkTypes(message);
       if (change.operation().equals("d")) {
-        state.ambiguousValues.checkDelete(table, message, () -> hasOtherRecordKey(table, record));
+        state.ambiguousValues.checkDelete(
+            table,
+            message,
+            () -> hasOtherRecordKey(table, record),
+            () -> hasLoggedKey(table, record, message));
       }
       if (change.operation().equals("u") && envelope.path("after").isObject()) {
         state.knownKeys.checkUpdate(table, change.position(), message, this::isCompacted);
@@ -893,7 +903,7 @@ final class DebeziumDecoder {
             .formatted(cause, table));
   }
 
-  private static Long hashKey(byte @Nullable [] key) {
+  static Long hashKey(byte @Nullable [] key) {
     return key == null ? 0 : Hashing.farmHashFingerprint64().hashBytes(key).asLong();
   }
 

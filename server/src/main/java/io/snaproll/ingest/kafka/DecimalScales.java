@@ -6,6 +6,8 @@ import io.snaproll.ingest.kafka.ConnectJsonReader.Message;
 import io.snaproll.schema.Table;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -15,6 +17,8 @@ import tools.jackson.databind.JsonNode;
  */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 final class DecimalScales {
+  private static final Pattern SECOND_FRACTION = Pattern.compile("\\.(\\d{0,8}[1-9])");
+
   /** {@code timeMillis} is the source's time of the record that set {@code digitCount}. */
   private record Scale(int digitCount, String sourceTable, long timeMillis) {
     static final Scale ZERO = new Scale(0, "", 0);
@@ -31,17 +35,29 @@ final class DecimalScales {
   /** {@code row} has the encodings of an event, not Debezium's. */
   void recordRow(Table table, JsonNode row, Message message) {
     for (Map.Entry<String, JsonNode> entry : row.properties()) {
-      if (!entry.getValue().isBigDecimal() || table.findColumnIndex(entry.getKey()) < 0) {
+      int digitCount = countFractionDigits(table, entry.getKey(), entry.getValue());
+      if (digitCount <= 0) {
         continue;
       }
       Scale previous = scalesByField.getOrDefault(entry.getKey(), Scale.ZERO);
-      Scale scale =
-          Scale.create(entry.getValue().decimalValue().stripTrailingZeros().scale(), message);
+      Scale scale = Scale.create(digitCount, message);
       // A replay may have values from before an accepted ALTER TABLE.
       if (scale.digitCount > previous.digitCount && scale.timeMillis >= previous.timeMillis) {
         scalesByField.put(entry.getKey(), scale);
       }
     }
+  }
+
+  private static int countFractionDigits(Table table, String name, JsonNode value) {
+    int columnIndex = table.findColumnIndex(name);
+    if (columnIndex < 0) {
+      return 0;
+    }
+    if (table.columns().get(columnIndex).type().isTemporal()) {
+      Matcher fraction = SECOND_FRACTION.matcher(value.stringValue(""));
+      return fraction.find() ? fraction.group(1).length() : 0;
+    }
+    return value.isBigDecimal() ? value.decimalValue().stripTrailingZeros().scale() : 0;
   }
 
   /** Checks a new change, which may precede a snapshot whose rows have a wider type. */

@@ -28,7 +28,16 @@ final class DeleteRetentions {
   /** Kafka's default, which is assumed for a user without the permission DescribeConfigs. */
   private static final Duration DEFAULT_RETENTION = Duration.ofDays(1);
 
-  private record Compaction(Duration deleteRetention, long minLagMillis, boolean assumed) {}
+  /** The field names are part of the lake format. */
+  record Compaction(long deleteRetentionMillis, long minLagMillis, boolean assumed) {
+    /** Returns settings under which compaction removes what it does under either. */
+    Compaction merge(Compaction other) {
+      return new Compaction(
+          Math.min(deleteRetentionMillis, other.deleteRetentionMillis),
+          Math.min(minLagMillis, other.minLagMillis),
+          assumed || other.assumed);
+    }
+  }
 
   private final Admin admin;
   private final Environment environment;
@@ -44,17 +53,22 @@ final class DeleteRetentions {
   }
 
   /** Returns the topic's delete.retention.ms, or nothing if it is not compacted. */
-  Optional<Duration> find(String topic) {
-    return findCompaction(topic).map(Compaction::deleteRetention);
+  Optional<Duration> find(String topic, KafkaPosition position) {
+    return position
+        .mergeCompaction(findCompaction(topic))
+        .map(value -> Duration.ofMillis(value.deleteRetentionMillis));
   }
 
   /**
    * Returns whether compaction may have removed a record of {@code timestampMillis} or later. Half
    * of min.compaction.lag.ms is a margin for the difference between the clocks.
    */
-  boolean mayBeCompactedSince(String topic, long timestampMillis) {
+  boolean mayBeCompactedSince(String topic, KafkaPosition position, long timestampMillis) {
     long ageMillis = Math.max(0, environment.currentTimeMillis() - timestampMillis);
-    return findCompaction(topic).filter(value -> ageMillis >= value.minLagMillis / 2).isPresent();
+    return position
+        .mergeCompaction(findCompaction(topic))
+        .filter(value -> ageMillis >= value.minLagMillis / 2)
+        .isPresent();
   }
 
   /** Returns how many results were assumed, because the user lacks DescribeConfigs. */
@@ -90,13 +104,10 @@ final class DeleteRetentions {
       return Optional.ofNullable(config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
           .filter(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))
           .map(_ -> config.get(TopicConfig.DELETE_RETENTION_MS_CONFIG))
-          .map(
-              retention ->
-                  new Compaction(
-                      Duration.ofMillis(Long.parseLong(retention.value())), minLagMillis, false));
+          .map(retention -> new Compaction(Long.parseLong(retention.value()), minLagMillis, false));
     } catch (UncheckedExecutionException e) {
       if (e.getCause() instanceof AuthorizationException) {
-        return Optional.of(new Compaction(DEFAULT_RETENTION, 0, true));
+        return Optional.of(new Compaction(DEFAULT_RETENTION.toMillis(), 0, true));
       }
       throw new KafkaException(
           "cannot read the configuration of topic " + topic + ": " + e.getCause(), e);

@@ -7,8 +7,10 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.snaproll.common.Json;
 import io.snaproll.common.RequestException;
+import io.snaproll.ingest.kafka.DeleteRetentions.Compaction;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +54,23 @@ public final class KafkaPosition {
   /** Reveals such a broker if compaction has removed the offset of {@link #lastRecord}. */
   @Nullable TimestampBound timestampBound;
 
+  /** Of the key of {@link #lastRecord}, if only a later record of that key can compact it. */
+  @Nullable Long lastKeyHash;
+
+  /** Of the key of such a record that is absent, until that later record is read. */
+  @Nullable Long awaitedKeyHash;
+
   /** The partition has lost records that were read, and may have others from this offset on. */
   @Nullable Long divergentOffset;
 
   /** Of the reason of the last stop at {@link #offset}, unless a skip has ended that stop. */
   private @Nullable Integer stopHash;
+
+  /** The topic's settings at the stops since the partition's end; later ones restore no record. */
+  private @Nullable Compaction stopCompaction;
+
+  /** The settings that the last check has used. */
+  private transient @Nullable Compaction checkedCompaction;
 
   /** An operator has accepted that stop, or any stop at this offset in formats 1 and 2. */
   boolean skipRequested;
@@ -146,6 +160,23 @@ public final class KafkaPosition {
   void recordStop(String reason) {
     stopHash = reason.hashCode();
     skipRequested = false;
+    if (checkedCompaction != null && !checkedCompaction.assumed()) {
+      stopCompaction = checkedCompaction;
+    }
+  }
+
+  /** Returns the topic's {@code current} settings merged with those of the backlog's stops. */
+  Optional<Compaction> mergeCompaction(Optional<Compaction> current) {
+    Optional<Compaction> merged =
+        Stream.concat(current.stream(), Stream.ofNullable(stopCompaction))
+            .reduce(Compaction::merge);
+    checkedCompaction = merged.orElse(null);
+    return merged;
+  }
+
+  void recordPartitionEnd() {
+    stopCompaction = null;
+    checkedCompaction = null;
   }
 
   boolean tryConsumeSkip(String reason) {
@@ -168,6 +199,21 @@ public final class KafkaPosition {
     ConsumerRecord<byte[], byte[]> last = records.getLast();
     advance(last.offset() + 1, last.leaderEpoch().orElse(null));
     lastRecord = RecordDigest.compute(last);
+    lastKeyHash = last.value() == null ? null : hashKey(last);
+    if (awaitedKeyHash != null
+        && records.stream().map(KafkaPosition::hashKey).anyMatch(awaitedKeyHash::equals)) {
+      awaitedKeyHash = null;
+    }
+  }
+
+  /** Records that unread records may be lost, so that no key must reappear. */
+  void clearKeyHashes() {
+    lastKeyHash = null;
+    awaitedKeyHash = null;
+  }
+
+  private static @Nullable Long hashKey(ConsumerRecord<byte[], byte[]> record) {
+    return record.key() == null ? null : DebeziumDecoder.hashKey(record.key());
   }
 
   void advance(long nextOffset, @Nullable Integer nextLeaderEpoch) {

@@ -115,6 +115,19 @@ final class PartitionReader {
     return findRecoveryStart(firstOffset);
   }
 
+  /** Awaits the last read record's key if a fetch of these offsets has passed that record. */
+  void awaitCompactedKey(
+      List<ConsumerRecord<byte[], byte[]>> records, long fetchOffset, long nextOffset) {
+    RecordDigest last = position.lastRecord;
+    if (last != null
+        && position.awaitedKeyHash == null
+        && fetchOffset <= last.offset()
+        && last.offset() < nextOffset
+        && records.stream().noneMatch(record -> record.offset() == last.offset())) {
+      position.awaitedKeyHash = position.lastKeyHash;
+    }
+  }
+
   /**
    * Returns an earlier offset to fetch from, or null. That is needed if {@code records} lack the
    * last record that was read, and an offset before it has a later timestamp than all that were
@@ -257,6 +270,7 @@ final class PartitionReader {
               .formatted(gapOffset, retention.get().toMillis()),
           position.offset);
       position.readStartMillis = nowMillis;
+      position.clearKeyHashes();
     }
   }
 
@@ -281,6 +295,7 @@ final class PartitionReader {
 
   /** Requires that the position is the end offset that the broker sent with the last fetch. */
   void recordPartitionEnd(Schema schema, Consumer<RowBatch> output) {
+    position.recordPartitionEnd();
     if (position.debezium != null) {
       decodeRows(schema, output, (state, rows) -> state.sequencer.recordPartitionEnd(rows));
     }
@@ -300,6 +315,7 @@ final class PartitionReader {
     position.advance(nextOffset, null);
     position.lastRecord = null;
     position.timestampBound = null;
+    position.clearKeyHashes();
     updateState(
         state -> {
           state.sequencer.recordLoss();

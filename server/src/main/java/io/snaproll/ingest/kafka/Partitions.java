@@ -209,8 +209,9 @@ final class Partitions {
                 partition.topic(),
                 partition.partition(),
                 prefix -> cluster.state().findCursorPositions(prefix)),
-            () -> deleteRetentions.find(partition.topic()),
-            timeMillis -> deleteRetentions.mayBeCompactedSince(partition.topic(), timeMillis));
+            () -> deleteRetentions.find(partition.topic(), position),
+            timeMillis ->
+                deleteRetentions.mayBeCompactedSince(partition.topic(), position, timeMillis));
     readers.put(
         partition,
         new PartitionReader(
@@ -316,7 +317,8 @@ final class Partitions {
     List<ConsumerRecord<byte[], byte[]>> records = polled.records(partition);
     OffsetAndMetadata next = polled.nextOffsets().get(partition);
     if (next != null) {
-      fetchOffsets.put(partition, next.offset());
+      long fetchOffset = requireNonNull(fetchOffsets.put(partition, next.offset()));
+      reader.awaitCompactedKey(records, fetchOffset, next.offset());
       Long recheckOffset =
           reader.findRecheckOffset(records, millis -> fetchOffsetByTimestamp(partition, millis));
       if (recheckOffset == null) {
@@ -328,7 +330,8 @@ final class Partitions {
       }
     }
     Long divergentOffset = reader.findDivergentOffset(records, () -> fetchFirstOffset(partition));
-    if (divergentOffset == null && endsBeforePosition(partition, reader)) {
+    if (divergentOffset == null
+        && (endsBeforePosition(partition, reader) || endsWithoutAwaitedKey(partition, reader))) {
       divergentOffset = fetchFirstOffset(partition);
     }
     if (divergentOffset != null) {
@@ -365,6 +368,14 @@ final class Partitions {
     return fetchOffsets.getOrDefault(partition, offset) < offset
         && isAtEnd(partition)
         && fetchEndOffset(partition) < offset;
+  }
+
+  /** Compaction removes a record only for a later one of its key, which a restored log lacks. */
+  private boolean endsWithoutAwaitedKey(TopicPartition partition, PartitionReader reader) {
+    KafkaPosition position = reader.getPosition();
+    return position.awaitedKeyHash != null
+        && isAtEnd(partition)
+        && fetchEndOffset(partition) <= position.offset;
   }
 
   private boolean isAtEnd(TopicPartition partition) {

@@ -278,6 +278,16 @@ final class DebeziumKeyTest extends DebeziumFixture {
     assertRows("");
   }
 
+  /** SET id = id + 11 moves even keys to odd ones, so no two rows share a key. */
+  @Test
+  @ExpectedFailure("may exchange over 64 values")
+  void appliesManyMovesToUnusedKeysBetweenTheOldOnes() {
+    for (int id = 2; id <= 200; id += 2) {
+      moveRow(id, id + 11, id, 1000 + id);
+    }
+    assertThat(formatRows()).startsWith("13=2 15=4").endsWith("209=198 211=200");
+  }
+
   @Test
   void appliesManyMovesToUnusedKeys() {
     for (int id = 1; id <= 100; id++) {
@@ -517,6 +527,11 @@ final class DebeziumKeyTest extends DebeziumFixture {
     keyFormat = WIDENED_KEY.replace("id", keyName);
     partition = 0;
     Runnable read = () -> readChange("r", 1, 11, formatReadPosition(shape, 4));
+    if (keyName.equals("seller")) {
+      assertStop("may omit rows", read);
+      cursorsByName.replaceAll(
+          (_, cursor) -> cursor.replace("shared_keys\":false", "shared_keys\":true"));
+    }
     if (shape.equals("sequence") && keyName.equals("seller")) {
       assertStopAndSkip("REPLICA IDENTITY", read);
     } else {

@@ -5,6 +5,7 @@ import io.snaproll.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records in which a setting of the connector or the source may have replaced a value. */
@@ -231,6 +232,42 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     readFee("c", 3, "1.23", DECIMAL_FORMAT.formatted(2));
     recordIdle();
     assertRows("1=1 2=2 3=3 9=9");
+  }
+
+  /** The parameters are those of column.propagate.source.type in Debezium 3.7.1. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  | Timestamp      | ""
+          false | MicroTimestamp | ""
+          false | ZonedTimestamp | ""
+          true  | ZonedTimestamp | '_type':'TIMESTAMP'
+          true  | MicroTimestamp | '_type':'DATETIME','_length':'4'
+          false | MicroTimestamp | '_type':'DATETIME','_length':'5'
+          true  | ZonedTimestamp | '_type':'TIMESTAMPTZ','_length':'31','_scale':'2'
+          false | ZonedTimestamp | '_type':'TIMESTAMPTZ','_length':'34','_scale':'5'
+          """)
+  void stopsAtATypeThatCannotHoldAnEarlierTimestamp(boolean stops, String name, String parameters) {
+    schema =
+        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN fee TIMESTAMPTZ;")
+            .compileChange(schema);
+    String typeFormat = "'type':'%s','name':'io.debezium.time.%s','parameters':{%s}";
+    readFee("c", 1, "1577840461123450", typeFormat.formatted("int64", "MicroTimestamp", ""));
+    boolean zoned = name.startsWith("Zoned");
+    String value = zoned ? "'2020-01-01T01:01:01Z'" : "1577840000000";
+    String type =
+        typeFormat.formatted(
+            zoned ? "string" : "int64", name, parameters.replace("_", "__debezium.source.column."));
+    if (stops) {
+      assertStopAndSkip("ALTER TABLE", () -> readFee("c", 2, value, type));
+    } else {
+      readFee("c", 2, value, type);
+    }
+    readFee("c", 3, value, type);
+    assertRows("1=1 2=2 3=3");
   }
 
   private void addFeeColumn() {

@@ -2,6 +2,7 @@ package io.snaproll.ingest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -166,6 +167,51 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
         "REPLICA IDENTITY", () -> readChange("d", 1, 0, formatPosition("sequence", 2)));
     readChange("d", 2, 0, formatPosition("sequence", 3));
     assertRows("");
+  }
+
+  /** Row 9 is in a source partition with REPLICA IDENTITY FULL, and row 1 in one without. */
+  @ParameterizedTest
+  @CsvSource({"d,0,''", "u,11,1=11"})
+  void stopsAtAChangeWithoutItsOldRecordKeyAfterADeleteWithIt(
+      String operation, int cents, String expected) {
+    readDeleteWithOldRow("");
+    keyFormat = "{'cents':" + cents + ",'id':%d}";
+    assertStopAndSkip(
+        "REPLICA IDENTITY", () -> readChange(operation, 1, cents, formatPosition("sequence", 2)));
+    assertRows(expected);
+  }
+
+  /** The identity may be an index on the record key, under which an update has no old row. */
+  @Test
+  void stopsOnlyAtADeleteWithoutItsRecordKeyAfterADeleteWithPartOfTheOldRow() {
+    schema =
+        SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN fee BIGINT;")
+            .compileChange(schema);
+    readDeleteWithOldRow("'fee':null,");
+    readChange("u", 1, 10, formatPosition("sequence", 2));
+    assertRows("1=10");
+    keyFormat = "{'cents':0,'id':%d}";
+    assertStop("REPLICA IDENTITY", () -> readChange("d", 1, 0, formatPosition("sequence", 3)));
+  }
+
+  private void readDeleteWithOldRow(String otherFields) {
+    keyFormat = "{'cents':10,'id':%d}";
+    readRecord(
+        9,
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'cents'}]}]},'payload':%s}"
+            .formatted(
+                formatChange("d", 9, 10, formatPosition("sequence", 1))
+                    .replace("'cents'", otherFields + "'cents'")));
+  }
+
+  @Test
+  void stopsOnceAtAnIncrementalSnapshotWhoseRecordKeyLacksThePrimaryKey() {
+    keyFormat = "{'seller':1}";
+    readChange("r", 1, 10, formatInitialPosition("gtid", 1));
+    assertStopAndSkip("may omit", () -> readChange("r", 2, 20, formatReadPosition("gtid", 3)));
+    readChange("r", 3, 30, formatReadPosition("gtid", 4));
+    recordIdle();
+    assertRows("1=10 2=20 3=30");
   }
 
   private void readUpdateWithOldRow() {

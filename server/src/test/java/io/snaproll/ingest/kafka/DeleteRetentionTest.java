@@ -123,6 +123,16 @@ final class DeleteRetentionTest extends DebeziumFixture {
     assertRows("");
   }
 
+  /** The gap had the tombstone of row 1, which expired while the retention was a day. */
+  @Test
+  @ExpectedFailure("1=10")
+  void removesARowWhoseTombstoneExpiredBeforeTheRetentionWasRaised() {
+    writeFormat2Cursor("c", formatPosition("sequence", READ_MILLIS));
+    deleteRetention = Duration.ofDays(7);
+    checkGap(AFTER_EXPIRY_MILLIS);
+    assertRows("");
+  }
+
   private void writeFormat2Cursor(String operation, String source) {
     readChange(operation, 1, 10, source);
     ObjectNode cursor = Json.MAPPER.readTree(decodeCursor().encode()).asObject().put("format", 2);

@@ -143,13 +143,17 @@ final class PartitionReaderTest {
     assertThat(reader.findDivergentOffset(List.of(createRecord(2, 9, 31)), () -> 0)).isZero();
   }
 
+  /** The key of the absent last record reappears, as it would without a restore. */
   @Test
   @ExpectedFailure("Expecting actual not to be null")
   void noticesARestoredBrokerWhoseNewRecordsHaveEarlierTimestampsAfterCompaction() {
     PartitionReader reader = createReader(false);
     reader.readRecords(
         List.of(createRecord(0, 1, 20), createRecord(1, 2, 20)), SCHEMA, this::addRows);
-    assertThat(reader.findDivergentOffset(List.of(createRecord(0, 9, 10)), () -> 0)).isNotNull();
+    assertThat(
+            reader.findDivergentOffset(
+                List.of(createRecord(0, 9, 10), createRecord(2, 2, 10)), () -> 0))
+        .isNotNull();
   }
 
   private static ConsumerRecord<byte[], byte[]> createRecord(
