@@ -52,6 +52,7 @@ class KafkaFaultTest {
   @TempDir private Path directory;
   @AutoClose private KafkaBroker broker;
   private long recordAgeMillis;
+  private long keyedEndOffset;
 
   @BeforeEach
   void startBroker() throws IOException {
@@ -106,7 +107,8 @@ class KafkaFaultTest {
       }
       cluster.startAllNodes();
       waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
-      postSkip(cluster, "'topic':'keyed','offset':3").requireStatus(204);
+      long stopOffset = hasOldTimestamps ? keyedEndOffset : 3;
+      postSkip(cluster, "'topic':'keyed','offset':" + stopOffset).requireStatus(204);
       waitUntil(
           "the view has all 6 keys",
           () -> cluster.getClient(0).queryRollup("c").getRows().equals("[[1,6]]"));
@@ -362,8 +364,8 @@ class KafkaFaultTest {
       for (int id : ids) {
         String row = formatJson("{'id':%d,'v':1,'kind':1}", id);
         long timestampMillis = System.currentTimeMillis() - recordAgeMillis;
-        KafkaBroker.await(
-            producer.send(new ProducerRecord<>("keyed", 0, timestampMillis, formatKey(id), row)));
+        ProducerRecord<String, String> record = new ProducerRecord<>("keyed", 0, timestampMillis, formatKey(id), row);
+        keyedEndOffset = KafkaBroker.await(producer.send(record)).offset() + 1;
       }
     }
   }

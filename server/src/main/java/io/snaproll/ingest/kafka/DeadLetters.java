@@ -1,6 +1,7 @@
 package io.snaproll.ingest.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -46,9 +47,10 @@ final class DeadLetters implements AutoCloseable {
     try {
       Uninterruptibles.getUninterruptibly(producer.send(copy));
     } catch (ExecutionException e) {
+      // The cause's message may differ in each retry, which would withdraw a skip of this stop.
       throw new PartitionStoppedException(
           "%s; dead-letter topic %s did not take the record: %s"
-              .formatted(reason, topic, e.getCause()));
+              .formatted(reason, topic, requireNonNull(e.getCause()).getClass().getSimpleName()));
     }
     statistics.deadLetterCount.incrementAndGet();
   }

@@ -170,8 +170,16 @@ final class DebeziumDecoder {
     // A truncate has no key.
     if (record.key() != null) {
       state.keyEncodingGaps.checkRecord(
-          () -> computeKeyEncoding(table, record.key()), readStartMillis, deleteRetention);
+          () -> hashKeyTypes(table, record.key()), readStartMillis, deleteRetention);
     }
+  }
+
+  /** Without a schema, NULL in a column outside the primary key would look like another type. */
+  private int hashKeyTypes(Table table, byte[] key) {
+    Message message = readKey(key);
+    return message == null || message.fields().isEmpty()
+        ? computeKeyEncoding(table, key)
+        : ConnectJsonReader.hashEncoding(message) | 1;
   }
 
   /** Compaction keeps one record for all the rows that share a record key. */
@@ -248,7 +256,9 @@ final class DebeziumDecoder {
           change,
           connectorTimeMicros,
           record.headers().lastHeader(NEW_KEY_HEADER) != null,
-          () -> isNewChange(change, state));
+          () ->
+              isNewChange(change, state)
+                  || state.sequencer.order.classifyChange(change) == Relation.UNKNOWN);
     }
   }
 

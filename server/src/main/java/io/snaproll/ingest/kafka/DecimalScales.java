@@ -25,8 +25,12 @@ final class DecimalScales {
 
     static Scale create(int digitCount, Message message) {
       JsonNode source = message.payload().path("source");
-      return new Scale(
-          digitCount, source.path("table").asString(""), source.path("ts_ms").longValue(0));
+      long timeMillis = source.path("ts_ms").longValue(0);
+      // A MySQL snapshot's source time includes the offset of the server's time zone.
+      if (source.has("file") && message.payload().path("op").stringValue("").equals("r")) {
+        timeMillis = message.payload().path("ts_ms").longValue(timeMillis);
+      }
+      return new Scale(digitCount, source.path("table").asString(""), timeMillis);
     }
   }
 

@@ -59,9 +59,10 @@ final class SplitUpdates {
 
   /** With {@code beginsUpdate}, the change is the delete of a split update. */
   void recordChange(
-      Change change, long connectorTimeMicros, boolean beginsUpdate, BooleanSupplier isNew) {
+      Change change, long connectorTimeMicros, boolean beginsUpdate, BooleanSupplier mayBeNew) {
     long updateId = change.fingerprint() + change.position().timeMicros();
-    boolean incomplete = beginsUpdate && (isNew.getAsBoolean() || !listDeletes(updateId).isEmpty());
+    boolean incomplete =
+        beginsUpdate && (mayBeNew.getAsBoolean() || !listDeletes(updateId).isEmpty());
     LastChange previous = findLastChange(change.runId());
     if (previous != null) {
       lastChanges.remove(previous);

@@ -270,6 +270,16 @@ final class DebeziumSettingsTest extends DebeziumFixture {
     assertRows("1=1 2=2 3=3");
   }
 
+  /** A MySQL snapshot's source time includes the offset of the server's time zone. */
+  @Test
+  void stopsAtANarrowedTypeAfterAMySqlSnapshotEastOfUtc() {
+    addFeeColumn();
+    String read = formatChange("r", 1, 1, formatBinlog("", 6, 100, 28_800_001));
+    readFee(1, read.replace("'op'", "'ts_ms':1,'op'"), "1.234", DECIMAL_FORMAT.formatted(3));
+    String change = formatChange("c", 2, 2, formatPosition("gtid", 5_000));
+    assertStop("ALTER TABLE", () -> readFee(2, change, "5", DECIMAL_FORMAT.formatted(2)));
+  }
+
   private void addFeeColumn() {
     schema =
         SchemaDefinition.capture(schema, "ALTER TABLE t ADD COLUMN fee DECIMAL(9,4);")
@@ -277,13 +287,14 @@ final class DebeziumSettingsTest extends DebeziumFixture {
   }
 
   private void readFee(String operation, int id, String fee, String type) {
+    readFee(id, formatChange(operation, id, id, formatPosition("sequence", id)), fee, type);
+  }
+
+  private void readFee(int id, String change, String fee, String type) {
     readRecord(
         id,
         "{'schema':{'fields':[{'field':'after','fields':[{'field':'fee',%s}]}]},'payload':%s}"
-            .formatted(
-                type,
-                formatChange(operation, id, id, formatPosition("sequence", id))
-                    .replace("'cents'", "'fee':" + fee + ",'cents'")));
+            .formatted(type, change.replace("'cents'", "'fee':" + fee + ",'cents'")));
   }
 
   private void readMySqlRow(int id, String values, String field) {

@@ -111,6 +111,23 @@ final class DeleteRetentionTest extends DebeziumFixture {
     assertRows("1=10 2=2 3=3");
   }
 
+  @Test
+  void stopsAFirstReadAtAnExpiredGapBeforeANewTypeOfOtherKeyColumns() {
+    String format =
+        "{'schema':{'fields':[{'field':'seller'},{'field':'id','type':'%s'}]},"
+            + "'payload':{'seller':1,'id':%%d}}";
+    checkFetch(AFTER_EXPIRY_MILLIS, List.of(createRecord(0, READ_MILLIS)));
+    recordTimeMillis = READ_MILLIS - 10;
+    keyFormat = format.formatted("int32");
+    for (int id : List.of(1, 2)) {
+      readChange("c", id, id, formatPosition("sequence", id));
+      gapOffsetCount = 2;
+      passGap();
+    }
+    keyFormat = format.formatted("int64");
+    assertStop("earlier encoding", () -> readChange("c", 3, 3, formatPosition("sequence", 3)));
+  }
+
   /** The missing offsets had the delete of row 1 and its tombstone, with a new key type. */
   @Test
   @ExpectedFailure("1=10")

@@ -50,6 +50,28 @@ final class SplitUpdatesTest extends DebeziumFixture {
     assertRows("2=10 4=10");
   }
 
+  /** No fingerprint shows whether the second run repeats the transaction or resumes it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksTheUpdateOfARunThatResumesALongMySqlTransaction(boolean sendsCreate) {
+    shape = "gtid";
+    partitionCount = 1;
+    for (int id = 100; id < 140; id++) {
+      readRow("c", id, 2);
+    }
+    selectRun(2);
+    readDelete();
+    if (sendsCreate) {
+      readRow("c", 2, 2);
+    }
+    selectRun(3);
+    readRow("c", 3, 3);
+    if (!sendsCreate) {
+      assertStopAndSkip("did not send the create", this::checkUpdates);
+    }
+    checkUpdates();
+  }
+
   @Test
   void continuesIfOnlyAReplayEndsAtTheDelete() {
     readDelete();
