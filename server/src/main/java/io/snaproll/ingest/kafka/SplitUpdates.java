@@ -30,9 +30,13 @@ final class SplitUpdates {
         return true;
       }
       if (position.sharesTransaction(earlier)) {
-        return position.offset() == earlier.offset()
-            ? position.step() > earlier.step()
-            : position.offset() > earlier.offset();
+        if (position.offset() != earlier.offset()) {
+          return position.offset() > earlier.offset();
+        }
+        // Another run has passed a delete only with a later row, not with a create of its index.
+        return runId.equals(other.runId)
+            ? connectorTimeMicros == other.connectorTimeMicros && position.step() > earlier.step()
+            : position.step() > earlier.step() + 1;
       }
       // Another run may read another server's log.
       return (runId.equals(other.runId) || position.timeMicros() == earlier.timeMicros())

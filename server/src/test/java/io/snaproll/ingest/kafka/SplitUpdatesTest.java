@@ -72,6 +72,24 @@ final class SplitUpdatesTest extends DebeziumFixture {
     checkUpdates();
   }
 
+  /** All its events have one offset and the row index 0. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksAnUpdateInACompressedMySqlTransaction(boolean repeatsTransaction) {
+    shape = "gtid";
+    readRow("c", 4, 2);
+    readDelete();
+    checkUpdates();
+    selectRun(2);
+    if (repeatsTransaction) {
+      readRow("c", 4, 2);
+    } else {
+      readRow("c", 3, 3);
+      assertStopAndSkip("did not send the create", this::checkUpdates);
+    }
+    checkUpdates();
+  }
+
   @Test
   void continuesIfOnlyAReplayEndsAtTheDelete() {
     readDelete();
