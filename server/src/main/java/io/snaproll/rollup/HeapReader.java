@@ -111,6 +111,17 @@ final class HeapReader extends TableReader {
   }
 
   @Override
+  long countKeyBytes(int seriesIndex) {
+    long byteCount = 0;
+    if (table.dictionary().hasLongKeys()) {
+      for (int dimension : layout().seriesDimensions()) {
+        byteCount += catalog.getValue(dimension, seriesIndex).countTextBytes();
+      }
+    }
+    return byteCount;
+  }
+
+  @Override
   public boolean hasOneTermPerCell() {
     return excessSlices.isEmpty();
   }

@@ -158,6 +158,15 @@ final class LayeredReader extends TableReader {
   }
 
   @Override
+  long countKeyBytes(int seriesIndex) {
+    int layer = base.findFirstLayer(seriesIndex);
+    int index = seriesIndex - base.getFirstIndex(layer);
+    return layer == layerCount
+        ? overlay.countKeyBytes(index)
+        : base.layers().get(layer).getKeyLength(index);
+  }
+
+  @Override
   public boolean hasOneTermPerCell() {
     return overlay.hasOneTermPerCell() && getSlices(true).isEmpty();
   }

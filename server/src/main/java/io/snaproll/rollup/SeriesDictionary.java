@@ -10,12 +10,20 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each series key of a table a dense index. It only grows; a compaction replaces it. The
  * writer thread owns it, and readers use its {@link SeriesCatalog}.
  */
 final class SeriesDictionary {
+  /**
+   * A longer key is a <em>long key</em>. Only the catalog has its values, because {@code entries}
+   * grows by a copy that no account includes.
+   */
+  static final int MAX_INLINE_KEY_BYTES = 256;
+
   private static final Hasher64 KEY_HASHER = Hashing.komihash5_0();
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
@@ -25,10 +33,14 @@ final class SeriesDictionary {
   /** {@link HashBuckets} of offsets in {@code entries}. */
   private long[] buckets = HashBuckets.create();
 
-  /** For each series, its index and its key. No key is a prefix of another. */
+  /**
+   * For each series, its index and its key, or only the complement of its index if the key is long.
+   * No key is a prefix of another.
+   */
   private byte[] entries = ByteArrays.EMPTY_ARRAY;
 
   private int entriesLength;
+  private volatile long longKeyBytes;
   private byte[] partitions = ByteArrays.EMPTY_ARRAY;
   private volatile SeriesCatalog catalog;
 
@@ -63,23 +75,61 @@ final class SeriesDictionary {
 
   /** Returns the index of the series, which is added if it is new; see {@link #hashKey}. */
   int intern(byte[] bytes, int offset, int length, int hash) {
+    return intern(bytes, offset, length, hash, null);
+  }
+
+  /** Interns a series of another table of the view, whose values it shares instead of copying. */
+  int intern(SeriesCatalog source, int sourceIndex) {
+    byte[] key = source.encodeKey(sourceIndex, layout.seriesDimensions());
+    return intern(
+        key,
+        0,
+        key.length,
+        hashKey(key, 0, key.length),
+        dimension -> source.getValue(dimension, sourceIndex));
+  }
+
+  private int intern(
+      byte[] bytes,
+      int offset,
+      int length,
+      int hash,
+      @Nullable IntFunction<DimensionValue> sharedValues) {
     int bucket = HashBuckets.getHomeBucket(buckets, hash);
     for (; buckets[bucket] != 0; bucket = HashBuckets.getNextBucket(buckets, bucket)) {
-      int keyOffset = HashBuckets.getValue(buckets[bucket]) + Integer.BYTES;
-      if (HashBuckets.getHash(buckets[bucket]) == hash
-          && length <= entriesLength - keyOffset
-          && Arrays.equals(
-              entries, keyOffset, keyOffset + length, bytes, offset, offset + length)) {
-        return (int) INTS.get(entries, keyOffset - Integer.BYTES);
+      if (HashBuckets.getHash(buckets[bucket]) == hash) {
+        int seriesIndex = matchEntry(HashBuckets.getValue(buckets[bucket]), bytes, offset, length);
+        if (seriesIndex >= 0) {
+          return seriesIndex;
+        }
       }
     }
     buckets[bucket] = HashBuckets.createElement(hash, entriesLength);
-    return addSeries(Arrays.copyOfRange(bytes, offset, offset + length));
+    return addSeries(Arrays.copyOfRange(bytes, offset, offset + length), sharedValues);
+  }
+
+  /** Returns the series of the entry at {@code entryOffset} if it has the given key, or else -1. */
+  private int matchEntry(int entryOffset, byte[] bytes, int offset, int length) {
+    int header = (int) INTS.get(entries, entryOffset);
+    if (header < 0) {
+      byte[] key = catalog.encodeKey(~header, layout.seriesDimensions());
+      return Arrays.equals(key, 0, key.length, bytes, offset, offset + length) ? ~header : -1;
+    }
+    int keyOffset = entryOffset + Integer.BYTES;
+    return length <= Math.min(MAX_INLINE_KEY_BYTES, entriesLength - keyOffset)
+            && Arrays.equals(entries, keyOffset, keyOffset + length, bytes, offset, offset + length)
+        ? header
+        : -1;
   }
 
   /** Returns the total length of the keys. */
   long countKeyBytes() {
-    return entriesLength;
+    return entriesLength + longKeyBytes;
+  }
+
+  /** Any thread may call it. */
+  boolean hasLongKeys() {
+    return longKeyBytes > 0;
   }
 
   long estimateSizeBytes() {
@@ -89,20 +139,28 @@ final class SeriesDictionary {
         + catalog.estimateSizeBytes();
   }
 
-  private int addSeries(byte[] key) {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the writer thread updates longKeyBytes.
+  private int addSeries(byte[] key, @Nullable IntFunction<DimensionValue> sharedValues) {
     int seriesIndex = catalog.seriesCount();
     int offset = entriesLength;
-    entriesLength = Math.addExact(offset, Integer.BYTES + key.length);
+    boolean isLong = key.length > MAX_INLINE_KEY_BYTES;
+    entriesLength = Math.addExact(offset, Integer.BYTES + (isLong ? 0 : key.length));
     entries = ByteArrays.grow(entries, entriesLength);
-    INTS.set(entries, offset, seriesIndex);
-    System.arraycopy(key, 0, entries, offset + Integer.BYTES, key.length);
+    if (isLong) {
+      INTS.set(entries, offset, ~seriesIndex);
+      longKeyBytes += key.length;
+    } else {
+      INTS.set(entries, offset, seriesIndex);
+      System.arraycopy(key, 0, entries, offset + Integer.BYTES, key.length);
+    }
     if (HashBuckets.isFull(buckets, seriesIndex + 1)) {
       buckets = HashBuckets.grow(buckets);
     }
     DimensionValue[] values = new DimensionValue[layout.view().dimensions().size()];
     ByteReader reader = new ByteReader(key);
     for (int dimension : layout.seriesDimensions()) {
-      values[dimension] = DimensionValue.read(reader);
+      values[dimension] =
+          sharedValues == null ? DimensionValue.read(reader) : sharedValues.apply(dimension);
     }
     partitions = ByteArrays.grow(partitions, seriesIndex + 1);
     int unitDimension = layout.findUnitDimension();

@@ -41,8 +41,7 @@ final class SeriesMapping {
     for (int number = 0; number < result.length; number++) {
       if (result[number] < 0) {
         int sourceIndex = deltas.getSeriesIndex(number);
-        byte[] key = source.catalog().encodeKey(sourceIndex, target.layout().seriesDimensions());
-        result[number] = target.dictionary().intern(key);
+        result[number] = target.dictionary().intern(source.catalog(), sourceIndex);
         targetIndexes[sourceIndex] = result[number] + 1;
       }
     }

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 public record SeriesSelection(TableReader reader, int[] series) {
   /**
    * Selects the series of each of the filter's listed values, in their order, or else all matching
-   * series of the first shard. Returns null instead of examining more than {@code maxCount}.
+   * series of the first shard. Returns null instead of examining more than {@code maxCount}, or
+   * selecting more than {@link TableReader#MAX_BATCH_KEY_BYTES} of keys.
    *
    * @param shards for each listed value, the shard that holds it
    * @throws SnapshotUnavailableException if a shard cannot read {@code snapshotId}
@@ -17,6 +18,7 @@ public record SeriesSelection(TableReader reader, int[] series) {
     TableReader[] readers = TableReader.openAll(shards, values, filter, snapshotId);
     SeriesSelection[] selections = new SeriesSelection[readers.length];
     int remainingCount = maxCount;
+    long keyBytes = 0;
     for (int i = 0; i < readers.length; i++) {
       DimensionValue value = filter.indexedDimension() >= 0 ? values[i] : null;
       int[] series = readers[i].trySelectSeries(filter, value, remainingCount);
@@ -25,6 +27,12 @@ public record SeriesSelection(TableReader reader, int[] series) {
       }
       remainingCount -= series.length;
       selections[i] = new SeriesSelection(readers[i], readers[i].retainMatches(series, filter));
+      for (int seriesIndex : selections[i].series) {
+        keyBytes += readers[i].countKeyBytes(seriesIndex);
+      }
+      if (keyBytes > TableReader.MAX_BATCH_KEY_BYTES) {
+        return null;
+      }
     }
     return selections;
   }

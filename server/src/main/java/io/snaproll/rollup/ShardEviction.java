@@ -80,9 +80,12 @@ public final class ShardEviction {
     laterChanges.forEach(
         (snapshotId, changes) -> {
           for (Change change : changes) {
-            byte[] key = catalog.encodeKey(change.seriesIndex, layout.seriesDimensions());
             writer.addTerm(
-                rebased.dictionary().intern(key), change.time, change.addends, 0, change.excess);
+                rebased.dictionary().intern(catalog, change.seriesIndex),
+                change.time,
+                change.addends,
+                0,
+                change.excess);
           }
           writer.applyChanges(snapshotId);
         });

@@ -173,7 +173,8 @@ public final class ShardLoader {
     TableSource source = new MergedSource(ShardEncoder.openSources(layers, snapshotId), scratch);
     for (int i = 0; i < source.seriesCount(); i++) {
       table.dictionary().intern(StoredKeys.toDictionaryKey(table.layout(), source.getKey(i)));
-      if (i % MEASURED_SERIES_INTERVAL == 0 && table.estimateSizeBytes() > maxHeapBytes) {
+      if ((i % MEASURED_SERIES_INTERVAL == 0 || table.dictionary().hasLongKeys())
+          && table.estimateSizeBytes() > maxHeapBytes) {
         return null;
       }
     }

@@ -97,7 +97,7 @@ record Table(
     Table copy = createOverlay(layout, 0, listLayers());
     int[] newIndexes = new int[catalog.seriesCount()];
     for (int i = usedSeries.nextSetBit(0); i >= 0; i = usedSeries.nextSetBit(i + 1)) {
-      newIndexes[i] = copy.dictionary.intern(catalog.encodeKey(i, layout.seriesDimensions()));
+      newIndexes[i] = copy.dictionary.intern(catalog, i);
     }
     cells.copyBlocks(blocks, newIndexes, copy.cells);
     excess.copyBlocks(excessBlocks, newIndexes, copy.excess);

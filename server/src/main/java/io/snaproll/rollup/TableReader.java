@@ -2,6 +2,7 @@ package io.snaproll.rollup;
 
 import io.snaproll.change.DimensionValue;
 import io.snaproll.rollup.segment.MissingExtentException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class TableReader permits HeapReader, LayeredReader {
   /** The series that a scan reads between two checks of its limits. */
   public static final int SERIES_BATCH_SIZE = 1_024;
+
+  /** The keys that a read may decode before it reserves them; see {@link #countKeyBytes}. */
+  static final int MAX_BATCH_KEY_BYTES = 1 << 20;
 
   private static final DimensionValue[] NO_VALUES = {};
 
@@ -74,6 +78,28 @@ public abstract sealed class TableReader permits HeapReader, LayeredReader {
   /** Stores a dimension's value for each of {@code series}, {@code stride} elements apart. */
   public abstract void copyValues(
       int dimensionIndex, int[] series, DimensionValue[] target, int offset, int stride);
+
+  /**
+   * Passes consecutive parts of {@code series}, each with one series or with at most {@link
+   * #MAX_BATCH_KEY_BYTES} of keys.
+   */
+  public final void splitByKeyBytes(int[] series, Consumer<int[]> action) {
+    int start = 0;
+    long batchBytes = 0;
+    for (int position = 0; position < series.length; position++) {
+      long keyBytes = countKeyBytes(series[position]);
+      if (position > start && batchBytes + keyBytes > MAX_BATCH_KEY_BYTES) {
+        action.accept(Arrays.copyOfRange(series, start, position));
+        start = position;
+        batchBytes = 0;
+      }
+      batchBytes += keyBytes;
+    }
+    action.accept(start == 0 ? series : Arrays.copyOfRange(series, start, series.length));
+  }
+
+  /** Returns about the length of a series' key, or 0 if it is on the heap among short keys only. */
+  abstract long countKeyBytes(int seriesIndex);
 
   /** Returns whether a scan by time passes each cell in one term, and only cells that exist. */
   public abstract boolean hasOneTermPerCell();

@@ -316,7 +316,7 @@ final class QueryExecutor {
   private void addCompleteRows(TableReader reader, int[] series) {
     limits.checkActive();
     if (series.length > 0) {
-      addCompleteRows(reader, splitSeries(series));
+      reader.splitByKeyBytes(series, part -> addCompleteRows(reader, splitSeries(part)));
     }
   }
 
@@ -372,13 +372,16 @@ final class QueryExecutor {
   /** Passes those of {@code series} that are in the query's partition. */
   private void forEachBatch(TableReader reader, SeriesSource series, Consumer<int[]> action) {
     series.forEachBatch(
-        batch -> {
-          limits.checkActive();
-          action.accept(
-              query.partition().isWhole()
-                  ? batch
-                  : query.partition().filterSeries(reader, batch, query.keyDimensions()));
-        });
+        batch ->
+            reader.splitByKeyBytes(
+                batch,
+                part -> {
+                  limits.checkActive();
+                  action.accept(
+                      query.partition().isWhole()
+                          ? part
+                          : query.partition().filterSeries(reader, part, query.keyDimensions()));
+                }));
   }
 
   private SeriesSource streamSeries(TableReader reader) {

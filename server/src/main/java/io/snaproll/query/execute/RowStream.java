@@ -15,7 +15,6 @@ import io.snaproll.rollup.segment.MissingExtentException;
 import io.snaproll.runtime.WorkLimits;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +67,19 @@ final class RowStream implements RowSource {
       Multiset<DimensionValue> counts = HashMultiset.create();
       reader.forEachSeriesBatch(
           filter,
-          series -> {
-            limits.checkActive();
-            DimensionValue[] values = new DimensionValue[series.length];
-            reader.copyValues(query.view().shardDimensionIndex(), series, values, 0, 1);
-            int previousCount = counts.elementSet().size();
-            counts.addAll(Arrays.asList(values));
-            memory.reserveBuffer((long) (counts.elementSet().size() - previousCount) * PART_BYTES);
-          });
+          batch ->
+              reader.splitByKeyBytes(
+                  batch,
+                  series -> {
+                    limits.checkActive();
+                    DimensionValue[] values = new DimensionValue[series.length];
+                    reader.copyValues(query.view().shardDimensionIndex(), series, values, 0, 1);
+                    long addedBytes = 0;
+                    for (DimensionValue value : values) {
+                      addedBytes += counts.add(value, 1) == 0 ? estimatePartBytes(value) : 0;
+                    }
+                    memory.reserveBuffer(addedBytes);
+                  }));
       for (DimensionValue value : counts.elementSet()) {
         if (counts.count(value) > maxSeriesCount) {
           memory.releaseBuffers();
@@ -85,9 +89,13 @@ final class RowStream implements RowSource {
       }
     }
     memory.releaseBuffers();
-    limits.reserve((long) parts.size() * PART_BYTES);
+    limits.reserve(parts.stream().mapToLong(part -> estimatePartBytes(part.value)).sum());
     parts.sort(Comparator.comparing(Part::value));
     return new RowStream(query, filter, snapshotId, parts.toArray(Part[]::new));
+  }
+
+  private static long estimatePartBytes(DimensionValue value) {
+    return (long) PART_BYTES + value.countTextBytes();
   }
 
   /** Returns whether a query is an export by time whose order starts with the shard dimension. */

@@ -14,6 +14,7 @@ public final class SegmentTable {
 
   private static final int MAX_CACHED_PAGE_COUNT = 64;
   private static final int MAX_VISITED_KEY_COUNT = 32;
+  private static final int MAX_VISITED_KEY_BYTES = 64 * 1024;
 
   private final Segment segment;
   private final SegmentFile file;
@@ -89,8 +90,11 @@ public final class SegmentTable {
   }
 
   public byte[] getKey(int seriesIndex) {
-    long offset = getKeyOffset(seriesIndex);
-    return file.getBytes(offset, (int) (getKeyOffset(seriesIndex + 1) - offset));
+    return file.getBytes(getKeyOffset(seriesIndex), getKeyLength(seriesIndex));
+  }
+
+  public int getKeyLength(int seriesIndex) {
+    return (int) (getKeyOffset(seriesIndex + 1) - getKeyOffset(seriesIndex));
   }
 
   /** Returns the index of the series with {@code key}, or {@link #ABSENT}. */
@@ -129,7 +133,11 @@ public final class SegmentTable {
     long[] entries = new long[keyCount + 1];
     file.copyWords(keyOffsetsOffset + (long) firstIndex * Long.BYTES, entries, entries.length);
     long start = entries[0] >>> 1;
-    byte[] keys = file.getBytes(start, (int) ((entries[keyCount] >>> 1) - start));
+    long length = (entries[keyCount] >>> 1) - start;
+    if (length > MAX_VISITED_KEY_BYTES) {
+      return false;
+    }
+    byte[] keys = file.getBytes(start, (int) length);
     for (int i = 0; i < keyCount; i++) {
       int from = (int) ((entries[i] >>> 1) - start);
       int to = (int) ((entries[i + 1] >>> 1) - start);
