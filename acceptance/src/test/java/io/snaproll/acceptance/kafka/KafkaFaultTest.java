@@ -364,7 +364,8 @@ class KafkaFaultTest {
       for (int id : ids) {
         String row = formatJson("{'id':%d,'v':1,'kind':1}", id);
         long timestampMillis = System.currentTimeMillis() - recordAgeMillis;
-        ProducerRecord<String, String> record = new ProducerRecord<>("keyed", 0, timestampMillis, formatKey(id), row);
+        ProducerRecord<String, String> record =
+            new ProducerRecord<>("keyed", 0, timestampMillis, formatKey(id), row);
         keyedEndOffset = KafkaBroker.await(producer.send(record)).offset() + 1;
       }
     }
