@@ -80,6 +80,13 @@ final class QueryScopes {
     return subquery == null ? null : findOutput(subquery, column.index);
   }
 
+  /** Follows the definitions of columns from {@code expression}, and returns the last one. */
+  QueryTree resolveDefinition(QueryTree expression) {
+    QueryTree definition =
+        expression.getInt("varattno") > 0 ? findDefinition(getSource(expression)) : null;
+    return definition == null ? expression : resolveDefinition(definition);
+  }
+
   /** Returns null if the output can have values other than those of its expression. */
   static @Nullable QueryTree findOutput(QueryTree query, int index) {
     return query.has("setOperations") || query.has("groupingSets")

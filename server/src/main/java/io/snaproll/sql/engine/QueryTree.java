@@ -53,6 +53,7 @@ public final class QueryTree {
   private static final List<String> CONDITION_TAGS =
       List.of("BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "BOOLEANTEST");
   static final int BOOLEAN_OID = 16;
+  private static final int NUMERIC_OID = 1_700;
 
   /** Those of an explicit and of an implicit cast. */
   private static final List<Integer> CAST_FORMATS = List.of(1, 2);
@@ -176,6 +177,10 @@ public final class QueryTree {
     return CONDITION_TAGS.contains(tag) || getTypeOid() == BOOLEAN_OID;
   }
 
+  boolean hasAggregate() {
+    return !findAll("AGGREF").isEmpty() || !findAll("WINDOWFUNC").isEmpty();
+  }
+
   boolean isNullLiteral() {
     return removeCasts().get("constisnull").is("true");
   }
@@ -187,6 +192,12 @@ public final class QueryTree {
       return false;
     }
     List<Integer> bytes = literal.listLiteralBytes();
+    if (literal.getTypeOid() == NUMERIC_OID) {
+      // After the length come 16 bits of format, sign, scale (masked) and weight, then the digits.
+      int header = (bytes.get(4) & 0x7f) | ((bytes.get(5) & 0xe0) << 8);
+      List<Integer> digits = bytes.subList(6, bytes.size());
+      return header == 0x8000 && (value == 0 ? digits.isEmpty() : digits.equals(List.of(value, 0)));
+    }
     return bytes.getFirst() == value && bytes.stream().skip(1).allMatch(other -> other == 0);
   }
 
@@ -202,6 +213,45 @@ public final class QueryTree {
     return is("BOOLEXPR") && get("boolop").is("and")
         ? getList("args").stream().flatMap(operand -> operand.listConjuncts().stream()).toList()
         : fields.isEmpty() ? List.of() : List.of(this);
+  }
+
+  /** As {@link #listConjuncts}, also within IS TRUE and those that all operands of an OR share. */
+  List<QueryTree> listCommonConjuncts() {
+    List<QueryTree> conjuncts = new ArrayList<>();
+    for (QueryTree conjunct : listConjuncts()) {
+      if (conjunct.getInt("booltesttype") == 0) {
+        conjuncts.addAll(conjunct.get("arg").listCommonConjuncts());
+      } else if (conjunct.get("boolop").is("or")) {
+        List<QueryTree> operands = conjunct.getList("args");
+        List<QueryTree> common = operands.getFirst().listCommonConjuncts();
+        for (QueryTree operand : operands.subList(1, operands.size())) {
+          List<HashCode> hashes =
+              operand.listCommonConjuncts().stream().map(QueryTree::hashStructure).toList();
+          common.removeIf(candidate -> !hashes.contains(candidate.hashStructure()));
+        }
+        conjuncts.addAll(common);
+      } else {
+        conjuncts.add(conjunct);
+      }
+    }
+    return conjuncts;
+  }
+
+  /** Copies only the ancestors of {@code target}; all other nodes keep their identity. */
+  QueryTree replaceNode(QueryTree target, QueryTree replacement) {
+    if (equals(target)) {
+      return replacement;
+    }
+    List<QueryTree> copies = new ArrayList<>();
+    for (QueryTree child : children) {
+      copies.add(child.replaceNode(target, replacement));
+    }
+    if (copies.equals(children)) {
+      return this;
+    }
+    Map<String, QueryTree> copiedFields = new HashMap<>(fields);
+    copiedFields.replaceAll((_, child) -> copies.get(children.indexOf(child)));
+    return new QueryTree(tag, copiedFields, copies);
   }
 
   /** Returns whether an outer join or a grouping set can replace the value of this VAR by NULL. */

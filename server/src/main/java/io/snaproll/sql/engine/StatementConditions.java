@@ -59,18 +59,15 @@ public final class StatementConditions {
         .forEach((node, value) -> result.truthsByNode.put(node, "t".equals(value)));
     List<QueryTree> filters = new ArrayList<>();
     result.visitOperands(statement, limits, filters::add);
-    List<QueryTree> caseTests =
-        statement.findAll("CASEWHEN").stream()
-            .flatMap(clause -> clause.get("expr").listConjuncts().stream())
-            .filter(test -> test.is("NULLTEST") || catalog.getOperatorName(test).equals("="))
-            .toList();
+    Map<QueryTree, QueryTree> caseTests = result.findCaseTests(statement, catalog);
     // A separate query, so that a constant that fails in a CASE leaves those of the filters known.
-    for (List<QueryTree> nodes : List.of(filters, caseTests)) {
+    for (List<QueryTree> nodes : List.of(filters, List.copyOf(caseTests.keySet()))) {
       sqlByNode.clear();
       Map<QueryTree, ColumnCondition> unevaluated = new HashMap<>();
       for (QueryTree node : nodes) {
         limits.checkActivePeriodically();
-        ColumnCondition condition = ColumnCondition.match(node, catalog, formatter);
+        ColumnCondition condition =
+            ColumnCondition.match(caseTests.getOrDefault(node, node), catalog, formatter);
         if (condition != null && condition.value() == null) {
           result.conditionsByNode.put(node, condition);
         } else if (condition != null) {
@@ -85,6 +82,30 @@ public final class StatementConditions {
                       node, (_, _) -> requireNonNull(unevaluated.get(node)).tryAssignValue(value)));
     }
     return result;
+  }
+
+  /** Maps each test that may select a unit to itself, with the operand of a simple CASE inlined. */
+  private Map<QueryTree, QueryTree> findCaseTests(QueryTree statement, EngineCatalog catalog) {
+    Map<QueryTree, QueryTree> tests = new LinkedHashMap<>();
+    statement.findAll("CASEWHEN").stream()
+        .flatMap(clause -> clause.get("expr").listCommonConjuncts().stream())
+        .filter(test -> test.is("NULLTEST") || catalog.getOperatorName(test).equals("="))
+        .forEach(test -> tests.put(test, test));
+    statement.findAll("VAR").stream()
+        .filter(QueryTree::isCondition)
+        .map(scopes::resolveDefinition)
+        .filter(test -> catalog.getOperatorName(test).equals("="))
+        .forEach(test -> tests.put(test, test));
+    for (QueryTree node : statement.findAll("CASEEXPR")) {
+      if (node.get("arg").is("VAR")) {
+        for (QueryTree clause : node.getList("args")) {
+          QueryTree test = clause.get("expr");
+          tests.put(
+              test, test.replaceNode(test.findAll("CASETESTEXPR").getFirst(), node.get("arg")));
+        }
+      }
+    }
+    return tests;
   }
 
   @Nullable ColumnCondition findCondition(QueryTree node) {

@@ -40,6 +40,7 @@ public final class UnitChecker {
   private static final int IMPLICIT_CAST_FORMAT = 2;
   private static final int SCALAR_SUBLINK_TYPE = 4;
   private static final int ARRAY_SUBLINK_TYPE = 6;
+  private static final int PASS_COUNT = 4;
 
   private final EngineCatalog catalog;
   private final UnitEqualities equalities;
@@ -49,6 +50,9 @@ public final class UnitChecker {
   private final ScanConditions scans;
   private final Function<ColumnCondition, @Nullable String> singleValueFinder;
   private boolean appliesRestrictions;
+
+  /** Whether an expression of the unit is taken for a tax or a fee, which converts nothing. */
+  private boolean keepsRowUnits;
 
   private UnitChecker(
       QueryTree statement,
@@ -80,16 +84,19 @@ public final class UnitChecker {
       Function<ColumnCondition, @Nullable String> singleValueFinder,
       WorkLimits limits) {
     UnitChecker checker = new UnitChecker(statement, catalog, scans, singleValueFinder, limits);
-    try {
-      checker.checkQuery(statement, null);
-    } catch (SqlException e) {
-      if (e.state() != SqlState.GROUPING_ERROR) {
-        throw e;
+    // Any pass is a proof. A unit that is constant from the start hides an outer join on it.
+    for (int pass = 0; ; pass++) {
+      checker.appliesRestrictions = pass % 2 == 1;
+      checker.equalities.mergesConstants = checker.appliesRestrictions;
+      checker.keepsRowUnits = pass >= 2;
+      try {
+        checker.checkQuery(statement, null);
+        return;
+      } catch (SqlException e) {
+        if (e.state() != SqlState.GROUPING_ERROR || pass == PASS_COUNT - 1) {
+          throw e;
+        }
       }
-      // Either pass is a proof. A unit that is constant from the start hides an outer join on it.
-      checker.appliesRestrictions = true;
-      checker.equalities.mergesConstants = true;
-      checker.checkQuery(statement, null);
     }
   }
 
@@ -304,6 +311,9 @@ public final class UnitChecker {
   private Quantity evaluateVariable(QueryTree column, UnitScope scope) {
     UnitScope owner = scope.getAncestor(column.getInt("varlevelsup"));
     Quantity quantity = evaluateColumn(column, owner).mapUnits(scope::resolve);
+    if (keepsRowUnits) {
+      quantity = quantity.removeMentions().withValue(quantity.value()).withKey(quantity.key());
+    }
     Unit unit = quantity.value();
     // The condition that has fixed the unit may be within the nullable side of an outer join.
     return unit != null && unit.parent() == null && owner.isFixed(unit) && column.isNulledByQuery()
@@ -366,7 +376,10 @@ public final class UnitChecker {
       if (!mentions.isEmpty() && !result.amounts().isEmpty()) {
         List<Object> factors = listFactors(branch.result(), new HashSet<>());
         factorLists.add(factors);
-        selections.add(selectAmounts(result, branch, factors, scope));
+        Quantity selection = selectAmounts(result, branch, factors, scope);
+        boolean isConverted =
+            !selection.amounts().stream().allMatch(Unit::isUniform) && joinsRate(branch, scope);
+        selections.add(isConverted ? selection.withAmounts(Set.of(Unit.CONVERTED)) : selection);
       }
     }
     if (factorLists.size() > 1) {
@@ -375,6 +388,16 @@ public final class UnitChecker {
     Quantity all = Quantity.unite(results);
     return finishValue(
         node, factorLists.size() == 1 ? uniteSelections(all, selections, scope) : all);
+  }
+
+  /** Returns whether the test of {@code branch} joins a rate that converts its result. */
+  private boolean joinsRate(CaseBranch branch, UnitScope scope) {
+    // A second evaluation of each nested CASE would take exponential time.
+    return branch.result().findAll("CASEEXPR").isEmpty()
+        && equalities
+            .evaluateInBranch(branch, scope, () -> evaluate(branch.result(), scope))
+            .amounts()
+            .equals(Set.of(Unit.CONVERTED));
   }
 
   /** Returns {@code all} with the unit that all of its {@code selections} have, if there is one. */
@@ -444,11 +467,15 @@ public final class UnitChecker {
   /** A factor that is 0 or 1 only filters. */
   private Quantity evaluateProduct(QueryTree call, List<Quantity> operands, UnitScope scope) {
     Quantity all = Quantity.combine(operands);
-    List<Quantity> selections =
-        listIndicatorBranches(call).stream()
-            .map(branch -> selectAmounts(all, branch, List.of(), scope))
-            .toList();
-    if (!selections.isEmpty()) {
+    List<CaseBranch> branches = listIndicatorBranches(call);
+    if (!branches.isEmpty() && !keepsRowUnits) {
+      List<Object> factors =
+          call.getList("args").stream()
+              .filter(operand -> CaseBranch.listIndicatorBranches(operand).isEmpty())
+              .flatMap(operand -> listFactors(operand, new HashSet<>()).stream())
+              .toList();
+      List<Quantity> selections =
+          branches.stream().map(branch -> selectAmounts(all, branch, factors, scope)).toList();
       return finishValue(call, uniteSelections(all, selections, scope));
     }
     Object factor = findConstantFactor(call);
@@ -467,7 +494,13 @@ public final class UnitChecker {
       for (Quantity operand : operands) {
         common = Quantity.findCommonUnits(common, operand.amounts());
         if (common == null) {
-          throw createMixedUnitsError(all, "add", "join on");
+          if (keepsRowUnits) {
+            throw createMixedUnitsError(all, "add", "join on");
+          }
+          keepsRowUnits = true;
+          Quantity sum = evaluateCall(call, scope);
+          keepsRowUnits = false;
+          return sum;
         }
       }
     }
@@ -491,7 +524,7 @@ public final class UnitChecker {
   }
 
   private boolean isConstantFactor(QueryTree operand) {
-    return !hasAggregate(operand)
+    return !operand.hasAggregate()
         && operand.findFreeColumns().keySet().stream()
             .allMatch(column -> findConstantDefinition(column) != null);
   }
@@ -519,13 +552,11 @@ public final class UnitChecker {
     if (definition != null && definition.is("VAR")) {
       return findConstantDefinition(definition);
     }
-    return definition != null && definition.findFreeColumns().isEmpty() && !hasAggregate(definition)
+    return definition != null
+            && definition.findFreeColumns().isEmpty()
+            && !definition.hasAggregate()
         ? definition
         : null;
-  }
-
-  private static boolean hasAggregate(QueryTree node) {
-    return !node.findAll("AGGREF").isEmpty() || !node.findAll("WINDOWFUNC").isEmpty();
   }
 
   /** {@code owner} is the level over whose rows {@code call} aggregates. */

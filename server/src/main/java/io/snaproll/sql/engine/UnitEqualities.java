@@ -2,13 +2,16 @@ package io.snaproll.sql.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Bytes;
+import io.snaproll.schema.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a {@link UnitScope} which units a condition makes equal. One thread uses it. */
@@ -141,12 +144,23 @@ final class UnitEqualities {
     if (quantity.amounts().stream().allMatch(Unit::isUniform)) {
       return quantity;
     }
+    return evaluateInBranch(branch, scope, () -> quantity.mapAmounts(scope::resolve));
+  }
+
+  /** Runs {@code evaluation} with the equalities of the rows that reach {@code branch}. */
+  Quantity evaluateInBranch(CaseBranch branch, UnitScope scope, Supplier<Quantity> evaluation) {
     QueryTree test = branch.test();
     return scope.evaluateInIsolation(
         () -> {
-          addCondition(test.listConjuncts(), test, scope);
+          List<QueryTree> conjuncts = test.listCommonConjuncts();
+          addCondition(conjuncts, test, scope);
+          conjuncts.forEach(conjunct -> addBooleanColumn(conjunct, scope));
+          if (branch.subject().is("VAR")) {
+            addSingleValue(evaluateOperand(branch.subject(), scope).value(), test, scope);
+          }
           for (List<QueryTree> pair : branch.listEqualPairs(test, true, catalog)) {
-            addComparison(pair.getFirst(), pair.getLast(), test, scope);
+            addComparison(
+                inlineConstant(pair.getFirst()), inlineConstant(pair.getLast()), test, scope);
           }
           for (QueryTree failedTest : branch.failedTests()) {
             for (List<QueryTree> pair : branch.listEqualPairs(failedTest, false, catalog)) {
@@ -158,8 +172,41 @@ final class UnitEqualities {
               }
             }
           }
-          return quantity.mapAmounts(scope::resolve);
+          return evaluation.get();
         });
+  }
+
+  private QueryTree inlineConstant(QueryTree operand) {
+    QueryTree definition = scopes.resolveDefinition(operand);
+    return isConstant(definition) && !definition.hasAggregate() ? definition : operand;
+  }
+
+  /** Adds the equality that {@code column} implies if a subquery defines it as unit = constant. */
+  private void addBooleanColumn(QueryTree column, UnitScope scope) {
+    QueryTree definition = scopes.resolveDefinition(column);
+    List<QueryTree> operands = definition.findAll("VAR");
+    if (column.is("VAR") && operands.size() == 1 && isUnitColumn(operands.getFirst())) {
+      Set<Unit> units = evaluateOperand(column, scope).mentions();
+      if (units.size() == 1) {
+        addSingleValue(Iterables.getOnlyElement(units), definition, scope);
+      }
+    }
+  }
+
+  private boolean isUnitColumn(QueryTree column) {
+    QueryScopes.Source source = scopes.findUngroupedSource(scopes.resolveDefinition(column));
+    if (source == null) {
+      return false;
+    }
+    View view = catalog.findView(source.relation().getEntry());
+    return view != null && view.unitDimensionIndex() == source.index();
+  }
+
+  private void addSingleValue(@Nullable Unit unit, QueryTree condition, UnitScope scope) {
+    String value = unit == null ? null : singleValueFinder.apply(condition);
+    if (unit != null && value != null) {
+      scope.addEquality(unit, Unit.createConstant("", value));
+    }
   }
 
   private boolean isRootUnit(QueryTree operand, UnitScope scope) {

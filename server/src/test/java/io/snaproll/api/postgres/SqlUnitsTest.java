@@ -5,6 +5,7 @@ import static io.snaproll.api.postgres.SqlNode.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Array;
 import java.sql.Connection;
@@ -115,6 +116,16 @@ class SqlUnitsTest {
     SELECT SUM(CASE WHEN h.currency <> 'USD' THEN 0 ELSE r.gross_cents END) FROM revenue r LEFT JOIN shipments h USING (currency)
     SELECT SUM(CASE WHEN r.currency = h.currency THEN r.gross_cents END) FROM revenue r, shipments h
     SELECT SUM(g) FROM (SELECT CASE WHEN currency IN ('USD', 'JPY') THEN SUM(gross_cents) END g FROM revenue GROUP BY currency) t
+    SELECT SUM(gross_cents - CASE WHEN currency = 'EUR' THEN gross_cents * 0.19 ELSE 0 END) FROM revenue
+    SELECT SUM(gross_cents - gross_cents * fee) FROM revenue JOIN (VALUES ('USD', 0.03), ('JPY', 0.02)) f(currency, fee) USING (currency)
+    SELECT r.gross_cents - CASE WHEN h.currency = 'EUR' THEN h.gross_cents END FROM revenue r JOIN shipments h USING (seller_id)
+    SELECT SUM(CASE WHEN currency = code THEN gross_cents * 2 END) FROM revenue, (VALUES ('USD'), ('JPY')) c(code)
+    SELECT SUM(2 * gross_cents * (currency = 'USD')::int + 2 * gross_cents * (currency = 'JPY')::int) FROM revenue
+    SELECT SUM(CASE WHEN (currency = 'USD' AND seller_id = 1) OR (currency = 'JPY' AND seller_id = 1) THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN NOT is_usd THEN gross_cents END) FROM (SELECT *, currency = 'USD' is_usd FROM revenue) t
+    SELECT SUM(CASE WHEN is_west THEN gross_cents END) FROM (SELECT *, region = 'west' is_west FROM revenue JOIN (VALUES ('USD', 'west'), ('EUR', 'west')) c(currency, region) USING (currency)) t
+    SELECT SUM(CASE currency WHEN upper('usd') THEN gross_cents WHEN upper('jpy') THEN gross_cents END) FROM revenue
+    SELECT SUM(gross_cents * CASE WHEN currency <> 'JPY' THEN 1.0 ELSE 0.00 END) FROM revenue
     SELECT SUM(gross_cents ORDER BY currency) FROM revenue
     SELECT (SELECT SUM(r.gross_cents)) FROM revenue r
     SELECT SUM((SELECT SUM(gross_cents) FROM revenue WHERE currency = code)) FROM (VALUES ('USD'), ('JPY')) c(code)
@@ -214,6 +225,18 @@ class SqlUnitsTest {
     WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(a.u, COALESCE(b.u, COALESCE(c.u, d.u)))
     WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(COALESCE(a.u, b.u), COALESCE(c.u, d.u))
     WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(d.u, c.u, b.u, a.u, 'none')
+    SELECT SUM(gross_cents - CASE WHEN currency = 'EUR' THEN gross_cents * 0.19 ELSE 0 END) FROM revenue GROUP BY currency
+    SELECT SUM(gross_cents) - SUM(gross_cents * CASE currency WHEN 'EUR' THEN 0.19 ELSE 0.07 END) FROM revenue GROUP BY currency
+    SELECT SUM((gross_cents - round(gross_cents * fee)) * rate) FROM revenue JOIN (VALUES ('USD', 0.03, 1), ('EUR', 0.02, 1.08)) f(currency, fee, rate) USING (currency)
+    SELECT SUM(gross_cents - tax) FROM (SELECT *, CASE WHEN currency = 'EUR' THEN gross_cents * 0.19 ELSE 0 END tax FROM revenue) t GROUP BY currency
+    SELECT CASE WHEN currency = 'EUR' THEN gross_cents ELSE 0 END + CASE WHEN currency = 'USD' THEN refund_cents ELSE 0 END FROM revenue
+    SELECT SUM(CASE WHEN currency = code THEN gross_cents * rate ELSE 0 END) FROM revenue, (VALUES ('USD', 1), ('EUR', 1.08)) r(code, rate)
+    SELECT SUM(gross_cents * (currency = 'USD')::int + 1.08 * gross_cents * (currency = 'EUR')::int) FROM revenue
+    SELECT SUM(CASE WHEN is_usd THEN gross_cents END), SUM(gross_cents * is_usd::int) FROM (SELECT *, currency = 'USD' is_usd FROM revenue) t
+    SELECT SUM(CASE WHEN (currency = 'USD' AND seller_id = 1) OR (currency = 'USD' AND seller_id = 2) THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN (currency = 'USD') IS TRUE THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = code THEN gross_cents END) FROM revenue, (SELECT upper('usd') code) p
+    SELECT SUM(gross_cents * CASE currency WHEN 'USD' THEN 1.0 WHEN 'JPY' THEN 0.0001 END), SUM(gross_cents * CASE currency WHEN 'USD' THEN 1.0 ELSE 0.0 END) FROM revenue
     SELECT refund_cents - lag(refund_cents) OVER (PARTITION BY currency ORDER BY day) FROM revenue
     SELECT json_agg(r), jsonb_object_agg(currency, gross_cents), string_agg(gross_cents || currency, ',') FROM revenue r
     SELECT SUM(CASE WHEN gross_cents > 0 THEN 1 END), SUM((refund_cents > 0)::int), COUNT(gross_cents) FROM revenue
@@ -256,6 +279,25 @@ class SqlUnitsTest {
       assertThat(catchThrowable(() -> query(connection, sql, "USD", units)))
           .hasMessageContaining("different units");
     }
+  }
+
+  @Test
+  @ExpectedFailure("different units")
+  void convertsTheOneUnitThatAFilterAndACaseLeave() throws SQLException {
+    addsAmountsOfOneUnit(
+        "SELECT SUM(CASE WHEN currency <> 'USD' THEN gross_cents * 1.08 END) FROM revenue"
+            + " WHERE currency IN ('USD', 'EUR')");
+  }
+
+  @Test
+  @ExpectedFailure("the error of a sum of several units")
+  void refusesSeveralUnitsThatAnIndicatorColumnSelects() {
+    String sql =
+        "SELECT SUM(gross_cents * f) FROM"
+            + " (SELECT *, CASE WHEN currency <> 'EUR' THEN 1 ELSE 0 END f FROM revenue) t";
+    assertThat(catchThrowable(() -> query(connection, sql)))
+        .as("the error of a sum of several units")
+        .hasMessageContaining("different units");
   }
 
   @Test
