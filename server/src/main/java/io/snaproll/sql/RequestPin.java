@@ -2,6 +2,7 @@ package io.snaproll.sql;
 
 import io.snaproll.access.Caller;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.lake.Hold;
 import io.snaproll.query.plan.ReadOptions;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,14 +37,28 @@ public final class RequestPin {
   }
 
   private void holdSnapshot(long snapshotId) {
-    // A caller that names a held snapshot needs no second pin, which would count toward its limit.
-    if (isReleased || (options.fixesSnapshot() && cluster.state().isHeld(snapshotId))) {
+    if (isReleased || isHeldForCaller(snapshotId)) {
       return;
     }
     if (pin == null) {
       scheduleMaintenance();
     }
     pin = SnapshotPin.movePin(pin, cluster, caller, snapshotId, executor);
+  }
+
+  /**
+   * A caller that names a snapshot with a tag or its own pin needs no second pin, which would count
+   * toward its limit. The pin of another principal or statement may end at any time.
+   */
+  private boolean isHeldForCaller(long snapshotId) {
+    return options.fixesSnapshot()
+        && (cluster.state().isTagged(snapshotId)
+            || cluster.state().getRetention().pins().stream()
+                .anyMatch(
+                    hold ->
+                        hold.snapshotId() == snapshotId
+                            && caller.getPrincipal().equals(hold.owner())
+                            && !hold.name().startsWith(Hold.SQL_PIN_PREFIX)));
   }
 
   private void scheduleMaintenance() {
