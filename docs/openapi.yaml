@@ -22,7 +22,7 @@ paths:
         - { name: Load-Id, in: header, description: "Commits only if this load is at Load-Previous-Position, and moves it to Load-Position.", schema: { type: string } }
         - { name: Load-Previous-Position, in: header, description: Absent if the load has no position yet., schema: { type: string } }
         - { name: Load-Position, in: header, schema: { type: string } }
-        - { name: Load-File-Id, in: header, description: "With Load-Id, up to five more cursors that the commit sets to Load-File-Position. A comma separates the values of both.", schema: { type: string } }
+        - { name: Load-File-Id, in: header, description: "With Load-Id, up to seven more cursors that the commit sets to Load-File-Position. A comma separates the values of both.", schema: { type: string } }
         - { name: Load-File-Position, in: header, schema: { type: string } }
         - { name: Load-Only-Writer, in: header, description: "With Load-Id, a load that is or was the table's only writer. The request gets 409 if any but these two loads has written since.", schema: { type: string } }
       requestBody:
@@ -214,6 +214,22 @@ paths:
                   only_writer: { type: boolean, description: "The load has written all of a table's events since it left a position that starts with `0-`." }
                   upgrade_time_millis: { type: [integer, "null"], description: "When a lake with loads of release 1 or 2 was upgraded." }
                   unrecorded_expiry_millis: { type: [integer, "null"], description: "The same time, if that release may have displaced loads." }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/legacy-loads:
+    get:
+      operationId: listLegacyLoads
+      summary: Lists the caller's load ids that start with `1-`, as those of releases 1 and 2 do.
+      responses:
+        "200":
+          description: The ids, by which `load` recognizes a file that has grown.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ids]
+                properties:
+                  ids: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/kafka/skips:

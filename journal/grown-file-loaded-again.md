@@ -41,7 +41,7 @@ Another independent model tester found these. The tests are `resumeContinuesARel
 | `10` that became `100` at the end of a file counted as growth. | The loaded bytes must end a line. |
 
 A third model tester broke four of these. Recording the *command's* position for a `--resume` without rows made later runs take it for a load. Another command's interrupted `--reload` exempted files that it never named.
-The check of the line's end missed UTF-16, and the condition of no other writer refused a repeated file of the same command. The tests are `resumeWithoutRowsLeavesALaterRerunARerun` and the three after it.
+The check of the line's end missed UTF-16, and the condition of no other writer refused a repeated file of the same command. The tests are `skipsARewrittenFileAfterANoOpResume` and the three after it.
 
 ## Fixed later
 

@@ -24,7 +24,17 @@ Tests, in `GrownFileLoadTest`: that one, `recognizesAFileThatHasGrownAndMoved`, 
 
 Up to 5,000 more cursors, and up to nine more status requests for each new file. A cumulative export under a new name needs an option after other writes, or if a changed part follows the grown one.
 
+## Files with the same first rows
+
+A cursor leads to the last file with its rows, so another file could take it. A name from only the first row would collide far more often, and one from each prefix would take a request for each row.
+Keeping all candidates would match [superseded exports](superseded-export-skipped.md). So a further cursor is named by the inode, the creation time and the first row, which a rename keeps.
+
+Test: `recognizesARotatedFileWhoseFirstRowsALaterFileShares`. It costs up to 5,000 cursors, and one status request for each new file.
+
 ## Still open
 
-A cursor leads to the last file with its rows. If another file has taken that cursor or a longer one, the file is not found once it has grown and moved. A name from only the first row would collide far more often,
-and one from each prefix would take a request for each row. `recognizesARotatedFileWhoseFirstRowsALaterFileShares` is expected to fail.
+| case | reason | expected failure |
+| --- | --- | --- |
+| Such a file is rotated by a copy. | It has another inode, and by content it equals an export that returns to earlier values. | `recognizesARotatedCopyWhoseFirstRowsALaterFileShares` |
+| An independent model tester concatenated two loaded files, and `--resume` sent the second again. | Cursors are looked up only from a file's first row. No fix was attempted; the refusal now gives the number of rows that `--resume` skips. | `resumeSkipsEveryLoadedFileOfAConcatenation` |
+| That tester's daily exports in new paths were refused without another writer. | A grown first part equals a rotated log, whose resend would revert the later files of its load. Above one chunk, a cumulative export continues its predecessor's position, which ends the record of the only writer. No fix was attempted. | `loadsAnExportWithAGrownPartInANewDirectory`, `loadsCumulativeExportsOfSeveralChunks` |

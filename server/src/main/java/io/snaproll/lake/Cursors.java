@@ -120,10 +120,10 @@ final class Cursors {
                   .filter(name -> isFileName(name) == isFileName(update.name()))
                   .toList();
         }
-        // A load has two cursors, and a file five.
+        // A load has two cursors, and a file seven.
         int maxCount =
             hasHistory && isFileName(update.name())
-                ? rules.maxLoadCursorCount() * 5 / 2
+                ? rules.maxLoadCursorCount() * 7 / 2
                 : rules.maxLoadCursorCount();
         if (loadNames.size() > maxCount) {
           positionsByName.remove(loadNames.getFirst());

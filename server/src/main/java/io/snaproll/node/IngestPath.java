@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestPath {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
-  private static final int MAX_FILE_CURSOR_COUNT = 5;
+  private static final int MAX_FILE_CURSOR_COUNT = 7;
   private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
   /**
@@ -180,6 +180,18 @@ public final class IngestPath {
 
   public static LoadStatus getLoadStatus(Node node, Caller caller, String loadId) {
     return node.getCluster().state().getLoadStatus(formatCursorName(caller, loadId));
+  }
+
+  /** Returns the caller's load ids that have the prefix of those of releases 1 and 2. */
+  public static List<String> listLegacyLoadIds(Node node, Caller caller) {
+    return node
+        .getCluster()
+        .state()
+        .findCursorPositions(formatCursorName(caller, "1-"))
+        .keySet()
+        .stream()
+        .map(name -> name.substring(name.lastIndexOf('/') + 1))
+        .toList();
   }
 
   private static String formatCursorName(Caller caller, String loadId) {

@@ -85,7 +85,7 @@ final class CursorsTest {
   void letsNoFileDisplaceOrRefuseALoad() {
     commitEvents(0, new CursorUpdate("load/w/idle", null, "1"));
     CursorUpdate load = new CursorUpdate("load/w/a", null, "1");
-    for (int i = 0; i <= RULES.maxLoadCursorCount() * 5 / 2; i++) {
+    for (int i = 0; i <= RULES.maxLoadCursorCount() * 7 / 2; i++) {
       assertThat(getStatus("load/w/file.0").expired()).isFalse();
       commitEvents(0, load, new CursorUpdate("load/w/file." + i, null, "1"));
     }

@@ -3,6 +3,7 @@ package io.snaproll.acceptance.cli;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
@@ -140,18 +141,116 @@ class GrownFileLoadTest extends LoadRerunFixture {
   }
 
   @Test
-  @ExpectedFailure("(?s).*the load of the rotated file.*")
+  void resumeSkipsNoRowOfAnExportThatStartsWithASupersededOne() throws IOException {
+    assertLoaded("--resume", writeOrder("1.csv", "a", 10));
+    assertLoaded("--resume", writeOrder("2.csv", "a", 20));
+    Path export = Files.writeString(writeOrder("3.csv", "a", 10), formatRow("b", 1), APPEND);
+
+    assertRefused("from another file, or pass --reload", "--resume", export);
+    assertLoaded("--reload", export);
+    assertLoaded(
+        "--resume",
+        Files.writeString(
+            directory.resolve("4.csv"), Files.readString(export) + formatRow("c", 100)));
+    assertSellerTotal(3, 111);
+  }
+
+  @Test
+  void resumeContinuesADirectoryWhoseGrownFileWasLoadedAlone() throws IOException {
+    Path file = writeOrder("1.csv", "a", 1);
+    writeOrder("2.csv", "b", 10);
+    assertLoaded(directory);
+    correctOrder("b", 20);
+    assertLoaded("--resume", Files.writeString(file, formatRow("c", 100), APPEND));
+    writeOrder("3.csv", "d", 1_000);
+
+    assertLoaded("--resume", directory);
+    assertThat(assertLoaded(directory)).startsWith("an earlier run");
+    assertSellerTotal(4, 1_121);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the new export.*")
+  void resumeSendsAnExportThatStartsWithAnEarlierStateOfAFile() throws IOException {
+    Path file = writeOrder("1.csv", "a", 10);
+    assertLoaded(file);
+    assertLoaded(Files.writeString(file, formatRow("a", 20), APPEND));
+    Path export = Files.writeString(writeOrder("2.csv", "a", 10), formatRow("b", 1), APPEND);
+
+    assertThat(assertLoaded("--resume", export))
+        .as("the load of the new export")
+        .doesNotContain("an earlier run");
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the third export.*")
+  void loadsCumulativeExportsOfSeveralChunks() throws IOException {
+    String rows = HEADER + formatRow("a", 1).repeat(40_000);
+    assertLoaded(Files.writeString(directory.resolve("1.csv"), rows));
+    rows += formatRow("b", 1);
+    assertLoaded(Files.writeString(directory.resolve("2.csv"), rows));
+    rows += formatRow("c", 1);
+
+    assertThat(runLoad(Files.writeString(directory.resolve("3.csv"), rows)).exitCode())
+        .as("the load of the third export")
+        .isZero();
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the second export.*")
+  void loadsAnExportWithAGrownPartInANewDirectory() throws IOException {
+    writeOrder("monday/1.csv", "a", 1);
+    assertLoaded(writeOrder("monday/2.csv", "b", 1).getParent());
+    Files.writeString(writeOrder("tuesday/1.csv", "a", 1), formatRow("c", 1), APPEND);
+
+    assertThat(runLoad(writeOrder("tuesday/2.csv", "b", 2).getParent()).exitCode())
+        .as("the load of the second export")
+        .isZero();
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the concatenation.*")
+  void resumeSkipsEveryLoadedFileOfAConcatenation() throws IOException {
+    writeOrder("1.csv", "a", 1);
+    writeOrder("2.csv", "b", 1);
+    assertLoaded(directory);
+    correctOrder("b", 2);
+    Path file =
+        Files.writeString(
+            writeOrder("all/1.csv", "a", 1), formatRow("b", 1) + formatRow("c", 1), APPEND);
+
+    assertThat(assertLoaded("--resume", file))
+        .as("the load of the concatenation")
+        .contains("an earlier run, up to " + file + ": line 3");
+  }
+
+  @Test
   void recognizesARotatedFileWhoseFirstRowsALaterFileShares() throws IOException {
+    Path file = growFileWithSharedHead();
+    assumeThat(Files.getAttribute(file, "creationTime"))
+        .as("a file system that records creation times")
+        .isNotEqualTo(Files.getLastModifiedTime(file));
+
+    assertRotatedFileRecognized(Files.move(file, directory.resolve("1.csv.1")));
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the rotated file.*")
+  void recognizesARotatedCopyWhoseFirstRowsALaterFileShares() throws IOException {
+    assertRotatedFileRecognized(Files.copy(growFileWithSharedHead(), directory.resolve("1.csv.1")));
+  }
+
+  private Path growFileWithSharedHead() throws IOException {
     Path first =
         Files.writeString(
             writeOrder("1.csv", "a", 1), formatRow("b", 1) + formatRow("c", 1), APPEND);
     Files.writeString(writeOrder("2.csv", "a", 1), formatRow("b", 1) + formatRow("d", 1), APPEND);
     assertLoaded(directory);
     correctOrder("c", 2);
-    Path rotated =
-        Files.move(
-            Files.writeString(first, formatRow("e", 1), APPEND), directory.resolve("1.csv.1"));
+    return Files.writeString(first, formatRow("e", 1), APPEND);
+  }
 
+  private void assertRotatedFileRecognized(Path rotated) {
     assertThat(runLoad(rotated).getOutput())
         .as("the load of the rotated file")
         .contains("an earlier");

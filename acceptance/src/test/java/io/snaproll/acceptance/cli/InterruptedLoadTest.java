@@ -188,6 +188,70 @@ class InterruptedLoadTest extends LoadRerunFixture {
     assertSellerTotal(3, 14);
   }
 
+  @Test
+  void resumeSkipsNoRowThatIsAppendedAfterTheListing() throws IOException {
+    Path file = writeOrder("1.csv", "a", 1);
+    assertLoaded(directory);
+    writeOrder("2.csv", "c", 100);
+
+    loadWithFileChange("GET", () -> Files.writeString(file, formatRow("b", 10), APPEND));
+    assertLoaded("--resume", directory);
+    assertSellerTotal(3, 111);
+  }
+
+  @Test
+  void resumeStopsIfAnEarlierFileGrowsAfterTheListing() throws IOException {
+    Path file = writeOrder("1.csv", "a", 1);
+    Files.writeString(writeOrder("2.csv", "c", 100), formatRow("d", 1_000), APPEND);
+    assertLoaded(directory);
+    correctOrder("d", 2_000);
+
+    Launcher.Result result =
+        loadWithFileChange("GET", () -> Files.writeString(file, formatRow("b", 10), APPEND));
+    assertThat(result.getOutput()).contains(file + " was modified during the load");
+    assertLoaded("--resume", file);
+    assertSellerTotal(4, 2_111);
+  }
+
+  @Test
+  void loadsAFileThatWasRotatedAfterThePlan() throws IOException {
+    writeOrder("1.csv", "a", 1);
+    Path file = writeOrder("3.csv", "b", 10);
+
+    loadWithFileChange(
+        "POST",
+        () -> {
+          Files.move(file, directory.resolve("2.csv"));
+          writeOrder("3.csv", "c", 100);
+        });
+    assertLoaded("--resume", directory);
+    assertSellerTotal(3, 111);
+  }
+
+  private interface FileChange {
+    void changeFiles() throws IOException;
+  }
+
+  /** Runs {@code change} before the first request with {@code method} of a {@code --resume}. */
+  private Launcher.Result loadWithFileChange(String method, FileChange change) throws IOException {
+    AtomicBoolean hasChanged = new AtomicBoolean();
+    HttpServer proxy =
+        startProxy(
+            Thread::startVirtualThread,
+            exchange -> {
+              if (exchange.getRequestMethod().equals(method) && !hasChanged.getAndSet(true)) {
+                change.changeFiles();
+              }
+              forwardRequest(exchange);
+            });
+    try {
+      return Launcher.runCommand(
+          "load", "--resume", "--url", formatUrl(proxy), "--table", "orders", directory);
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
   /** A second run sends 1.csv again, and stops before 3.csv, which corrects its row. */
   private void interruptResend() throws IOException {
     writeOrder("1.csv", "a", 10);

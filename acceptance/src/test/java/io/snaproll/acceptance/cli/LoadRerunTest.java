@@ -14,6 +14,33 @@ import org.junit.jupiter.api.Test;
 @Order(3)
 class LoadRerunTest extends LoadRerunFixture {
   @Test
+  void needsAnOptionToRestoreAnEarlierConstant() throws IOException {
+    String rows = HEADER.replace("amount_cents,", "") + formatRow("a", 5).replace(",5,", ",");
+    Path file = Files.writeString(directory.resolve("1.csv"), rows);
+    assertLoaded("--set=amount_cents=10", file);
+    assertLoaded("--set=amount_cents=99", directory);
+
+    assertRefused("with other values of --set", "--set=amount_cents=10", file);
+    assertLoaded("--resume", "--set=amount_cents=10", file);
+    assertSellerTotal(1, 99);
+    assertLoaded("--reload", "--set=amount_cents=10", file);
+    assertThat(assertLoaded("--set=amount_cents=10", file)).startsWith("an earlier run");
+    assertSellerTotal(1, 10);
+  }
+
+  @Test
+  void skipsARerunAfterALoadWithAnotherKeyConstant() throws IOException {
+    String rows = HEADER.replace("order_id,", "") + formatRow("", 10).replace(sellerId + "-,", "");
+    Path file = Files.writeString(directory.resolve("1.csv"), rows);
+    String option = "--set=order_id=" + sellerId;
+    assertLoaded(option + "-a", file);
+    assertLoaded(option + "-b", file);
+
+    assertThat(assertLoaded(option + "-a", file)).startsWith("an earlier run");
+    assertSellerTotal(2, 20);
+  }
+
+  @Test
   void loadsAFileThatReturnsToAnEarlierContent() throws IOException {
     for (int cents : List.of(10, 99, 10)) {
       assertLoaded(writeOrder("stock.csv", "a", cents));

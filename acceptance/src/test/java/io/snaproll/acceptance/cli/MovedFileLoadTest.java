@@ -137,7 +137,7 @@ class MovedFileLoadTest extends LoadRerunFixture {
   }
 
   @Test
-  void resumeWithoutRowsLeavesALaterRerunARerun() throws IOException {
+  void skipsARewrittenFileAfterANoOpResume() throws IOException {
     Path file = writeOrder("1.csv", "a", 10);
     assertLoaded(directory);
     correctOrder("a", 7);

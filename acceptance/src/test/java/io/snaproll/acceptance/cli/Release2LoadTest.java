@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.Waiting;
-import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -115,13 +114,16 @@ class Release2LoadTest extends LoadRerunFixture {
   }
 
   @Test
-  @ExpectedFailure("(?s).*the load of the grown file.*")
   void recognizesAFileOfRelease2ThatGrowsBeforeAnyRerun() throws IOException {
     Path file = directory.resolve("orders.csv");
     Files.writeString(
         file, HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n" + formatRow("a", 10));
 
-    assertThat(runLoad(file).getOutput()).as("the load of the grown file").contains("an earlier");
+    assertRefused("an earlier release", file);
+    assertRefused("an earlier release", writeOrder("new.csv", "b", 1), file);
+    assertThat(assertLoaded("--resume", file))
+        .contains("an earlier run, up to " + file + ": line 2");
+    assertSellerTotal(1, 10);
   }
 
   @Test

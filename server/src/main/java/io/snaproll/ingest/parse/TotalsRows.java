@@ -72,7 +72,13 @@ public final class TotalsRows {
       }
     } else if (content == Content.TEXT && !quoted && isLabel(text, offset, length)) {
       hasLabel = true;
-      hasPlainLabel |= PLAIN_LABEL.matcher(CharBuffer.wrap(text, offset, length)).matches();
+      // A group's total repeats the group's name, as "East Total" does below "East".
+      String label = new String(text, offset, length);
+      String groupName = lastValues[position] + " ";
+      hasPlainLabel |=
+          PLAIN_LABEL
+              .matcher(label.substring(label.startsWith(groupName) ? groupName.length() : 0))
+              .matches();
     } else if (content == Content.TEXT
         || content == Content.TIME
         || columns.get(position).primaryKey()) {

@@ -158,6 +158,11 @@ final class ChunkSequence implements Closeable {
     return files.get(Math.max(0, positionFileIndex));
   }
 
+  /** Returns the files up to that of the last consumed row. */
+  List<SourceFile> listConsumedFiles() {
+    return files.subList(0, positionFileIndex + 1);
+  }
+
   /** After {@link #peekRows} has returned rows, returns their file and all later ones. */
   List<SourceFile> listPendingFiles() {
     return files.subList(pendingChunks.getLast().fileIndex, files.size());

@@ -2,7 +2,11 @@ package io.snaproll.tool.load;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import io.snaproll.lake.CursorUpdate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -34,7 +38,21 @@ record FileLink(String fileId, long pathHash, long modifiedMillis) {
     return pathHash == hashPath(file);
   }
 
+  /** Returns whether the linked file is in the directory of {@code file}, with its loaded time. */
+  boolean isUnchangedSibling(SourceFile file) throws IOException {
+    for (Path path : MoreFiles.listFiles(file.path().toAbsolutePath().resolveSibling(""))) {
+      if (pathHash == hashName(path.normalize().toString())) {
+        return Files.getLastModifiedTime(path).toMillis() == modifiedMillis;
+      }
+    }
+    return false;
+  }
+
   private static long hashPath(SourceFile file) {
-    return Hashing.xxh3_64().hashCharsToLong(file.formatAbsoluteName());
+    return hashName(file.formatAbsoluteName());
+  }
+
+  private static long hashName(String absoluteName) {
+    return Hashing.xxh3_64().hashCharsToLong(absoluteName);
   }
 }

@@ -13,6 +13,9 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.RoundingMode;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -22,9 +25,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names three cursors of a {@link FileLink}: one by a file's decompressed bytes and the values that
- * its directories and {@code --set} supply, one by the values of its rows, and one by those of its
- * first rows, which stay when it grows. The ids are a stored format. One thread uses it.
+ * Names four cursors of a {@link FileLink}: one by a file's decompressed bytes and the values that
+ * its directories and {@code --set} supply, one by the values of its rows, one by its inode, and
+ * one by those of its first rows, which stay when it grows. The ids are a stored format. One thread
+ * uses it.
  */
 final class FileLinkIds {
   private static final int MAX_HEAD_ROW_COUNT = 256;
@@ -83,6 +87,24 @@ final class FileLinkIds {
   Optional<String> findHeadId(SourceFile file, long rowCount) {
     return Streams.findLast(
         listHeadIds(file).stream().limit(LongMath.log2(rowCount, RoundingMode.FLOOR) + 1L));
+  }
+
+  /**
+   * Returns an id that survives a rename and growth, and differs between files with equal heads.
+   */
+  Optional<String> findInodeId(SourceFile file) throws IOException {
+    BasicFileAttributes attributes;
+    try {
+      attributes = Files.readAttributes(file.path(), BasicFileAttributes.class);
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+    // The creation time separates the files that reuse an inode.
+    String inode = attributes.fileKey() + " " + attributes.creationTime();
+    return findHeadId(file, 1)
+        .map(
+            id ->
+                formatId("inode.", Hashing.xxh3_128().hashStream().putString(id).putString(inode)));
   }
 
   private List<String> computeHeadIds(SourceFile file) {
@@ -144,6 +166,15 @@ final class FileLinkIds {
     return digestFile(file).id;
   }
 
+  /** Throws unless {@code file} still starts with the bytes from which its ids were computed. */
+  void checkNotReplaced(SourceFile file) throws IOException {
+    if (file.hasChanged()
+        && (Files.notExists(file.path())
+            || !digestFile(file).equals(digestPrefix(file, Long.MAX_VALUE)))) {
+      throw new IOException(file + " was moved or replaced during the load");
+    }
+  }
+
   /** Returns the size after decompression. */
   long countContentBytes(SourceFile file) throws IOException {
     return digestFile(file).sizeBytes;
@@ -197,7 +228,7 @@ final class FileLinkIds {
     }
   }
 
-  private static boolean isLineEnd(int character) {
+  static boolean isLineEnd(int character) {
     return character < 0 || character == '\n' || character == '\r';
   }
 }

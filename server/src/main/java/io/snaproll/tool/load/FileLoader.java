@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +47,14 @@ public final class FileLoader {
       String contentId = firstRows == null ? null : request.computeContentId(firstRows);
       // Every write expects this position, so no plan survives another run of the command.
       LoadStatus status = LoadPlanner.fetchStatus(client, request.computeCommandId());
-      Plan plan = new LoadPlanner(client, request, table, source).createPlan(contentId, status);
+      Set<String> legacyIds =
+          status.upgradeTimeMillis() == null ? Set.of() : LegacyLoads.fetchIds(client);
+      Plan plan =
+          new LoadPlanner(client, request, table, source, legacyIds).createPlan(contentId, status);
       try (ChunkSequence chunks = plan.chunks()) {
         FileLinkIds linkIds = new FileLinkIds(table, request.options());
         StatusSource statuses = id -> LoadPlanner.fetchStatus(client, id);
-        LegacyFiles legacyFiles = new LegacyFiles(request, table, chunks, statuses);
+        LegacyFiles legacyFiles = new LegacyFiles(request, table, chunks, statuses, legacyIds);
         Long upgradeTimeMillis = status.upgradeTimeMillis();
         boolean isReload =
             request.mode() == Mode.RELOAD || (plan.continuesReload() && status.position() != null);
@@ -62,6 +66,9 @@ public final class FileLoader {
         if (upgradeTimeMillis != null && isReload) {
           legacyFiles.addResends(upgradeTimeMillis, resends);
         }
+        if (request.mode() == Mode.DETECT) {
+          checkSkippedConstants(chunks, table);
+        }
         lastSkipped = chunks.getLastSkipped();
         if (lastSkipped != null) {
           progressListener.accept(lastSkipped.fileOffset());
@@ -70,9 +77,25 @@ public final class FileLoader {
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
         } else {
-          sendRows(chunks, status, plan.continued(), contentId, linkIds, resends);
+          sendRows(table, chunks, status, plan.continued(), contentId, linkIds, resends);
           moveHeadCursors(loadedFiles.getRotatedFiles());
         }
+      }
+    }
+  }
+
+  /** Throws IllegalArgumentException if other constants have replaced a skipped file's rows. */
+  private void checkSkippedConstants(ChunkSequence chunks, TableDescription table)
+      throws IOException, InterruptedException {
+    for (SourceFile file : chunks.listConsumedFiles()) {
+      String lastPathId =
+          LoadPlanner.fetchStatus(client, request.computeConstantsId(file, table)).position();
+      if (lastPathId != null
+          && !lastPathId.equals(request.computePathId(file))
+          && LoadPlanner.fetchStatus(client, request.computeFileId(file)).position() != null) {
+        throw LoadPlanner.createChoiceError(
+            "an earlier load committed rows of %s, which was since loaded with other values of --set"
+                .formatted(file));
       }
     }
   }
@@ -137,6 +160,7 @@ public final class FileLoader {
   }
 
   private void sendRows(
+      TableDescription table,
       ChunkSequence chunks,
       LoadStatus status,
       @Nullable EarlierLoad continued,
@@ -144,6 +168,7 @@ public final class FileLoader {
       FileLinkIds linkIds,
       PendingResends resends)
       throws IOException, InterruptedException {
+    chunks.listPendingFiles().forEach(linkIds::tryComputeId);
     String commandId = request.computeCommandId();
     long runId = chunks.getPosition().runId();
     long startDigest = resends.computeDigest();
@@ -199,6 +224,9 @@ public final class FileLoader {
               chunks.getPosition().rowCount(),
               chunks.isFileComplete());
       SourceFile file = chunks.getFile();
+      if (inFile.rowCount() == chunk.countRows() || chunks.isFileComplete()) {
+        linkIds.checkNotReplaced(file);
+      }
       sender.requireOnlyWriter(resends.findOnlyWriterId());
       resends.removeRows(file, inFile.rowCount(), chunks.isFileComplete());
       String link = FileLink.createLink(request, file).formatPosition();
@@ -209,9 +237,11 @@ public final class FileLoader {
                   request.computePathId(file),
                   new PathLink(request.computeFileId(file), linkIds.countContentBytes(file))
                       .formatPosition())
+              .put(request.computeConstantsId(file, table), request.computePathId(file))
               .put(linkIds.computeId(file), link);
       linkIds.computeValueId(file).ifPresent(id -> fileCursors.put(id, link));
       linkIds.findHeadId(file, inFile.rowCount()).ifPresent(id -> fileCursors.put(id, link));
+      linkIds.findInodeId(file).ifPresent(id -> fileCursors.put(id, link));
       sender.send(
           chunk,
           chunks

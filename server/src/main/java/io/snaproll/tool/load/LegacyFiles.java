@@ -6,6 +6,7 @@ import io.snaproll.tool.load.LegacyLoads.StatusSource;
 import io.snaproll.tool.load.LoadRequest.Mode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,19 @@ final class LegacyFiles {
   private final TableDescription table;
   private final ChunkSequence chunks;
   private final StatusSource statuses;
+  private final Set<String> legacyIds;
 
   LegacyFiles(
-      LoadRequest request, TableDescription table, ChunkSequence chunks, StatusSource statuses) {
+      LoadRequest request,
+      TableDescription table,
+      ChunkSequence chunks,
+      StatusSource statuses,
+      Set<String> legacyIds) {
     this.request = request;
     this.table = table;
     this.chunks = chunks;
     this.statuses = statuses;
+    this.legacyIds = legacyIds;
   }
 
   /** Skips such loads at the start of a {@code --resume}, or throws IllegalArgumentException. */
@@ -34,10 +41,9 @@ final class LegacyFiles {
       List<SourceFile> pending = chunks.listPendingFiles();
       SourceFile file = pending.get(index);
       Match match =
-          file.modifiedMillis() > upgradeTimeMillis
-                  || (index == 0 && chunks.countConsumedFileRows() > 0)
+          index == 0 && chunks.countConsumedFileRows() > 0
               ? null
-              : findMatch(pending.subList(index, pending.size()));
+              : findMatch(pending.subList(index, pending.size()), upgradeTimeMillis);
       if (match == null) {
         index++;
         continue;
@@ -66,12 +72,23 @@ final class LegacyFiles {
     }
   }
 
-  private @Nullable Match findMatch(List<SourceFile> files)
+  /** A file from after the upgrade matches only if it has grown and its path has no cursor. */
+  private @Nullable Match findMatch(List<SourceFile> files, long upgradeTimeMillis)
       throws IOException, InterruptedException {
-    if (statuses.fetchStatus(request.computeFileId(files.getFirst())).position() != null
-        || !chunks.mayHaveRows(files.getFirst())) {
+    SourceFile file = files.getFirst();
+    boolean precedesUpgrade = file.modifiedMillis() <= upgradeTimeMillis;
+    if ((precedesUpgrade && hasCursor(request.computeFileId(file))) || !chunks.mayHaveRows(file)) {
       return null;
     }
-    return new LegacyLoads(request, table, chunks.openFiles(files)).findMatch(statuses);
+    Match match =
+        new LegacyLoads(request, table, chunks.openFiles(files), legacyIds).findMatch(statuses);
+    return precedesUpgrade
+            || (match != null && match.hasGrown() && !hasCursor(request.computePathId(file)))
+        ? match
+        : null;
+  }
+
+  private boolean hasCursor(String loadId) throws IOException, InterruptedException {
+    return statuses.fetchStatus(loadId).position() != null;
   }
 }

@@ -5,10 +5,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.lake.LoadStatus;
 import io.snaproll.schema.TableDescription;
 import io.snaproll.schema.TableDescription.Field;
+import io.snaproll.tool.client.NodeClient;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,19 +24,35 @@ final class LegacyLoads {
     LoadStatus fetchStatus(String loadId) throws IOException, InterruptedException;
   }
 
-  /** With {@code hasSameRows}, the first {@code rowCount} rows of the files are committed. */
-  record Match(boolean hasSameRows, long rowCount) {}
+  /**
+   * With {@code hasSameRows}, the first {@code rowCount} rows of the files are committed.
+   *
+   * @param hasGrown whether a committed chunk is only a prefix of the present one
+   */
+  record Match(boolean hasSameRows, long rowCount, boolean hasGrown) {}
+
+  record IdList(Set<String> ids) {}
+
+  /** The position after a prefix of a chunk, and the number of the chunk's rows behind it. */
+  private record Prefix(String position, int remainingRowCount) {}
 
   private final LoadRequest request;
   private final TableDescription table;
   private final ChunkSequence source;
+  private final Set<String> legacyIds;
   private final Set<String> loadIds = new HashSet<>();
   private @Nullable Match bestMatch;
 
-  LegacyLoads(LoadRequest request, TableDescription table, ChunkSequence source) {
+  LegacyLoads(
+      LoadRequest request, TableDescription table, ChunkSequence source, Set<String> legacyIds) {
     this.request = request;
     this.table = table;
     this.source = source;
+    this.legacyIds = legacyIds;
+  }
+
+  static Set<String> fetchIds(NodeClient client) throws IOException, InterruptedException {
+    return client.callJson("GET", "/v1/legacy-loads", Map.of(), IdList.class).ids();
   }
 
   @Nullable Match findMatch(StatusSource statuses) throws IOException, InterruptedException {
@@ -44,7 +62,7 @@ final class LegacyLoads {
     if (bestMatch == null && !earlierOptions.equals(options)) {
       compareOptions(earlierOptions, statuses);
       // Other options may give other values, and count blank lines as rows.
-      return bestMatch == null ? null : new Match(false, -1);
+      return bestMatch == null ? null : new Match(false, -1, bestMatch.hasGrown);
     }
     return bestMatch;
   }
@@ -83,39 +101,94 @@ final class LegacyLoads {
       throws IOException, InterruptedException {
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
     try (ChunkSequence chunks = source.openCopy(opener)) {
-      if (!tryHashChunk(chunks, hash)) {
+      Chunk first = tryReadChunk(chunks);
+      if (first == null) {
         return false;
       }
-      boolean isNewId = loadIds.add(formatPosition(1, hash));
-      String position = statuses.fetchStatus(formatPosition(1, hash)).position();
-      if (position != null) {
-        long loadedChunkCount = Long.parseLong(position.substring(0, position.indexOf('-')));
-        long chunkCount = 1;
-        while (chunkCount < loadedChunkCount && tryHashChunk(chunks, hash)) {
-          chunkCount++;
-        }
-        boolean hasSameRows = position.equals(formatPosition(chunkCount, hash));
-        long rowCount = hasSameRows ? chunks.getPosition().rowCount() : -1;
-        if (bestMatch == null || rowCount > bestMatch.rowCount) {
-          bestMatch = new Match(hasSameRows, rowCount);
-        }
+      String loadId = formatPosition(1, hash.copy().putByteArray(first.body()));
+      String position = statuses.fetchStatus(loadId).position();
+      Match match =
+          position == null
+              ? matchFirstRows(first, hash, statuses)
+              : matchPosition(position, first, chunks, hash);
+      if (match != null && (bestMatch == null || match.rowCount > bestMatch.rowCount)) {
+        bestMatch = match;
       }
-      return isNewId;
+      return loadIds.add(loadId);
     }
   }
 
-  private static boolean tryHashChunk(ChunkSequence chunks, HashStream128 hash) {
-    Chunk chunk;
+  /** Finds a load whose first chunk is a prefix of {@code first}. */
+  private @Nullable Match matchFirstRows(Chunk first, HashStream128 hash, StatusSource statuses)
+      throws IOException, InterruptedException {
+    Prefix prefix = findPrefix(first, 1, hash, legacyIds);
+    if (prefix == null) {
+      return null;
+    }
+    // The new rows precede any further chunk of that load, so no row count describes it.
+    boolean isWholeLoad = prefix.position.equals(statuses.fetchStatus(prefix.position).position());
+    return new Match(
+        isWholeLoad, isWholeLoad ? first.countRows() - prefix.remainingRowCount : -1, true);
+  }
+
+  private static Match matchPosition(
+      String position, Chunk first, ChunkSequence chunks, HashStream128 hash) {
+    long chunkCount = Long.parseLong(position.substring(0, position.indexOf('-')));
+    Chunk last = first;
+    for (long i = 1; i < chunkCount; i++) {
+      hash.putByteArray(last.body());
+      last = tryReadChunk(chunks);
+      if (last == null) {
+        return new Match(false, -1, false);
+      }
+    }
+    Prefix prefix = findPrefix(last, chunkCount, hash, Set.of(position));
+    return prefix == null
+        ? new Match(false, -1, false)
+        : new Match(
+            true,
+            chunks.getPosition().rowCount() - prefix.remainingRowCount,
+            prefix.remainingRowCount > 0);
+  }
+
+  /**
+   * Finds the longest prefix of whole lines that continues {@code start} to one of {@code
+   * positions}.
+   */
+  private static @Nullable Prefix findPrefix(
+      Chunk chunk, long chunkCount, HashStream128 start, Set<String> positions) {
+    HashStream128 hash = start.copy();
+    byte[] body = chunk.body();
+    Prefix longest = null;
+    int hashedBytes = 0;
+    int rowCount = 0;
+    for (int end = 0; end <= body.length; end++) {
+      if (end == body.length
+          || (rowCount > 0
+              && (FileLinkIds.isLineEnd(Byte.toUnsignedInt(body[end - 1]))
+                  || FileLinkIds.isLineEnd(Byte.toUnsignedInt(body[end]))))) {
+        hash.putBytes(body, hashedBytes, end - hashedBytes);
+        hashedBytes = end;
+        // putByteArray hashes the length after the bytes.
+        String position = formatPosition(chunkCount, hash.copy().putInt(end));
+        if (positions.contains(position)) {
+          longest = new Prefix(position, chunk.countRows() - rowCount);
+        }
+      }
+      if (rowCount < chunk.countRows() && chunk.rowOffsets().getInt(rowCount) == end) {
+        rowCount++;
+      }
+    }
+    return longest;
+  }
+
+  private static @Nullable Chunk tryReadChunk(ChunkSequence chunks) {
     try {
-      chunk = chunks.readChunk();
+      return chunks.readChunk();
     } catch (IOException _) {
       // The load itself reports an error that does not come from the earlier columns or reader.
-      return false;
+      return null;
     }
-    if (chunk != null) {
-      hash.putByteArray(chunk.body());
-    }
-    return chunk != null;
   }
 
   private static String formatPosition(long chunkCount, HashStream128 hash) {

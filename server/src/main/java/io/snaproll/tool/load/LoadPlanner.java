@@ -6,6 +6,7 @@ import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.load.LoadRequest.Mode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +33,20 @@ final class LoadPlanner {
   private final LoadRequest request;
   private final TableDescription table;
   private final ChunkSequence chunks;
+  private final Set<String> legacyIds;
 
   /** {@code chunks} is at its start, and becomes the plan's unless rows were read in vain. */
   LoadPlanner(
-      NodeClient client, LoadRequest request, TableDescription table, ChunkSequence chunks) {
+      NodeClient client,
+      LoadRequest request,
+      TableDescription table,
+      ChunkSequence chunks,
+      Set<String> legacyIds) {
     this.client = client;
     this.request = request;
     this.table = table;
     this.chunks = chunks;
+    this.legacyIds = legacyIds;
   }
 
   static LoadStatus fetchStatus(NodeClient client, String loadId)
@@ -83,7 +90,7 @@ final class LoadPlanner {
 
   /** With {@code onlyWriter}, skipping equal rows and sending them again have the same result. */
   private boolean continuesLoad(EarlierLoad earlier, boolean onlyWriter, boolean sharesFirstFile)
-      throws IOException {
+      throws IOException, InterruptedException {
     LoadPosition loaded = earlier.position;
     chunks.skipRows(loaded.rowCount());
     boolean sameFiles = chunks.getPosition().filesHash() == loaded.filesHash();
@@ -99,6 +106,9 @@ final class LoadPlanner {
           "an earlier load committed the same rows from other or since rewritten files");
     }
     if (sameFiles && chunks.getPosition().rowCount() == loaded.rowCount() && !onlyWriter) {
+      for (SourceFile file : chunks.listConsumedFiles()) {
+        file.checkUnchanged();
+      }
       if (resume) {
         return true;
       }
@@ -106,10 +116,30 @@ final class LoadPlanner {
           "an earlier load committed other values from files of the same name, size and"
               + " modification time, for example before a column was added");
     }
-    if (!onlyWriter && sharesFirstFile && request.files().size() > 1) {
+    if (!onlyWriter
+        && sharesFirstFile
+        && request.files().size() > 1
+        && !(resume
+            && !loaded.hasPendingResends()
+            && areAllKnownFilesLoaded(loaded.modifiedMillis()))) {
       checkModifiedAfter(loaded.modifiedMillis());
     }
     return false;
+  }
+
+  /** Returns whether the list has loaded, unchanged files, and behind them only new paths. */
+  private boolean areAllKnownFilesLoaded(long loadedMillis)
+      throws IOException, InterruptedException {
+    boolean hasNewFile = false;
+    for (SourceFile file : request.files()) {
+      hasNewFile |= fetchRetainedStatus(request.computeFileId(file)).position() == null;
+      if (hasNewFile
+          && (file.modifiedMillis() <= loadedMillis
+              || fetchRetainedStatus(request.computePathId(file)).position() != null)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Earlier releases recorded no files, so only a file that is older than the upgrade is known. */
@@ -118,16 +148,22 @@ final class LoadPlanner {
     LegacyLoads.Match match =
         upgradeTimeMillis == null
             ? null
-            : new LegacyLoads(request, table, chunks).findMatch(this::fetchRetainedStatus);
+            : new LegacyLoads(request, table, chunks, legacyIds)
+                .findMatch(this::fetchRetainedStatus);
     if (upgradeTimeMillis == null || match == null) {
       checkNotForgotten(status.unrecordedExpiryMillis());
       return new Plan(chunks, null);
     }
     if (!match.hasSameRows()) {
-      checkModifiedAfter(upgradeTimeMillis);
+      checkModifiedAfter(match.hasGrown() ? Long.MAX_VALUE : upgradeTimeMillis);
       return new Plan(chunks, null);
     }
     chunks.skipRows(match.rowCount());
+    if (match.hasGrown() && request.mode() != Mode.RESUME) {
+      throw createChoiceError(
+          "an earlier release loaded the first rows of %s, which has grown since, or equal ones"
+              .formatted(chunks.getFile()));
+    }
     if (chunks.getPosition().modifiedMillis() > upgradeTimeMillis
         && request.mode() != Mode.RESUME) {
       throw createChoiceError(
@@ -174,11 +210,11 @@ final class LoadPlanner {
             + " version");
   }
 
-  private static IllegalArgumentException createChoiceError(String cause) {
+  static IllegalArgumentException createChoiceError(String cause) {
     return new IllegalArgumentException(
         cause
-            + ", and the table has had other writes; pass --resume to skip those rows as a rerun,"
-            + " or --reload to send them as a new load, which replaces later rows of an equal"
-            + " version");
+            + ", and the table may have had other writes; pass --resume to skip those rows as a"
+            + " rerun, or --reload to send them as a new load, which replaces later rows of an"
+            + " equal version");
   }
 }

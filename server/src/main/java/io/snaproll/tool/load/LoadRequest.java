@@ -2,12 +2,14 @@ package io.snaproll.tool.load;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.collect.Maps;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.TableDescription;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * One {@code load} command. The ids that it computes name cursors, so they are a stored format.
@@ -43,21 +45,39 @@ public record LoadRequest(
    * Returns the id of the cursor that has the {@link FilePosition} of {@code file} as it is now.
    */
   String computeFileId(SourceFile file) {
-    return computeFileId(file, file.sizeBytes(), file.modifiedMillis());
+    return computeFileId(file, file.sizeBytes(), file.modifiedMillis(), _ -> true);
   }
 
-  private String computeFileId(SourceFile file, long sizeBytes, long modifiedMillis) {
+  private String computeFileId(
+      SourceFile file, long sizeBytes, long modifiedMillis, Predicate<String> includesConstant) {
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table);
     hash.putString(file.formatAbsoluteName()).putLong(sizeBytes).putLong(modifiedMillis);
     // Another constant makes other rows, whereas other options may only be needed for later files.
-    new TreeMap<>(options.columns().constants())
+    new TreeMap<>(Maps.filterKeys(options.columns().constants(), includesConstant::test))
         .forEach((name, text) -> hash.putString(name).putString(text));
     return CursorUpdate.FILE_ID_PREFIX + HexFormat.of().formatHex(hash.get().toByteArray());
   }
 
   /** Returns the id of the cursor that has the {@link PathLink} of the path of {@code file}. */
   String computePathId(SourceFile file) {
-    return computeFileId(file, -1, 0);
+    return computeFileId(file, -1, 0, _ -> true);
+  }
+
+  /**
+   * Returns the id of the cursor that has the last loaded {@link #computePathId} among those whose
+   * constants give the same keys and versions, so that their rows replace each other.
+   */
+  String computeConstantsId(SourceFile file, TableDescription description) {
+    return computeFileId(
+        file,
+        -2,
+        0,
+        name ->
+            description
+                .findColumn(name)
+                .filter(
+                    field -> field.primaryKey() || field.name().equals(description.versionColumn()))
+                .isPresent());
   }
 
   /** Returns the id of the cursor that names the last command that began with these rows. */

@@ -113,8 +113,9 @@ final class LoadedFiles {
       if (refused.hasGrown) {
         throw createRefusal(
             refused,
-            refused.file.entryName() == null
-                ? "load that file alone with --resume to send its new rows"
+            refused.file.entryName() == null && !extendsSiblingFile(refused)
+                ? "load that file alone with --resume to skip its first %d rows and send all others"
+                    .formatted(refused.position.rowCount())
                 : "load its new rows from another file");
       }
       boolean isFirst = refused.file().equals(chunks.listPendingFiles().getFirst());
@@ -276,7 +277,7 @@ final class LoadedFiles {
       checkRetained(next);
       FilePosition loaded = next.position;
       boolean canResend = hasOnlyOwnWritesSince(List.of(next));
-      if (followsEqualFile(next)) {
+      if (followsEqualFile(next) || extendsSiblingFile(next)) {
         return;
       }
       if (isNewLoad && next.isRewritten() && (!next.hasGrown || hasChangedFile())) {
@@ -296,6 +297,9 @@ final class LoadedFiles {
       if (loaded.complete() && !next.hasGrown && request.mode() == Mode.RESUME) {
         // Other options may give other values, and another number of rows.
         chunks.skipFile();
+        if (!loaded.hasSameRows(chunks.getFilePosition())) {
+          next.file.checkUnchanged();
+        }
         continue;
       }
       if (loaded.rowCount() <= chunks.countConsumedFileRows()) {
@@ -398,10 +402,20 @@ final class LoadedFiles {
                 FileLink.parsePosition(link),
                 grown == null ? 0 : grown.position.rowCount());
         // The file of a shorter head is already a part of this head's file.
-        return rotated != null ? rotated : grown;
+        grown = rotated != null ? rotated : grown;
+        break;
       }
     }
-    return grown;
+    return grown != null ? grown : findRenamedFile(file);
+  }
+
+  private @Nullable LoadedFile findRenamedFile(SourceFile file)
+      throws IOException, InterruptedException {
+    Optional<String> inodeId = linkIds.findInodeId(file);
+    String link = inodeId.isEmpty() ? null : fetchStatus(inodeId.get()).position();
+    return link == null
+        ? null
+        : findRotatedFile(file, inodeId.orElseThrow(), FileLink.parsePosition(link), 0);
   }
 
   private @Nullable LoadedFile findGrownFile(SourceFile file)
@@ -437,6 +451,17 @@ final class LoadedFiles {
     }
     rotatedFilesByHeadId.put(headId, file);
     return new LoadedFile(file, position, original, true);
+  }
+
+  /**
+   * Returns whether a file in a new path starts with a loaded file that is unchanged in the same
+   * directory. It is then no rotated log, and may be a new export whose rows must not be skipped.
+   */
+  private boolean extendsSiblingFile(LoadedFile loaded) throws IOException, InterruptedException {
+    return loaded.hasGrown
+        && loaded.original != null
+        && fetchStatus(request.computePathId(loaded.file)).position() == null
+        && loaded.original.isUnchangedSibling(loaded.file);
   }
 
   /** Returns whether the list has the original's rows in their own path or in an earlier file. */
@@ -561,7 +586,7 @@ final class LoadedFiles {
     String cause =
         isSuperseded(loaded.position)
             ? "a later run without that file or another writer may have replaced them"
-            : "the table has had later writes";
+            : "later writes to the table may have replaced them";
     return new IllegalArgumentException(
         "an earlier load committed rows of %s, and %s; %s, or pass --reload to send all rows again, which replace later rows of an equal version"
             .formatted(loaded.describeFile(), cause, remedy));

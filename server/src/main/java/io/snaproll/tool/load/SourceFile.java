@@ -130,8 +130,15 @@ public record SourceFile(
   }
 
   boolean hasChanged() throws IOException {
-    return readModifiedMillis(path) != modifiedMillis
+    return Files.notExists(path)
+        || readModifiedMillis(path) != modifiedMillis
         || (entryName == null && Files.size(path) != sizeBytes);
+  }
+
+  void checkUnchanged() throws IOException {
+    if (hasChanged()) {
+      throw new IOException(this + " was modified during the load");
+    }
   }
 
   String formatAbsoluteName() {

@@ -43,6 +43,7 @@ final class TotalsRowsTest {
         "Total Sales,1,(All),300,5",
         "Total Sales,1,Summary,300,10",
         "-,1,North Total,300,5",
+        "2,1,North Total,300,5",
         "c,1,Subtotal,300,5"
       })
   void refusesARowThatMayHoldTotals(String lastRow) {
