@@ -65,6 +65,23 @@ class RemoteReadScenarioTest {
   }
 
   @Test
+  void queuedChunkIsNotSentAgain() {
+    AtomicInteger chunkCount = new AtomicInteger();
+    network.setDropFilter(
+        (type, _) -> {
+          chunkCount.addAndGet(type.equals("ReplyChunk") ? 1 : 0);
+          return false;
+        });
+    readLargePage();
+    int expectedCount = chunkCount.getAndSet(0);
+
+    network.setBulkDelayMicros(3 * SECOND / 2);
+    readLargePage();
+
+    assertThat(chunkCount).hasPositiveValue().hasValue(expectedCount);
+  }
+
+  @Test
   void largeReplyTravelsInBoundedMessages() {
     IntSummaryStatistics byteCounts = new IntSummaryStatistics();
     network.setDropFilter(

@@ -34,6 +34,7 @@ final class SimulatedNetwork {
   private final Multiset<String> messageCountsByNodeId = HashMultiset.create();
   private final Multiset<String> shardReadCountsByRecipientId = HashMultiset.create();
   private BiPredicate<String, Integer> dropFilter = (_, _) -> false;
+  private long bulkDelayMicros;
 
   SimulatedNetwork(Scheduler scheduler, Scenario scenario) {
     this.scheduler = scheduler;
@@ -53,6 +54,11 @@ final class SimulatedNetwork {
   /** Drops each message whose type name and encoded size satisfy {@code dropFilter}. */
   void setDropFilter(BiPredicate<String, Integer> dropFilter) {
     this.dropFilter = dropFilter;
+  }
+
+  /** Models a queue on every bulk connection. */
+  void setBulkDelayMicros(long bulkDelayMicros) {
+    this.bulkDelayMicros = bulkDelayMicros;
   }
 
   /** Returns how many requests for remote shards were sent. */
@@ -118,7 +124,11 @@ final class SimulatedNetwork {
       messageCountsByNodeId.add(self.nodeId());
       messageCountsByNodeId.add(recipient.nodeId());
       if (!dropFilter.test(type, encoded.length)) {
-        transmit(self, recipient, encoded);
+        if (bulkDelayMicros > 0 && message.usesBulkConnection()) {
+          scheduler.schedule(bulkDelayMicros, () -> transmit(self, recipient, encoded));
+        } else {
+          transmit(self, recipient, encoded);
+        }
       }
     }
 

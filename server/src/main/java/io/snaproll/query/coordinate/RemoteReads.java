@@ -30,6 +30,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The transport drops messages behind a full send buffer. A large reply therefore stays on the
  * node that computed it, and the requester fetches one chunk at a time. A scan without progress
- * repeats its fetch, which recovers a lost chunk and detects a lost request or small reply.
+ * sends a probe, which detects a lost chunk, request or small reply.
  */
 final class RemoteReads {
   private static final int BULK_REPLY_BYTES = 64 * 1024;
@@ -107,7 +108,20 @@ final class RemoteReads {
 
   record FetchReplyChunk(long requestId, long offset) implements Message {}
 
-  /** Answers a fetch if the request or its small reply was lost, or its large reply has expired. */
+  record ProbeReply(FetchReplyChunk fetch) implements Message {}
+
+  /** Follows the chunk on its connection, so a chunk that has not arrived before it was lost. */
+  record ReplyProbed(FetchReplyChunk fetch) implements Message {
+    @Override
+    public boolean usesBulkConnection() {
+      return true;
+    }
+  }
+
+  /**
+   * Answers a fetch or probe if the request or its small reply was lost, or its large reply has
+   * expired.
+   */
   record ReadUnknown(long requestId) implements Message {}
 
   /** Also releases a large reply whose last chunk has arrived. */
@@ -185,6 +199,8 @@ final class RemoteReads {
     cluster.transport().register(ReadShards.class, Runnable::run, this::serveBatch);
     cluster.transport().register(CancelRead.class, Runnable::run, this::cancelRead);
     cluster.transport().register(FetchReplyChunk.class, Runnable::run, this::serveChunk);
+    cluster.transport().register(ProbeReply.class, Runnable::run, this::serveProbe);
+    cluster.transport().register(ReplyProbed.class, Runnable::run, this::refetchLostChunk);
     cluster.transport().register(ReplyChunk.class, Runnable::run, this::receiveChunk);
     cluster
         .transport()
@@ -355,21 +371,36 @@ final class RemoteReads {
     cluster.environment().schedule(REPLY_IDLE_TIMEOUT_MILLIS, executor, expiry);
   }
 
-  private void serveChunk(Member sender, FetchReplyChunk fetch) {
-    ReadId id = new ReadId(sender.incarnation(), fetch.requestId());
+  private void answerRequester(
+      Member sender, long requestId, Function<ChunkedReply, Message> answerFactory) {
+    ReadId id = new ReadId(sender.incarnation(), requestId);
     RetainedReply retained = retainedById.get(id);
     if (retained != null) {
       retained.recentlyFetched().set(true);
-      cluster
-          .transport()
-          .send(sender, retained.reply().readChunk(fetch.requestId(), fetch.offset()));
+      cluster.transport().send(sender, answerFactory.apply(retained.reply()));
     } else if (!contextsById.containsKey(id)) {
-      Runnable send = () -> cluster.transport().send(sender, new ReadUnknown(fetch.requestId()));
+      Runnable send = () -> cluster.transport().send(sender, new ReadUnknown(requestId));
       cluster.environment().schedule(UNKNOWN_REQUEST_DELAY_MILLIS, executor, send);
     }
   }
 
-  /** Repeats the fetch at {@code offset} unless a chunk arrives within {@code delayMillis}. */
+  private void serveChunk(Member sender, FetchReplyChunk fetch) {
+    answerRequester(
+        sender, fetch.requestId(), reply -> reply.readChunk(fetch.requestId(), fetch.offset()));
+  }
+
+  private void serveProbe(Member sender, ProbeReply probe) {
+    answerRequester(sender, probe.fetch().requestId(), _ -> new ReplyProbed(probe.fetch()));
+  }
+
+  private void refetchLostChunk(Member sender, ReplyProbed probed) {
+    PendingRead pending = pendingById.get(probed.fetch().requestId());
+    if (pending != null && pending.download().getOffset() == probed.fetch().offset()) {
+      cluster.transport().send(sender, probed.fetch());
+    }
+  }
+
+  /** Probes for the chunk at {@code offset} unless it arrives within {@code delayMillis}. */
   private void scheduleRefetch(long requestId, long offset, long delayMillis) {
     Runnable refetch =
         () -> {
@@ -379,7 +410,9 @@ final class RemoteReads {
           }
           long currentOffset = pending.download().getOffset();
           if (currentOffset == offset) {
-            cluster.transport().send(pending.member(), new FetchReplyChunk(requestId, offset));
+            cluster
+                .transport()
+                .send(pending.member(), new ProbeReply(new FetchReplyChunk(requestId, offset)));
             scheduleRefetch(requestId, offset, Math.min(2 * delayMillis, MAX_REFETCH_DELAY_MILLIS));
           } else {
             scheduleRefetch(requestId, currentOffset, delayMillis);
