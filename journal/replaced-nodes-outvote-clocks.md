@@ -6,9 +6,11 @@
 
 **Cause.** The reading of a node's clock outlived it for 15 minutes, so that a wrong survivor stays outvoted; three readings of one machine outvoted two running nodes. Of two clocks the one nearer to the log counted, which after a downtime is the earlier.
 
-**Fix.** A stopped node's reading is dropped once a later entry disagrees with it. The store's clock decides between two that clearly differ. It counts only while its current reading agrees with the one at the process's start.
-The current one alone would give two votes to a step of the machine that hosts both the store and a node. The first fix used the initial one alone: a second tester suspended a node for 40 s,
-which stopped its monotonic clock too, and the stale reading confirmed that node's wrong time.
+**Fix.** A stopped node's reading is dropped once a later entry disagrees with it. The store's clock decides between two if neither continues the log, as after a downtime.
+
+**Failed attempts.** Two versions let the store decide at any time: first by its reading at the process's start, then by a current reading that agreed with that one. A new tester broke each by suspending a node,
+which stops its monotonic clock too, so that the stale reading confirmed its wrong time. The narrower rule gives up one case, which `CommitClockTest` had: a clock that resumes within 5 s of the last entry still wins.
+So does one that has already led alone.
 
 **Still open.** Without a store's clock, two nodes with times 4 and 24 hours after the last entry cannot know which downtime is true. A machine that hosts the store and a node, and boots with a wrong clock, now wins against one other node also when it is ahead.
 

@@ -6,7 +6,6 @@ import io.snaproll.lake.LogEntry;
 import io.snaproll.lake.Snapshot;
 import io.snaproll.runtime.Environment;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
@@ -20,10 +19,10 @@ import org.slf4j.LoggerFactory;
  * Chooses the times of new entries, so that no single wall clock decides them.
  *
  * <p>The time is the median of the members' clocks, each behind its {@link StepFilter}. Of two
- * middle clocks, the one that the store confirms counts, or else the one nearer to the log. For a
- * node that is alone, the {@link StoreClock} is the second. Without one it has to believe its own,
- * since downtime looks the same as a clock that is ahead; so the log can get ahead, and is then
- * corrected ({@link CommitTimes}).
+ * middle clocks, the one that the store confirms after a downtime counts, or else the one nearer to
+ * the log. For a node that is alone, the {@link StoreClock} is the second. Without one it has to
+ * believe its own, since downtime looks the same as a clock that is ahead; so the log can get
+ * ahead, and is then corrected ({@link CommitTimes}).
  *
  * <p>A correction that only shortens gaps is made at once. One that contradicts the time that
  * monotonic clocks have measured suggests clocks that are behind, and would erase true commit
@@ -41,10 +40,6 @@ final class CommitClock {
   private final LongUnaryOperator logClock;
   private final LongFunction<List<Long>> peerClocks;
   private final LongFunction<OptionalLong> storeClock;
-
-  /** A reading that departs from it shows a suspend of this node, or a step of the store's host. */
-  private final OptionalLong initialStoreOffsetMillis;
-
   private final StepFilter filter;
   private @Nullable Long disagreementStartMillis;
   private long filteredTimeMillis;
@@ -62,7 +57,6 @@ final class CommitClock {
     this.state = state;
     this.logClock = logClock;
     this.peerClocks = peerClocks;
-    initialStoreOffsetMillis = storeClock.apply(0);
     filter = new StepFilter(environment);
   }
 
@@ -99,7 +93,8 @@ final class CommitClock {
             votes,
             isAlone
                 ? continuedMillis
-                : findConfirmedStoreTime(votes, monotonicMillis).orElse(continuedMillis));
+                : findConfirmedStoreTime(votes, monotonicMillis, continuedMillis)
+                    .orElse(continuedMillis));
 
     long timeMillis = medianMillis;
     // The machine that ran init has one vote too, and an empty lake has no history to lose.
@@ -122,21 +117,20 @@ final class CommitClock {
     return latest.commitTimeMillis() + logTimeMillis - latest.logTimeMillis();
   }
 
-  /** Returns the store's time if the votes clearly differ and one of them is near to it. */
-  private OptionalLong findConfirmedStoreTime(List<Long> votes, long monotonicMillis) {
-    if (Collections.max(votes) - Collections.min(votes) <= 2 * CommitTimes.MAX_SLIP_MILLIS) {
-      return OptionalLong.empty();
-    }
+  /**
+   * Returns the store's time if a vote is near to it and none continues the log, as after a
+   * downtime. At other times the reading may be stale, or repeat a step of the store's host.
+   */
+  private OptionalLong findConfirmedStoreTime(
+      List<Long> votes, long monotonicMillis, long continuedMillis) {
     return storeClock.apply(monotonicMillis).stream()
-        .filter(
-            time ->
-                Math.abs(time - monotonicMillis - initialStoreOffsetMillis.orElseThrow())
-                    <= CommitTimes.MAX_SLIP_MILLIS)
-        .filter(
-            time ->
-                votes.stream()
-                    .anyMatch(vote -> Math.abs(vote - time) <= CommitTimes.MAX_SLIP_MILLIS))
+        .filter(time -> hasVoteNear(votes, time) && !hasVoteNear(votes, continuedMillis))
         .findAny();
+  }
+
+  private static boolean hasVoteNear(List<Long> votes, long timeMillis) {
+    return votes.stream()
+        .anyMatch(vote -> Math.abs(vote - timeMillis) <= CommitTimes.MAX_SLIP_MILLIS);
   }
 
   private long selectMedian(List<Long> votes, long referenceMillis) {

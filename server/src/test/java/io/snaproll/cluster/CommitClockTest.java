@@ -102,7 +102,7 @@ class CommitClockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {-20 * HOUR, -DAY, 20 * HOUR})
+  @ValueSource(longs = {-20 * HOUR, 10 * SECOND - DAY, 20 * HOUR})
   void storeDecidesBetweenTwoClocksAfterADowntime(long wrongClockMillis) throws IOException {
     storeErrorMillis = OptionalLong.of(0);
     peerErrorsMillis = List.of(wrongClockMillis);
@@ -113,6 +113,20 @@ class CommitClockTest {
     commitEntries(3, HOUR);
 
     assertTrueTimes();
+  }
+
+  /** The nodes read the same times as after a step of a peer that hosts the store. */
+  @Test
+  @ExpectedFailure("the commit time")
+  void storeOverrulesAClockThatResumesAtTheLastEntry() throws IOException {
+    storeErrorMillis = OptionalLong.of(0);
+    peerErrorsMillis = List.of(0L);
+    restartNode(DAY, -DAY);
+    commitEntries(1, SECOND);
+
+    assertThat(state.getLatest().commitTimeMillis())
+        .as("the commit time")
+        .isEqualTo(trueTimeMillis);
   }
 
   @Test
@@ -132,6 +146,7 @@ class CommitClockTest {
     storeErrorMillis = OptionalLong.of(-40 * SECOND);
     peerErrorsMillis = List.of(0L);
     restartNode(0, -40 * SECOND);
+    commitEntries(3, HOUR);
     storeErrorMillis = OptionalLong.of(0);
     commitEntries(3, HOUR);
 
