@@ -10,7 +10,7 @@
 
 **Failed attempts.** Two versions let the store decide at any time: first by its reading at the process's start, then by a current reading that agreed with that one. A new tester broke each by suspending a node,
 which stops its monotonic clock too, so that the stale reading confirmed its wrong time. The narrower rule gives up one case, which `CommitClockTest` had: a clock that resumes within 5 s of the last entry still wins.
-So does one that has already led alone.
+So does one that has already led alone. Release 2 has both cases too, whereas the wider rule added a new one and rewrote earlier times.
 
 **Still open.** Without a store's clock, two nodes with times 4 and 24 hours after the last entry cannot know which downtime is true. A machine that hosts the store and a node, and boots with a wrong clock, now wins against one other node also when it is ahead.
 

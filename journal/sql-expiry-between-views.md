@@ -8,7 +8,7 @@ not show with 5 s or the default 60 s, which no first read outlasted. A test the
 **Cause.** `EngineExecution.readViews` reported the snapshot only after the first view was read. `POST /v1/sql` and exports held no snapshot at all.
 
 **Fix.** `CoordinatedRead` reports the snapshot of each attempt before it starts. A session holds it from then on, and moves its pin if a repeated first read selects another.
-`RequestPin` does the same for `POST /v1/sql` and `format=csv`, unless the request names a snapshot that is already held.
+`RequestPin` does the same for `POST /v1/sql` and `format=csv`, unless the request names a snapshot that a tag or the caller's own pin holds.
 
 **Cost.** A request that runs for half of the retention uses one of its caller's pins.
 

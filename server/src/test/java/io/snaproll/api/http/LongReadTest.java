@@ -97,6 +97,8 @@ class LongReadTest {
   @Test
   void anExportKeepsItsSnapshotBetweenItsPartitions() throws Exception {
     node.waitUntilVisible(node.commitRows(20_000, 1));
+    // After a slow apply, that snapshot is about to expire, and its pin would need the executor.
+    node.waitUntilVisible(cluster.state().getLatest().id());
     context =
         new RequestContext(
             cluster.environment(), new MemoryAccount(16 << 20), MemoryPool.QUERIES, "test");
