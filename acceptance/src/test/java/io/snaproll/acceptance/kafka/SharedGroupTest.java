@@ -13,13 +13,19 @@ import io.snaproll.acceptance.harness.Directories;
 import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two clusters with the same node ids and the same {@code group.id}. */
 class SharedGroupTest {
@@ -67,26 +73,59 @@ class SharedGroupTest {
     }
   }
 
-  /** Only the last assertion may fail: both clusters must report the cause. */
-  @Test
-  @ExpectedFailure("the partition counts of both clusters")
-  void clustersEachGetEveryPartitionIfTheBrokerAssignsThem() throws IOException {
-    Path config =
-        broker.writeClientConfig(Map.of("group.protocol", "consumer", "group.id", "shared"));
+  @ParameterizedTest
+  @CsvSource({
+    "group.protocol,consumer",
+    "partition.assignment.strategy,org.apache.kafka.clients.consumer.RangeAssignor"
+  })
+  void clustersEachGetEveryPartitionIfThePropertiesSelectAnotherAssignor(String name, String value)
+      throws IOException {
+    Path config = broker.writeClientConfig(Map.of(name, value, "group.id", name));
     try (Cluster first = createBuilder(config, 1).startCluster();
         Cluster second = createBuilder(config, 1).startCluster()) {
-      for (Cluster cluster : List.of(first, second)) {
-        waitUntil(
-            "the failure is counted and logged in " + cluster,
+      waitUntil(
+          "each cluster has all partitions",
+          () ->
+              readPartitionCounts(second).equals(List.of(6L))
+                  && readPartitionCounts(first).equals(List.of(6L)));
+    }
+  }
+
+  /** The consumer is like a node of release 2. Only the last assertion may fail. */
+  @Test
+  @ExpectedFailure("the cluster's partition counts")
+  void clusterGetsEveryPartitionIfAnotherConsumerMakesTheBrokerAssignThem() throws IOException {
+    Path config = broker.writeClientConfig(Map.of("group.id", "shared"));
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            broker.createProperties(Map.of("group.protocol", "consumer", "group.id", "shared")),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.subscribe(List.of("orders"));
+      pollUntil(consumer, "the consumer has partitions", () -> !consumer.assignment().isEmpty());
+      try (Cluster cluster = createBuilder(config, 1).startCluster()) {
+        pollUntil(
+            consumer,
+            "the failure is counted and logged",
             () ->
                 readMetric(cluster.getClient(0), "snaproll_kafka_failures_total") > 0
                     && contentOf(cluster.getDirectory().resolve("node-0.log").toFile())
                         .contains("outside this cluster hold partitions of group shared"));
+        assertThat(readPartitionCounts(cluster))
+            .as("the cluster's partition counts")
+            .isEqualTo(List.of(6L));
       }
-      assertThat(List.of(readPartitionCounts(first), readPartitionCounts(second)))
-          .as("the partition counts of both clusters")
-          .isEqualTo(List.of(List.of(6L), List.of(6L)));
     }
+  }
+
+  private static void pollUntil(
+      KafkaConsumer<String, String> consumer, String description, BooleanSupplier condition) {
+    waitUntil(
+        description,
+        () -> {
+          var _ = consumer.poll(Duration.ofMillis(100));
+          return condition.getAsBoolean();
+        });
   }
 
   private static Cluster.Builder createBuilder(Path config, int nodeCount) {

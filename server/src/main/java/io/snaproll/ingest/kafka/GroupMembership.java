@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupMembership {
   private final Cluster cluster;
 
-  /** Stays null if the consumer uses another assignor. */
+  /** Null until the consumer joins its group. */
   private @Nullable Set<Long> advertisedIncarnations;
 
   GroupMembership(Cluster cluster) {

@@ -2,8 +2,11 @@ package io.snaproll.ingest.kafka;
 
 import io.snaproll.ingest.parse.ParseOptions;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a node consumes, and how it connects.
@@ -17,6 +20,10 @@ public record KafkaSettings(
   /** The table of a topic's records, which are Debezium envelopes or plain JSON rows. */
   public record Source(String table, boolean debezium, ParseOptions options) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaSettings.class);
+  private static final List<String> ASSIGNOR_PROPERTY_NAMES =
+      List.of("group.protocol", "group.remote.assignor", "partition.assignment.strategy");
+
   private static final Map<String, String> REQUIRED_PROPERTIES =
       Map.of(
           "enable.auto.commit", "false",
@@ -28,6 +35,7 @@ public record KafkaSettings(
 
   private static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(
+          "session.timeout.ms", "10000",
           "max.poll.records", "5000",
           "fetch.max.bytes", "16777216",
           "receive.buffer.bytes", "-1",
@@ -61,12 +69,17 @@ public record KafkaSettings(
     Map<String, Object> all = new HashMap<>(DEFAULT_PROPERTIES);
     all.put("group.id", "snaproll-" + lakeId);
     all.put("client.id", "snaproll-" + nodeId);
-    // With the newer protocol the broker sets the timeout and assigns the partitions.
-    if (!"consumer".equals(properties.get("group.protocol"))) {
-      all.put("session.timeout.ms", "10000");
-      all.put("partition.assignment.strategy", ClusterAssignor.class.getName());
-    }
     all.putAll(properties);
+    // Any other assignor would divide the partitions between a lake and its copy.
+    for (String name : ASSIGNOR_PROPERTY_NAMES) {
+      if (all.remove(name) != null) {
+        LOG.atWarn()
+            .addKeyValue("property", name)
+            .log("Ignoring a property of --kafka-config, because the nodes assign the partitions");
+      }
+    }
+    all.put("group.protocol", "classic");
+    all.put("partition.assignment.strategy", ClusterAssignor.class.getName());
     all.putAll(REQUIRED_PROPERTIES);
     return all;
   }

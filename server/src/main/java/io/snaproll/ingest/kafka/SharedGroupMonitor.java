@@ -18,8 +18,9 @@ import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.common.KafkaException;
 
 /**
- * Reports consumers outside the cluster that hold its partitions, which is possible if the
- * operator's properties replace the {@link ClusterAssignor}. The consumer's thread calls it.
+ * Reports consumers outside the cluster that hold its partitions, which is possible if one has
+ * {@code group.protocol=consumer}, so that the broker replaces the {@link ClusterAssignor}. The
+ * consumer's thread calls it.
  */
 final class SharedGroupMonitor {
   private static final long CHECK_INTERVAL_MILLIS = 3_000;
