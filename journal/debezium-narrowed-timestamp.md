@@ -10,4 +10,7 @@ Found in a model's review of [the check of decimals](debezium-narrowed-decimal.m
 
 **Cost.** One skip in each such partition. The effect on throughput was not measured.
 
-**What remains.** Without `column.propagate.source.type`, which the PostgreSQL example omits, the schema is the same for every `timestamptz`, for 0 to 3 digits, and for 4 to 6.
+**The PostgreSQL example** lacked source types, so `timestamptz` to `timestamptz(0)` still passed, as a later review found. It now propagates those of timestamps, which adds about 200 bytes to the schemas of both row images for each such column.
+On real programs, four narrowed types stopped, and two widened ones and a domain did not, through a snapshot and a restart. `DebeziumDifferentialTest.narrowedPostgresTimestampStopsItsPartition` uses the example.
+
+**What remains.** Without source types, the schema is the same for every `timestamptz`, for 0 to 3 digits, and for 4 to 6.

@@ -180,6 +180,29 @@ class DebeziumDifferentialTest {
   }
 
   @Test
+  void narrowedPostgresTimestampStopsItsPartition() throws IOException {
+    database = new PostgresSource();
+    database.startServers();
+    database.executeSql(
+        """
+        CREATE TABLE shop.timed (id BIGINT PRIMARY KEY, x TIMESTAMPTZ);
+        INSERT INTO shop.timed VALUES (1, '2027-01-05 23:59:59.9Z');
+        ALTER TABLE shop.timed ALTER x TYPE TIMESTAMPTZ(0);
+        INSERT INTO shop.timed VALUES (2, '2027-01-07 00:00:00Z')
+        """);
+    broker.createTopic("narrowed.shop.timed", 1, Map.of());
+    connectorOverrides.put("snapshot.mode", "no_data");
+    putConnector("narrowed");
+    startCluster(
+        "narrowed",
+        List.of("timed"),
+        formatLakeDdl("timed", "id BIGINT PRIMARY KEY, x TIMESTAMPTZ", "id"));
+    waitUntil(
+        "the partition stops",
+        () -> readStops().stream().anyMatch(line -> line.contains("column x now has scale 0")));
+  }
+
+  @Test
   void lossySourceSettingsStopTheirPartitions() throws IOException {
     record Case(String table, String sourceType, String lakeType, String value, String reason) {}
     List<Case> cases =
