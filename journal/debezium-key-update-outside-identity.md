@@ -24,3 +24,5 @@ A new key between earlier ones passes, as does any in a partition without its wh
 
 A check of the catalog in the example's `database.initial.statements` was built, and tried on real programs. The connector then sent nothing for such a table, but retried without end, and its task stayed `RUNNING`.
 That stall shows only in the worker's log, and the check misses a later `ALTER TABLE`, so it was removed.
+
+The same check in `heartbeat.action.query` was tried on real programs too, because it sees a later `ALTER TABLE`. Debezium only logged its error: the task stayed `RUNNING`, and sent the key update.

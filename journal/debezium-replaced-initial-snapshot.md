@@ -8,7 +8,7 @@ Such a read is now dropped if its position and its source time precede the parti
 By reading, the replaced run's queued inserts had the same effect, so its changes from over a second before the partition's first reads are dropped too.
 Reads at the same position still apply, because their run may be the later one with a slow clock. `DebeziumSnapshotTest` has the cases.
 
-## What remains
+## A partition without the successor's records
 
-If the successor has sent nothing to a partition, the late reads equal those of an ordinary initial snapshot; the test has the expected failure.
-The other partitions' cursors would show the successor only if they have committed its records by then, and never for a table that it found empty.
+There the late reads equal those of an ordinary initial snapshot, so they apply. The partition then [stops](debezium-table-emptied-between-snapshots.md), once other cursors show the successor's snapshot and its end.
+Dropping them was rejected: those cursors may lag, and a snapshot that omits rows on purpose would lose the earlier ones. `DebeziumSnapshotTest.stopsAtAReplacedInitialSnapshotInAPartitionWithoutRecordsOfTheLaterRun` has the case.

@@ -44,6 +44,7 @@ The connector's other topics were compared too, on MySQL 9.6 and Debezium 3.7.1 
 | `TRUNCATE PARTITION`, `DROP PARTITION` | The statement | Nothing |
 
 So a node that also read the schema change topic could stop at MySQL's DDL. That was not built: it needs another subscription and permission, and a parser of that DDL. PostgreSQL has no such topic.
+The example cannot route the statement to its table's topic either: only the record's value names the table, and Kafka's own routers and predicates do not read fields of the value.
 
 ## Cost
 

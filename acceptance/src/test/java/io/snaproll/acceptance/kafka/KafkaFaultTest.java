@@ -227,6 +227,30 @@ class KafkaFaultTest {
   }
 
   @Test
+  void repeatedSnapshotWithoutAReadStopsThePartition() throws IOException {
+    broker.createTopic("changes", 2, Map.of());
+    try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+      for (int id : List.of(1, 2)) {
+        String read =
+            formatChange(id, "")
+                .replace(formatJson("'c'"), formatJson("'r'"))
+                .replace(formatJson("'lsn'"), formatJson("'snapshot':'last','lsn'"));
+        ProducerRecord<String, String> record =
+            new ProducerRecord<>("changes", id - 1, formatKey(id), read);
+        String runId = "00000000-%04x-7000-8000-000000000000".formatted(id);
+        record.headers().add("__debezium.context.runId", runId.getBytes(ISO_8859_1));
+        KafkaBroker.await(producer.send(record));
+      }
+    }
+    try (Cluster cluster = createBuilder("--kafka-debezium=changes=t").startCluster()) {
+      waitForLog(cluster, "no row for this partition");
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 1);
+      postSkip(cluster, "'topic':'changes','offset':1").requireStatus(204);
+      waitForMetric(cluster, "snaproll_kafka_stopped_partitions", 0);
+    }
+  }
+
+  @Test
   void loadsACompressedBacklogThatExceedsTheHeap() throws IOException {
     produceRows(0, 6_000, "x".repeat(40_000));
     try (Cluster cluster = startCluster()) {

@@ -80,9 +80,11 @@ final class ConnectorRuns {
 
   /** Returns how long before {@code timeMillis} of its own clock the run started; 0 if unknown. */
   static long computeAgeMillis(String runId, long timeMillis) {
-    return TIME_ORDERED_ID.matcher(runId).matches()
-        ? Math.max(0, timeMillis - parseStartMillis(runId))
-        : 0;
+    return isTimeOrdered(runId) ? Math.max(0, timeMillis - parseStartMillis(runId)) : 0;
+  }
+
+  static boolean isTimeOrdered(String runId) {
+    return TIME_ORDERED_ID.matcher(runId).matches();
   }
 
   private static long parseStartMillis(String runId) {
@@ -131,7 +133,7 @@ final class ConnectorRuns {
     if (timestampAfterGapMillis > 0
         && !isKnown(runId)
         && !isReplaced(runId)
-        && TIME_ORDERED_ID.matcher(runId).matches()
+        && isTimeOrdered(runId)
         && parseStartMillis(runId) < timestampAfterGapMillis
         && mayBeCompactedSince.test(parseStartMillis(runId))) {
       throw new PartitionStoppedException(
@@ -158,8 +160,7 @@ final class ConnectorRuns {
     if (runId.isEmpty() || newestRunId.isEmpty() || runId.equals(newestRunId)) {
       return false;
     }
-    boolean timeOrdered =
-        TIME_ORDERED_ID.matcher(runId).matches() && TIME_ORDERED_ID.matcher(newestRunId).matches();
+    boolean timeOrdered = isTimeOrdered(runId) && isTimeOrdered(newestRunId);
     return timeOrdered ? runId.compareTo(newestRunId) < 0 : versionsByRunId.containsKey(runId);
   }
 

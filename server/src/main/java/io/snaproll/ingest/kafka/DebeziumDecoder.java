@@ -336,14 +336,15 @@ final class DebeziumDecoder {
     String operation = message.payload().path("op").stringValue("");
     JsonNode source = message.payload().path("source");
     if (state.source == null && source.isObject()) {
-      state.source =
-          Stream.of("name", "db", "schema", "table")
-              .map(name -> source.path(name).asString(""))
-              .collect(Collectors.joining("."));
+      state.source = formatSourceTable(source);
       crossPartitionOrder.checkSource(state);
     }
     int keyEncoding = findKeyEncoding(table, record.key());
     String runId = readHeader(record, RUN_ID_HEADER);
+    SourcePosition position = SourcePosition.find(source, false);
+    if (position != null && !isIncremental(message)) {
+      state.initialSnapshots.recordEnvelope(runId, source, position, operation.equals("r"));
+    }
     if (operation.equals("r")) {
       state.recordReadEncoding(record, runId, keyEncoding);
     }
@@ -361,7 +362,6 @@ final class DebeziumDecoder {
     state.recordKeyEncoding(keyEncoding);
     if (operation.equals("r")) {
       checkSnapshotStart(table, record, source, state);
-      SourcePosition position = SourcePosition.find(source, false);
       if (state.runId == null
           && position != null
           && mayChangePartition(keyEncoding)
@@ -381,6 +381,12 @@ final class DebeziumDecoder {
                   + ValueText.quote(operation)
                   + " is not c, u, d or r; expected a Debezium envelope");
     }
+  }
+
+  static String formatSourceTable(JsonNode source) {
+    return Stream.of("name", "db", "schema", "table")
+        .map(name -> source.path(name).asString(""))
+        .collect(Collectors.joining("."));
   }
 
   /** Like {@link ChangeOrder#classifyRead}, but returns null if the read has no position. */
@@ -549,7 +555,7 @@ final class DebeziumDecoder {
   }
 
   /** A blocking snapshot keeps fields of the paused stream, which an initial one does not have. */
-  private static boolean continuesStream(JsonNode source, @Nullable SourcePosition position) {
+  static boolean continuesStream(JsonNode source, @Nullable SourcePosition position) {
     return position != null
         && (position.database() == SourcePosition.Database.POSTGRESQL
             ? position.segment() > 0

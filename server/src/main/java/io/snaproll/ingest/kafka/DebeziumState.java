@@ -40,6 +40,7 @@ final class DebeziumState {
   DecimalScales decimalScales = new DecimalScales();
   KeyEncodingGaps keyEncodingGaps = new KeyEncodingGaps();
   SplitUpdates splitUpdates = new SplitUpdates();
+  InitialSnapshots initialSnapshots = new InitialSnapshots();
 
   /** The last truncates that an operator has skipped; see {@link SourcePosition#formatEventId}. */
   private List<String> truncateIds = new ArrayList<>();

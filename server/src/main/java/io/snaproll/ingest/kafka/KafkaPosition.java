@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public final class KafkaPosition {
+  static final String CURSOR_PREFIX = "kafka/";
   private static final int FORMAT_VERSION = 3;
 
   record RecordDigest(long offset, long hash) {
@@ -97,7 +98,7 @@ public final class KafkaPosition {
   }
 
   static String formatCursorPrefix(String table) {
-    return "kafka/" + table + "/";
+    return CURSOR_PREFIX + table + "/";
   }
 
   static KafkaPosition createInitial(String topicId, long offset) {

@@ -22,7 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -183,6 +185,14 @@ final class PartitionReader {
     }
   }
 
+  /** See {@link InitialSnapshots#updateMissedSnapshot}. */
+  void updateMissedSnapshot(
+      Supplier<Set<InitialSnapshots.Snapshot>> snapshots, BooleanSupplier isAtEnd) {
+    if (position.debezium != null) {
+      position.debezium.initialSnapshots.updateMissedSnapshot(snapshots, isAtEnd);
+    }
+  }
+
   /** Throws {@link PartitionStoppedException} for a cause that no record has. */
   void checkState(Schema schema) {
     if (position.debezium == null) {
@@ -193,6 +203,7 @@ final class PartitionReader {
           updateState(debezium::checkSource);
           checkDeferredRows(schema);
           requireNonNull(position.debezium).splitUpdates.checkLostCreate();
+          requireNonNull(position.debezium).initialSnapshots.checkMissedSnapshot();
         };
     try {
       check.run();

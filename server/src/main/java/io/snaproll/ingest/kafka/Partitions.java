@@ -78,9 +78,7 @@ final class Partitions {
   private final DeleteRetentions deleteRetentions;
   private final @Nullable DeadLetters deadLetters;
 
-  /** With {@code group.protocol=consumer}, the consumer's own set changes on another thread. */
   private final Set<TopicPartition> assigned = new HashSet<>();
-
   private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
   private final Map<TopicPartition, Stop> stops = new HashMap<>();
   private final Map<TopicPartition, StopReport> stopReports = new HashMap<>();
@@ -94,6 +92,9 @@ final class Partitions {
 
   /** The next offset that the consumer returns, which may be before a reader's position. */
   private final Map<TopicPartition, Long> fetchOffsets = new HashMap<>();
+
+  /** Caches {@link #loadInitialSnapshots} until the next periodic check. */
+  private @Nullable Set<InitialSnapshots.Snapshot> initialSnapshots;
 
   private final Metric connectionCountMetric;
   private Object connectionCount = 0;
@@ -150,6 +151,7 @@ final class Partitions {
     if (checksStates) {
       nextStateCheckMillis = nowMillis + RETRY_INTERVAL_MILLIS;
       deletedTopics.clear();
+      initialSnapshots = null;
     }
     for (TopicPartition partition : assigned) {
       Stop stop = stops.get(partition);
@@ -182,9 +184,21 @@ final class Partitions {
         true,
         reader -> {
           reader.updateLostCreates(() -> fetchEndOffsets(partition.topic()));
+          reader.updateMissedSnapshot(
+              this::loadInitialSnapshots,
+              () -> isAtEnd(partition) && fetchEndOffset(partition) <= reader.getPosition().offset);
           reader.checkState(schema);
           stops.computeIfPresent(partition, (_, stop) -> stop.ofState ? null : stop);
         });
+  }
+
+  private Set<InitialSnapshots.Snapshot> loadInitialSnapshots() {
+    if (initialSnapshots == null) {
+      initialSnapshots =
+          InitialSnapshots.collectSnapshots(
+              cluster.state().findCursorPositions(KafkaPosition.CURSOR_PREFIX).values());
+    }
+    return initialSnapshots;
   }
 
   private void openReader(TopicPartition partition) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.snaproll.ingest.parse.ParseOptions;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
@@ -39,6 +40,7 @@ abstract class DebeziumFixture {
   final Map<String, String> headers = new HashMap<>();
   Schema schema = DEFINITION.compile();
   String keyFormat = "{'id':%d}";
+  String cursorTableName = "t";
   String topicName = "topic";
   int partitionCount = 1;
   int partition;
@@ -160,7 +162,11 @@ abstract class DebeziumFixture {
         new DebeziumDecoder(
             partitionCount,
             1,
-            new CrossPartitionOrder("t", topicName, partition, _ -> cursorsByName),
+            new CrossPartitionOrder(
+                cursorTableName,
+                topicName,
+                partition,
+                prefix -> Maps.filterKeys(cursorsByName, name -> name.startsWith(prefix))),
             () -> Optional.ofNullable(deleteRetention),
             timeMillis -> deleteRetention != null && timeMillis <= maxCompactedTimeMillis),
         () -> schema,
@@ -174,7 +180,7 @@ abstract class DebeziumFixture {
   }
 
   String getCursorName() {
-    return KafkaPosition.formatCursorName("t", topicName, partition);
+    return KafkaPosition.formatCursorName(cursorTableName, topicName, partition);
   }
 
   private void mergeRows(RowBatch batch) {

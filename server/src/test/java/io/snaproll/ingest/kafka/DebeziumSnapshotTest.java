@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,7 +78,7 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
     assertRows("2=20");
   }
 
-  /** The second run repeats the initial snapshot, and finds the table empty. */
+  /** The second run repeats the initial snapshot, and finds all of its tables empty. */
   @Test
   @ExpectedFailure("1=10 2=20")
   void removesTheRowsOfATableThatIsEmptiedBetweenTwoInitialSnapshots() {
@@ -109,17 +110,93 @@ final class DebeziumSnapshotTest extends DebeziumFixture {
   }
 
   /** The source deleted row 1 between the two snapshots. */
-  @Test
-  @ExpectedFailure("1=10 2=20")
-  void dropsAReplacedInitialSnapshotInAPartitionWithoutRecordsOfTheLaterRun() {
+  @ParameterizedTest
+  @ValueSource(strings = {"sequence", "binlog"})
+  void stopsAtAReplacedInitialSnapshotInAPartitionWithoutRecordsOfTheLaterRun(String shape) {
     partitionCount = 2;
     selectRun(9_000);
-    readChange("r", 2, 20, formatInitialPosition("binlog", 9_000));
+    readChange("r", 2, 20, "'snapshot':'last'," + formatInitialPosition(shape, 9_000));
     partition = 1;
     selectRun(1);
-    readChange("r", 1, 10, formatInitialPosition("binlog", 1));
-    recordIdle();
-    assertRows("2=20");
+    for (int id : List.of(1, 3)) {
+      readChange("r", id, 10, formatInitialPosition(shape, 1));
+      assertStopAndSkip("no row for this partition", () -> checkSnapshots("t", true));
+      checkSnapshots("t", true);
+    }
+  }
+
+  /** The first run ends within its snapshot, or after it and before its offset commit. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void stopsATableThatARepeatedSnapshotFindsEmpty(boolean firstFinished, boolean hasLaterChange) {
+    readInitialRow(1, "orders", "first");
+    if (firstFinished) {
+      readInitialRow(1, "refunds", "last");
+      assertStopAndSkip("a new snapshot begins", () -> readInitialRow(9_000, "refunds", "first"));
+    } else {
+      readInitialRow(9_000, "refunds", "first");
+    }
+    checkSnapshots("orders", true);
+    if (hasLaterChange) {
+      readChange("c", 2, 20, formatPosition("sequence", 9_001));
+    } else {
+      readInitialRow(9_000, "refunds", "last");
+      checkSnapshots("orders", false);
+    }
+    assertStopAndSkip("no row for this partition", () -> checkSnapshots("orders", !hasLaterChange));
+    readChange("c", 3, 30, formatPosition("sequence", 9_002));
+    checkSnapshots("orders", true);
+    checkSnapshots("refunds", true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new table", "other connector", "blocking", "same position"})
+  void continuesAfterALaterRunsSnapshotThatShowsNoDelete(String kind) {
+    readInitialRow(1, "orders", "last");
+    selectRun(9_000);
+    partition = 1;
+    String source =
+        switch (kind) {
+          case "new table" -> "'table':'refunds'," + formatInitialPosition("sequence", 9_000);
+          case "other connector" ->
+              "'name':'other','table':'orders'," + formatInitialPosition("sequence", 9_000);
+          case "blocking" -> "'table':'orders'," + formatPosition("sequence", 9_000);
+          default -> "'table':'orders'," + formatInitialPosition("sequence", 1);
+        };
+    readChange("r", 2, 20, "'snapshot':'last'," + source);
+    partition = 0;
+    checkSnapshots("orders", true);
+    assertRows("1=10 2=20");
+  }
+
+  /** The connector has streamed no commit, so the blocking snapshot has no previous one. */
+  @Test
+  @ExpectedFailure("a new snapshot begins")
+  void appliesABlockingSnapshotThatIsARestartedConnectorsFirstTransaction() {
+    readInitialRow(1, "orders", "last");
+    readInitialRow(9_000, "orders", "last");
+    assertRows("1=10");
+  }
+
+  private void readInitialRow(int runStartMillis, String table, String marker) {
+    selectRun(runStartMillis);
+    cursorTableName = table;
+    readChange(
+        "r",
+        1,
+        10,
+        "'table':'%s','snapshot':'%s',%s"
+            .formatted(table, marker, formatInitialPosition("sequence", runStartMillis)));
+  }
+
+  /** Runs the periodic check of the table's current partition. */
+  private void checkSnapshots(String table, boolean isAtEnd) {
+    cursorTableName = table;
+    PartitionReader reader = createReader(decodeCursor());
+    reader.updateMissedSnapshot(
+        () -> InitialSnapshots.collectSnapshots(cursorsByName.values()), () -> isAtEnd);
+    cursorsByName.put(getCursorName(), reader.takeUpdate().position());
+    checkState();
   }
 
   @ParameterizedTest

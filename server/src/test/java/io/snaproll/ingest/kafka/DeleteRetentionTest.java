@@ -116,15 +116,25 @@ final class DeleteRetentionTest extends DebeziumFixture {
     String format =
         "{'schema':{'fields':[{'field':'seller'},{'field':'id','type':'%s'}]},"
             + "'payload':{'seller':1,'id':%%d}}";
+    assertStopAtNewKeyFormat(format.formatted("int32"), format.formatted("int64"));
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void stopsAFirstReadAtAnExpiredGapBeforeANewTypeOfOtherKeyColumnsWithoutSchemas() {
+    assertStopAtNewKeyFormat("{'seller':1,'id':%d}", "{'seller':'1','id':%d}");
+  }
+
+  private void assertStopAtNewKeyFormat(String oldKeyFormat, String newKeyFormat) {
     checkFetch(AFTER_EXPIRY_MILLIS, List.of(createRecord(0, READ_MILLIS)));
     recordTimeMillis = READ_MILLIS - 10;
-    keyFormat = format.formatted("int32");
+    keyFormat = oldKeyFormat;
     for (int id : List.of(1, 2)) {
       readChange("c", id, id, formatPosition("sequence", id));
       gapOffsetCount = 2;
       passGap();
     }
-    keyFormat = format.formatted("int64");
+    keyFormat = newKeyFormat;
     assertStop("earlier encoding", () -> readChange("c", 3, 3, formatPosition("sequence", 3)));
   }
 

@@ -151,6 +151,35 @@ final class SplitUpdatesTest extends DebeziumFixture {
     assertStop("did not send the create", this::checkUpdates);
   }
 
+  /** The second run has passed the update, and has nothing to send. */
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void stopsIfTheNextRunOmitsTheCreateAndTheTableHasNoLaterChange() {
+    readDelete();
+    recordIdle();
+    assertStop("did not send the create", this::checkUpdates);
+  }
+
+  @Test
+  void stopsIfTheCreateIsOmittedBeforeSevenRestarts() {
+    assertStopAfterRestarts(7);
+  }
+
+  @Test
+  @ExpectedFailure("Expecting code to raise a throwable")
+  void stopsIfTheCreateIsOmittedBeforeEightRestarts() {
+    assertStopAfterRestarts(8);
+  }
+
+  private void assertStopAfterRestarts(int restartCount) {
+    readDelete();
+    for (int i = 0; i < restartCount; i++) {
+      selectRun(2 + i);
+      readRow("u", 3, 3 + i);
+    }
+    assertStop("did not send the create", this::checkUpdates);
+  }
+
   private void readDelete() {
     headers.put("__debezium.newkey", "{\"id\":2}");
     readRow("d", 1, 2);
