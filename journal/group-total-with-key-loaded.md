@@ -9,3 +9,5 @@ An independent model tester of `load` loaded `East Total,3,600.60` below three r
 **Test.** `TotalsRowsTest.refusesARowThatMayHoldTotals`.
 
 **Cost and limit.** Such a row still loads if the row above it lacks the name of its group.
+
+The comparison now also ignores case, and empty cells below the name of the group. Without that name above it, the row equals `Colgate Total`, and loads.

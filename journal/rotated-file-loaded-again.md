@@ -35,6 +35,5 @@ Test: `recognizesARotatedFileWhoseFirstRowsALaterFileShares`. It costs up to 5,0
 
 | case | reason | expected failure |
 | --- | --- | --- |
-| Such a file is rotated by a copy. | It has another inode, and by content it equals an export that returns to earlier values. | `recognizesARotatedCopyWhoseFirstRowsALaterFileShares` |
-| An independent model tester concatenated two loaded files, and `--resume` sent the second again. | Cursors are looked up only from a file's first row. No fix was attempted; the refusal now gives the number of rows that `--resume` skips. | `resumeSkipsEveryLoadedFileOfAConcatenation` |
-| That tester's daily exports in new paths were refused without another writer. | A grown first part equals a rotated log, whose resend would revert the later files of its load. Above one chunk, a cumulative export continues its predecessor's position, which ends the record of the only writer. No fix was attempted. | `loadsAnExportWithAGrownPartInANewDirectory`, `loadsCumulativeExportsOfSeveralChunks` |
+| A file is rotated by a copy, and a later file starts with all its loaded rows. | By content it equals an export after a sample. | `recognizesARotatedCopyWhoseLoadedRowsAllStartALaterFile` |
+| An independent model tester's daily exports in new paths were refused without another writer. | A grown first part equals a rotated log, whose resend would revert the later files of its load. No fix was attempted. | `loadsAnExportWithAGrownPartInANewDirectory` |

@@ -10,3 +10,11 @@ An independent model tester of `load` loaded three cumulative exports in which a
 
 **Cost and limit.** Such an export needs `--reload`. The lake has only a hash of the original's path, so in another directory `--resume` still skips those rows, as it does an equal file.
 So it does if the original has grown since; dropping that cursor would resend a mirror of the earlier state. `resumeSendsAnExportThatStartsWithAnEarlierStateOfAFile` is expected to fail.
+
+## Other directories and earlier states
+
+That limit is closed. Skipping now needs evidence of a rotation: the same inode, the path's own loaded rows, or a truncated original in the same directory. This also holds above one chunk, where the export had continued its predecessor's position; that also fixes the refusal of a third cumulative export.
+
+**Tests.** The four `resumeRefusesAnExport...` tests and `loadsCumulativeExportsOfSeveralChunks`.
+
+**Cost.** A log that grows and is copied to another directory needs its new rows in a file of their own. A large cumulative export is sent whole.

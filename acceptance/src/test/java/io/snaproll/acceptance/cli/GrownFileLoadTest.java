@@ -170,20 +170,65 @@ class GrownFileLoadTest extends LoadRerunFixture {
   }
 
   @Test
-  @ExpectedFailure("(?s).*the load of the new export.*")
-  void resumeSendsAnExportThatStartsWithAnEarlierStateOfAFile() throws IOException {
+  void resumeRefusesAnExportThatStartsWithAnEarlierStateOfAFile() throws IOException {
     Path file = writeOrder("1.csv", "a", 10);
     assertLoaded(file);
     assertLoaded(Files.writeString(file, formatRow("a", 20), APPEND));
-    Path export = Files.writeString(writeOrder("2.csv", "a", 10), formatRow("b", 1), APPEND);
 
-    assertThat(assertLoaded("--resume", export))
-        .as("the load of the new export")
-        .doesNotContain("an earlier run");
+    assertExportNeedsReload("2.csv");
   }
 
   @Test
-  @ExpectedFailure("(?s).*the load of the third export.*")
+  void resumeRefusesAnExportThatStartsWithAFileOfAnotherDirectory() throws IOException {
+    Path first = writeOrder("monday/1.csv", "a", 10);
+    assertLoaded(first);
+    assertLoaded(writeOrder("tuesday/1.csv", "a", 20));
+    Files.delete(first);
+
+    assertExportNeedsReload("wednesday/1.csv");
+  }
+
+  @Test
+  void resumeRefusesAnExportThatStartsWithAnotherFileInAReusedPath() throws IOException {
+    assertLoaded(writeOrder("1.csv", "a", 10));
+    assertLoaded(writeOrder("2.csv", "a", 20));
+
+    assertExportNeedsReload("2.csv");
+  }
+
+  private void assertExportNeedsReload(String name) throws IOException {
+    Path export = Files.writeString(writeOrder(name, "a", 10), formatRow("b", 1), APPEND);
+    assertRefused("after row 1 from another file, or pass --reload", "--resume", export);
+    assertSellerTotal(1, 20);
+    assertLoaded("--reload", export);
+    assertSellerTotal(2, 11);
+  }
+
+  @Test
+  void resumeRefusesAnExportThatStartsWithALoadedChunk() throws IOException {
+    String rows = HEADER + formatRow("a", 10).repeat(40_001);
+    assertLoaded(Files.writeString(directory.resolve("1.csv"), rows));
+    correctOrder("a", 20);
+    Path export = Files.writeString(directory.resolve("2.csv"), rows + formatRow("b", 1));
+
+    assertRefused("after row 40001 from another file, or pass --reload", "--resume", export);
+    assertSellerTotal(1, 20);
+  }
+
+  @Test
+  void resumeContinuesALogThatWasCopiedAndTruncated() throws IOException {
+    Path log = writeOrder("orders.csv", "a", 1);
+    assertLoaded(log);
+    correctOrder("a", 2);
+    Files.writeString(log, formatRow("b", 10), APPEND);
+    Path rotated = Files.copy(log, directory.resolve("orders.csv.1"));
+    Files.writeString(log, "");
+
+    assertLoaded("--resume", rotated);
+    assertSellerTotal(2, 12);
+  }
+
+  @Test
   void loadsCumulativeExportsOfSeveralChunks() throws IOException {
     String rows = HEADER + formatRow("a", 1).repeat(40_000);
     assertLoaded(Files.writeString(directory.resolve("1.csv"), rows));
@@ -209,19 +254,58 @@ class GrownFileLoadTest extends LoadRerunFixture {
   }
 
   @Test
-  @ExpectedFailure("(?s).*the load of the concatenation.*")
-  void resumeSkipsEveryLoadedFileOfAConcatenation() throws IOException {
+  void resumeRefusesAConcatenationOfLoadedFiles() throws IOException {
     writeOrder("1.csv", "a", 1);
-    writeOrder("2.csv", "b", 1);
+    Files.writeString(writeOrder("2.csv", "b", 1), formatRow("c", 1).repeat(40_000), APPEND);
+    writeOrder("3.csv", "d", 1);
     assertLoaded(directory);
     correctOrder("b", 2);
+    String rows = formatRow("b", 1) + formatRow("c", 1).repeat(40_000) + formatRow("d", 1);
     Path file =
-        Files.writeString(
-            writeOrder("all/1.csv", "a", 1), formatRow("b", 1) + formatRow("c", 1), APPEND);
+        Files.writeString(writeOrder("all/1.csv", "a", 1), rows + formatRow("e", 1), APPEND);
 
-    assertThat(assertLoaded("--resume", file))
+    assertRefused("after row 40003 from another file, or pass --reload", "--resume", file);
+    assertSellerTotal(4, 5);
+  }
+
+  @Test
+  void refusesALoadedFileThatIsAppendedToAnotherAfterACorrection() throws IOException {
+    Path file = appendLoadedFile();
+    correctOrder("b", 20);
+
+    assertRefused("whose rows 2 to 2 equal a loaded file", file);
+    assertRefused("remove those rows from the file, or pass --reload", "--resume", file);
+    assertLoaded(Files.writeString(writeOrder("1.csv", "a", 1), formatRow("c", 100), APPEND));
+    assertSellerTotal(3, 121);
+  }
+
+  @Test
+  void sendsAnAppendedFileOfTheOnlyWriter() throws IOException {
+    Path file = appendLoadedFile();
+
+    assertLoaded(file);
+    correctOrder("b", 20);
+    assertThat(assertLoaded(file)).startsWith("an earlier run");
+    assertSellerTotal(3, 121);
+  }
+
+  private Path appendLoadedFile() throws IOException {
+    Path file = writeOrder("1.csv", "a", 1);
+    assertLoaded(file);
+    assertLoaded(writeOrder("2.csv", "b", 10));
+    return Files.writeString(file, formatRow("b", 10) + formatRow("c", 100), APPEND);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the concatenation.*")
+  void recognizesALoadedFileBehindNewRows() throws IOException {
+    assertLoaded(writeOrder("1.csv", "a", 1));
+    correctOrder("a", 2);
+    Path file = Files.writeString(writeOrder("2.csv", "b", 1), formatRow("a", 1), APPEND);
+
+    assertThat(runLoad(file).getOutput())
         .as("the load of the concatenation")
-        .contains("an earlier run, up to " + file + ": line 3");
+        .contains("an earlier");
   }
 
   @Test
@@ -235,9 +319,36 @@ class GrownFileLoadTest extends LoadRerunFixture {
   }
 
   @Test
-  @ExpectedFailure("(?s).*the load of the rotated file.*")
   void recognizesARotatedCopyWhoseFirstRowsALaterFileShares() throws IOException {
     assertRotatedFileRecognized(Files.copy(growFileWithSharedHead(), directory.resolve("1.csv.1")));
+  }
+
+  @Test
+  void resumeContinuesARotatedCopyWhoseFirstRowsSeveralLoadsShare() throws IOException {
+    Path log = growFileWithSharedHead();
+    Path other = directory.resolve("3.csv");
+    for (int cents : List.of(10, 20)) {
+      assertLoaded(
+          Files.writeString(
+              other, HEADER + formatRow("a", 1) + formatRow("b", 1) + formatRow("f", cents)));
+    }
+    Path rotated = Files.copy(log, directory.resolve("1.csv.1"));
+    Files.writeString(log, "");
+
+    assertLoaded("--resume", rotated);
+    assertSellerTotal(6, 26);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the rotated file.*")
+  void recognizesARotatedCopyWhoseLoadedRowsAllStartALaterFile() throws IOException {
+    Path log = writeOrder("1.csv", "a", 1);
+    assertLoaded(log);
+    assertLoaded(Files.writeString(writeOrder("2.csv", "a", 1), formatRow("b", 1), APPEND));
+    correctOrder("a", 2);
+    Files.writeString(log, formatRow("c", 1), APPEND);
+
+    assertRotatedFileRecognized(Files.copy(log, directory.resolve("1.csv.1")));
   }
 
   private Path growFileWithSharedHead() throws IOException {

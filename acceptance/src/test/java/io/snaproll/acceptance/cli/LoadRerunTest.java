@@ -29,6 +29,21 @@ class LoadRerunTest extends LoadRerunFixture {
   }
 
   @Test
+  void needsAnOptionToRestoreAnEarlierReplacement() throws IOException {
+    Path file = writeOrder("1.csv", "a", 5);
+    String option = "--replace=amount_cents:5=";
+    assertLoaded(option + 10, file);
+    assertLoaded(option + 99, file);
+
+    assertRefused("since loaded with other options", option + 10, file);
+    assertLoaded("--resume", option + 10, file);
+    assertSellerTotal(1, 99);
+    assertLoaded("--reload", option + 10, file);
+    assertThat(assertLoaded(option + 10, file)).startsWith("an earlier run");
+    assertSellerTotal(1, 10);
+  }
+
+  @Test
   void skipsARerunAfterALoadWithAnotherKeyConstant() throws IOException {
     String rows = HEADER.replace("order_id,", "") + formatRow("", 10).replace(sellerId + "-,", "");
     Path file = Files.writeString(directory.resolve("1.csv"), rows);

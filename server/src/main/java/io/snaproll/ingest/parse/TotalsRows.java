@@ -46,6 +46,9 @@ public final class TotalsRows {
   /** By position, the last value of a column other than an amount or a version. */
   private final CharBuffer[] lastValues;
 
+  /** By position, the value before an empty last value: a pivot table names a group only once. */
+  private final String[] lastNonemptyValues;
+
   private final BitSet changedPositions = new BitSet();
   private long rowCount;
   private long summedRowCount;
@@ -59,6 +62,7 @@ public final class TotalsRows {
         columns.stream()
             .map(_ -> CharBuffer.allocate(MAX_COMPARED_LENGTH))
             .toArray(CharBuffer[]::new);
+    lastNonemptyValues = new String[columns.size()];
     amounts = new double[DECIMAL_SEPARATORS.length][columns.size()];
     grandSums = new double[DECIMAL_SEPARATORS.length][columns.size()];
     sums = new double[DECIMAL_SEPARATORS.length][columns.size()];
@@ -74,11 +78,11 @@ public final class TotalsRows {
       hasLabel = true;
       // A group's total repeats the group's name, as "East Total" does below "East".
       String label = new String(text, offset, length);
-      String groupName = lastValues[position] + " ";
+      CharBuffer last = lastValues[position];
+      String groupName = (last.isEmpty() ? lastNonemptyValues[position] : last.toString()) + " ";
+      boolean hasGroupName = label.regionMatches(true, 0, groupName, 0, groupName.length());
       hasPlainLabel |=
-          PLAIN_LABEL
-              .matcher(label.substring(label.startsWith(groupName) ? groupName.length() : 0))
-              .matches();
+          PLAIN_LABEL.matcher(label.substring(hasGroupName ? groupName.length() : 0)).matches();
     } else if (content == Content.TEXT
         || content == Content.TIME
         || columns.get(position).primaryKey()) {
@@ -89,6 +93,9 @@ public final class TotalsRows {
   private void recordValue(int position, char[] text, int offset, int length) {
     CharBuffer last = lastValues[position];
     if (!Arrays.equals(last.array(), 0, last.limit(), text, offset, offset + length)) {
+      if (length == 0) {
+        lastNonemptyValues[position] = last.toString();
+      }
       last.clear().put(text, offset, length).flip();
       changedPositions.set(position);
     }

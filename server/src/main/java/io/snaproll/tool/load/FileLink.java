@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file that was last loaded with certain bytes or values. Its text is the position of the
@@ -40,12 +41,18 @@ record FileLink(String fileId, long pathHash, long modifiedMillis) {
 
   /** Returns whether the linked file is in the directory of {@code file}, with its loaded time. */
   boolean isUnchangedSibling(SourceFile file) throws IOException {
+    Path path = findSiblingPath(file);
+    return path != null && Files.getLastModifiedTime(path).toMillis() == modifiedMillis;
+  }
+
+  /** Returns the linked path if it is a regular file in the directory of {@code file}. */
+  @Nullable Path findSiblingPath(SourceFile file) throws IOException {
     for (Path path : MoreFiles.listFiles(file.path().toAbsolutePath().resolveSibling(""))) {
-      if (pathHash == hashName(path.normalize().toString())) {
-        return Files.getLastModifiedTime(path).toMillis() == modifiedMillis;
+      if (pathHash == hashName(path.normalize().toString()) && Files.isRegularFile(path)) {
+        return path;
       }
     }
-    return false;
+    return null;
   }
 
   private static long hashPath(SourceFile file) {

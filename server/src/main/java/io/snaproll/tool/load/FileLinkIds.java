@@ -9,7 +9,9 @@ import dev.hardwood.reader.ParquetReadException;
 import io.snaproll.common.RequestException;
 import io.snaproll.lake.CursorUpdate;
 import io.snaproll.schema.TableDescription;
+import io.snaproll.tool.load.RowReader.RowConsumer;
 import java.io.BufferedInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.RoundingMode;
@@ -35,8 +37,57 @@ final class FileLinkIds {
 
   private record Digest(String id, long sizeBytes, boolean endsLine) {}
 
-  private interface RowConsumer {
-    void acceptRows(Chunk rows, long firstRowIndex) throws IOException;
+  private interface ReadOperation {
+    void readRows() throws IOException;
+  }
+
+  /** Computes the ids that consecutive ranges of a file's rows would have as files. */
+  final class RangeReader implements Closeable {
+    private final ChunkReader chunks;
+    private final RowReader rows;
+    private HashStream128 hash = createHash();
+    private long hashedRowCount;
+    private boolean isValid = true;
+
+    RangeReader(SourceFile file) throws IOException {
+      chunks = ChunkReader.open(file, table, options);
+      rows = new RowReader(chunks);
+    }
+
+    /** Precedes the first range. Returns false for an invalid file. */
+    boolean trySkipRows(long rowCount) {
+      return tryRead(() -> rows.readRows(rowCount, (_, _) -> {}));
+    }
+
+    void startRange() {
+      hash = createHash();
+      hashedRowCount = 0;
+    }
+
+    /** Returns the head ids of the unread rows. */
+    List<String> peekHeadIds() {
+      List<String> ids = new ArrayList<>();
+      tryRead(() -> rows.peekRows(MAX_HEAD_ROW_COUNT, createHeadCollector(ids)));
+      return ids;
+    }
+
+    /** Returns the range's value id at {@code rowCount} rows; it is empty after an invalid row. */
+    Optional<String> extendRange(long rowCount) {
+      long addedRowCount = rowCount - hashedRowCount;
+      hashedRowCount = rowCount;
+      isValid =
+          isValid
+              && tryRead(
+                  () ->
+                      rows.readRows(
+                          addedRowCount, (chunk, _) -> valueHasher.hashRows(chunk, hash)));
+      return isValid ? Optional.of(formatId("values.", hash)) : Optional.empty();
+    }
+
+    @Override
+    public void close() throws IOException {
+      chunks.close();
+    }
   }
 
   private final TableDescription table;
@@ -72,10 +123,23 @@ final class FileLinkIds {
 
   /** Returns the id that the first {@code maxRowCount} rows would have as a file. */
   Optional<String> computeValueId(SourceFile file, long maxRowCount) {
-    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
-    return readRows(file, maxRowCount, (rows, _) -> valueHasher.hashRows(rows, hash))
-        ? Optional.of(formatId("values.", hash))
-        : Optional.empty();
+    List<String> ids = new ArrayList<>();
+    tryRead(
+        () -> {
+          try (RangeReader ranges = new RangeReader(file)) {
+            Optional<String> id = ranges.extendRange(maxRowCount);
+            if (!file.hasChanged()) {
+              id.ifPresent(ids::add);
+            }
+          }
+        });
+    return ids.stream().findFirst();
+  }
+
+  /** Returns the id of the cursor that follows {@code link} in a {@link HeadHistory}. */
+  static String computePredecessorId(String headId, FileLink link) {
+    return formatId(
+        "predecessor.", Hashing.xxh3_128().hashStream().putString(headId).putString(link.fileId()));
   }
 
   /** Returns the ids of the first 1, 2, 4 and so on rows, as far as the file has valid ones. */
@@ -109,37 +173,39 @@ final class FileLinkIds {
 
   private List<String> computeHeadIds(SourceFile file) {
     List<String> ids = new ArrayList<>();
-    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
-    readRows(
-        file,
-        MAX_HEAD_ROW_COUNT,
-        (rows, firstRowIndex) -> {
-          for (int start = 0; start < rows.countRows(); ) {
-            long headEnd = (1L << ids.size()) - firstRowIndex;
-            int end = (int) Math.min(headEnd, rows.countRows());
-            valueHasher.hashRows(rows.sliceRows(start, end), hash);
-            if (end == headEnd) {
-              ids.add(formatId("head.", hash));
-            }
-            start = end;
+    tryRead(
+        () -> {
+          try (RangeReader ranges = new RangeReader(file)) {
+            ids.addAll(ranges.peekHeadIds());
           }
         });
     return ids;
   }
 
-  /** Returns false for a file that is invalid, or has changed since it was listed. */
-  private boolean readRows(SourceFile file, long maxRowCount, RowConsumer consumer) {
-    long rowCount = 0;
-    try (ChunkReader reader = ChunkReader.open(file, table, options)) {
-      for (Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
-        if (chunk.countRows() >= maxRowCount - rowCount) {
-          consumer.acceptRows(chunk.sliceRows(0, (int) (maxRowCount - rowCount)), rowCount);
-          break;
+  private RowConsumer createHeadCollector(List<String> ids) {
+    HashStream128 hash = createHash();
+    return (rows, firstRowIndex) -> {
+      for (int start = 0; start < rows.countRows(); ) {
+        long headEnd = (1L << ids.size()) - firstRowIndex;
+        int end = (int) Math.min(headEnd, rows.countRows());
+        valueHasher.hashRows(rows.sliceRows(start, end), hash);
+        if (end == headEnd) {
+          ids.add(formatId("head.", hash));
         }
-        consumer.acceptRows(chunk, rowCount);
-        rowCount += chunk.countRows();
+        start = end;
       }
-      return !file.hasChanged();
+    };
+  }
+
+  private HashStream128 createHash() {
+    return Hashing.xxh3_128().hashStream().putString(table.name());
+  }
+
+  /** Returns false for an invalid file, whose error the load reports in the order of the rows. */
+  private static boolean tryRead(ReadOperation operation) {
+    try {
+      operation.readRows();
+      return true;
     } catch (IOException
         | IllegalArgumentException
         | ParquetReadException
@@ -199,7 +265,7 @@ final class FileLinkIds {
   }
 
   private Digest digestPrefix(SourceFile file, long maxSizeBytes) throws IOException {
-    HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table.name());
+    HashStream128 hash = createHash();
     for (TargetColumn target : new ColumnMapping(table, options, file.directories()).getTargets()) {
       if (target.defaultText != null) {
         hash.putString(target.getField().name()).putString(target.defaultText);

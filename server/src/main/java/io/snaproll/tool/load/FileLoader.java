@@ -49,11 +49,15 @@ public final class FileLoader {
       LoadStatus status = LoadPlanner.fetchStatus(client, request.computeCommandId());
       Set<String> legacyIds =
           status.upgradeTimeMillis() == null ? Set.of() : LegacyLoads.fetchIds(client);
-      Plan plan =
+      Plan firstPlan =
           new LoadPlanner(client, request, table, source, legacyIds).createPlan(contentId, status);
+      FileLinkIds linkIds = new FileLinkIds(table, request.options());
+      StatusSource statuses = id -> LoadPlanner.fetchStatus(client, id);
+      Plan plan =
+          new LoadedFiles(request, firstPlan, linkIds, statuses).skipsStartOfNewExport()
+              ? new Plan(source.openCopy(), null)
+              : firstPlan;
       try (ChunkSequence chunks = plan.chunks()) {
-        FileLinkIds linkIds = new FileLinkIds(table, request.options());
-        StatusSource statuses = id -> LoadPlanner.fetchStatus(client, id);
         LegacyFiles legacyFiles = new LegacyFiles(request, table, chunks, statuses, legacyIds);
         Long upgradeTimeMillis = status.upgradeTimeMillis();
         boolean isReload =
@@ -68,6 +72,7 @@ public final class FileLoader {
         }
         if (request.mode() == Mode.DETECT) {
           checkSkippedConstants(chunks, table);
+          checkSkippedValues(chunks, plan.continued());
         }
         lastSkipped = chunks.getLastSkipped();
         if (lastSkipped != null) {
@@ -77,6 +82,9 @@ public final class FileLoader {
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
         } else {
+          for (Map.Entry<String, FileLink> cursor : loadedFiles.computePredecessors().entrySet()) {
+            moveLinkCursor(cursor.getKey(), cursor.getValue());
+          }
           sendRows(table, chunks, status, plan.continued(), contentId, linkIds, resends);
           moveHeadCursors(loadedFiles.getRotatedFiles());
         }
@@ -100,6 +108,25 @@ public final class FileLoader {
     }
   }
 
+  /** Throws IllegalArgumentException if another command has sent other values of a skipped file. */
+  private void checkSkippedValues(ChunkSequence chunks, @Nullable EarlierLoad continued)
+      throws IOException, InterruptedException {
+    if (continued == null) {
+      return;
+    }
+    for (SourceFile file : chunks.listConsumedFiles()) {
+      String text = LoadPlanner.fetchStatus(client, request.computeFileId(file)).position();
+      FilePosition last = text == null ? null : FilePosition.parsePosition(text);
+      if (last != null
+          && !last.commandId().equals(continued.commandId())
+          && !chunks.startsWithRows(file, last)) {
+        throw LoadPlanner.createChoiceError(
+            "an earlier load committed rows of %s, which was since loaded with other options"
+                .formatted(file));
+      }
+    }
+  }
+
   /** Lets a later run recognize a moved file, or one of an earlier release, that has grown. */
   private void recordSkippedPaths(
       ChunkSequence chunks, FileLinkIds linkIds, @Nullable Long upgradeTimeMillis)
@@ -110,17 +137,37 @@ public final class FileLoader {
       boolean isUpgraded = upgradeTimeMillis != null && upgradeTimeMillis != Long.MAX_VALUE;
       boolean precedesUpgrade =
           isUpgraded && file.modifiedMillis() <= Objects.requireNonNull(upgradeTimeMillis);
-      if ((request.mode() != Mode.RESUME && !precedesUpgrade)
-          || LoadPlanner.fetchStatus(client, pathId).position() != null) {
+      if (request.mode() != Mode.RESUME && !precedesUpgrade) {
         continue;
       }
-      String link = LoadPlanner.fetchStatus(client, linkIds.computeId(file)).position();
-      String fileId = link != null ? FileLink.parsePosition(link).fileId() : pathId + ".rows";
+      String pathLink = LoadPlanner.fetchStatus(client, pathId).position();
+      if (pathLink != null
+          && (precedesUpgrade
+              || LoadPlanner.fetchStatus(client, request.computeFileId(file)).position() != null)) {
+        continue;
+      }
+      FileLink link = findOriginal(file, linkIds);
+      if (pathLink != null && (link == null || link.hasSamePath(file))) {
+        continue;
+      }
+      String fileId = link != null ? link.fileId() : pathId + ".rows";
       if (link != null || (isUpgraded && tryRecordRows(chunks, file, fileId))) {
         PathLink original = new PathLink(fileId, linkIds.countContentBytes(file));
-        createSender(pathId, null).moveCursor(original.formatPosition());
+        createSender(pathId, pathLink).moveCursor(original.formatPosition());
       }
     }
+  }
+
+  /** Returns the loaded file that has the bytes of {@code file}, or else its values. */
+  private @Nullable FileLink findOriginal(SourceFile file, FileLinkIds linkIds)
+      throws IOException, InterruptedException {
+    String linkId = linkIds.computeId(file);
+    String link = LoadPlanner.fetchStatus(client, linkId).position();
+    if (link == null) {
+      link =
+          LoadPlanner.fetchStatus(client, linkIds.computeValueId(file).orElse(linkId)).position();
+    }
+    return link == null ? null : FileLink.parsePosition(link);
   }
 
   /** Stores the position of a skipped file, unless it has no rows or has changed since. */
@@ -153,10 +200,14 @@ public final class FileLoader {
     for (Map.Entry<String, SourceFile> head : filesByHeadId.entrySet()) {
       FileLink link = FileLink.createLink(request, head.getValue());
       if (LoadPlanner.fetchStatus(client, link.fileId()).position() != null) {
-        createSender(head.getKey(), LoadPlanner.fetchStatus(client, head.getKey()).position())
-            .moveCursor(link.formatPosition());
+        moveLinkCursor(head.getKey(), link);
       }
     }
+  }
+
+  private void moveLinkCursor(String id, FileLink link) throws IOException, InterruptedException {
+    createSender(id, LoadPlanner.fetchStatus(client, id).position())
+        .moveCursor(link.formatPosition());
   }
 
   private void sendRows(

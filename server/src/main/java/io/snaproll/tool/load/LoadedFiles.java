@@ -1,6 +1,7 @@
 package io.snaproll.tool.load;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Table;
 import io.snaproll.lake.LoadStatus;
 import io.snaproll.tool.load.LegacyLoads.StatusSource;
@@ -8,12 +9,15 @@ import io.snaproll.tool.load.LoadPlanner.EarlierLoad;
 import io.snaproll.tool.load.LoadPlanner.Plan;
 import io.snaproll.tool.load.LoadRequest.Mode;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +31,21 @@ final class LoadedFiles {
   /**
    * @param original has the position if the file was copied, moved or rewritten since
    * @param hasGrown whether only the file's first rows are known to be loaded
+   * @param firstRowIndex is above 0 for a loaded file that was appended to the loaded rows of
+   *     {@code file}
    */
   private record LoadedFile(
-      SourceFile file, FilePosition position, @Nullable FileLink original, boolean hasGrown) {
+      SourceFile file,
+      FilePosition position,
+      @Nullable FileLink original,
+      boolean hasGrown,
+      long firstRowIndex) {
     LoadedFile(SourceFile file, FilePosition position, @Nullable FileLink original) {
-      this(file, position, original, false);
+      this(file, position, original, false, 0);
+    }
+
+    long getEndRowIndex() {
+      return firstRowIndex + position.rowCount();
     }
 
     boolean isRewritten() {
@@ -39,6 +53,10 @@ final class LoadedFiles {
     }
 
     String describeFile() {
+      if (firstRowIndex > 0) {
+        return "%s, whose rows %d to %d equal a loaded file"
+            .formatted(file, firstRowIndex + 1, getEndRowIndex());
+      }
       if (hasGrown) {
         return file
             + (isRewritten() ? ", which has grown since" : ", which starts with a loaded file");
@@ -56,6 +74,9 @@ final class LoadedFiles {
   private final Map<String, Integer> indexesByFileId = new HashMap<>();
   private final Table<SourceFile, FilePosition, Boolean> prefixMatches = HashBasedTable.create();
   private final Map<String, SourceFile> rotatedFilesByHeadId = new HashMap<>();
+  private final HeadHistory headHistory = new HeadHistory(this::fetchStatus);
+  private final Map<SourceFile, @Nullable FileLink> predecessorsByFile = new HashMap<>();
+  private final Map<LoadedFile, List<LoadedFile>> appendedFilesByPrefix = new HashMap<>();
   private int unchangedFileCount;
 
   LoadedFiles(LoadRequest request, Plan plan, FileLinkIds linkIds, StatusSource statuses) {
@@ -86,7 +107,7 @@ final class LoadedFiles {
         long digest = continued.position().resendDigest();
         if (PendingResends.isConditional(digest) || !resends.hasSameFiles(digest)) {
           for (LoadedFile loaded : remaining) {
-            resends.addCondition(loaded.file, loaded.position.rowCount(), continued.commandId());
+            resends.addCondition(loaded.file, loaded.getEndRowIndex(), continued.commandId());
           }
         }
         return resends;
@@ -111,12 +132,7 @@ final class LoadedFiles {
     if (!resent.isEmpty() && !revertsNothing(resent)) {
       LoadedFile refused = findRefusedFile(resent);
       if (refused.hasGrown) {
-        throw createRefusal(
-            refused,
-            refused.file.entryName() == null && !extendsSiblingFile(refused)
-                ? "load that file alone with --resume to skip its first %d rows and send all others"
-                    .formatted(refused.position.rowCount())
-                : "load its new rows from another file");
+        throw createRefusal(refused, describeGrowthRemedy(refused, loadedFiles));
       }
       boolean isFirst = refused.file().equals(chunks.listPendingFiles().getFirst());
       throw createRefusal(
@@ -129,10 +145,61 @@ final class LoadedFiles {
     addPartialFile(resends);
     for (LoadedFile loaded : loadedFiles) {
       if (!isNewLoad || !isReplacement(loaded, hasChangedFile, false)) {
-        resends.addCondition(loaded.file, loaded.position.rowCount(), loaded.position.commandId());
+        resends.addCondition(loaded.file, loaded.getEndRowIndex(), loaded.position.commandId());
       }
     }
     return resends;
+  }
+
+  private String describeGrowthRemedy(LoadedFile refused, List<LoadedFile> loadedFiles)
+      throws IOException, InterruptedException {
+    if (refused.firstRowIndex > 0) {
+      return "remove those rows from the file";
+    }
+    long endRowIndex =
+        loadedFiles.stream()
+            .filter(loaded -> loaded.file.equals(refused.file))
+            .mapToLong(LoadedFile::getEndRowIndex)
+            .max()
+            .orElseThrow();
+    return refused.file.entryName() == null
+            && endRowIndex == refused.getEndRowIndex()
+            && !mayBeNewExport(refused)
+        ? "load that file alone with --resume to skip its first %d rows and send all others"
+            .formatted(endRowIndex)
+        : "load its rows after row %d from another file".formatted(endRowIndex);
+  }
+
+  /**
+   * Returns whether the plan continues another command into a file that may be a new export. Such a
+   * command needs a plan from its first row instead.
+   */
+  boolean skipsStartOfNewExport() throws IOException, InterruptedException {
+    if (continued == null
+        || continued.commandId().equals(request.computeCommandId())
+        || continued.position().hasPendingResends()
+        || chunks.peekRows() == null
+        || chunks.countConsumedFileRows() == 0) {
+      return false;
+    }
+    LoadedFile loaded = findLoadedFile(chunks.getFile());
+    // A corrected copy continues a load that stopped at an invalid row.
+    return loaded != null && loaded.position.complete() && mayBeNewExport(loaded);
+  }
+
+  /** Returns the cursors that keep the files known whose head cursors the pending files take. */
+  Map<String, FileLink> computePredecessors() throws IOException, InterruptedException {
+    for (SourceFile file : chunks.listPendingFiles()) {
+      LoadedFile loaded = findLoadedFile(file);
+      List<String> headIds = linkIds.listHeadIds(file);
+      for (String headId : headIds) {
+        if (headId.equals(headIds.getLast()) || file.equals(rotatedFilesByHeadId.get(headId))) {
+          headHistory.addFile(
+              headId, FileLink.createLink(request, file), loaded == null ? null : loaded.original);
+        }
+      }
+    }
+    return headHistory.getAddedPredecessors();
   }
 
   /** Continues a file in which a resend was interrupted, or throws after another write. */
@@ -277,7 +344,7 @@ final class LoadedFiles {
       checkRetained(next);
       FilePosition loaded = next.position;
       boolean canResend = hasOnlyOwnWritesSince(List.of(next));
-      if (followsEqualFile(next) || extendsSiblingFile(next)) {
+      if (followsEqualFile(next) || mayBeNewExport(next)) {
         return;
       }
       if (isNewLoad && next.isRewritten() && (!next.hasGrown || hasChangedFile())) {
@@ -345,12 +412,74 @@ final class LoadedFiles {
     List<LoadedFile> loadedFiles = new ArrayList<>();
     for (int i = 0; i < files.size(); i++) {
       LoadedFile loaded = findLoadedFile(files.get(i));
-      if (loaded != null
-          && loaded.position.rowCount() > (i == 0 ? chunks.countConsumedFileRows() : 0)) {
+      long skippedRowCount = i == 0 ? chunks.countConsumedFileRows() : 0;
+      if (loaded != null && loaded.getEndRowIndex() > skippedRowCount) {
         loadedFiles.add(loaded);
+      }
+      if (loaded != null && loaded.hasGrown) {
+        if (!appendedFilesByPrefix.containsKey(loaded)) {
+          appendedFilesByPrefix.put(loaded, listAppendedFiles(loaded));
+        }
+        appendedFilesByPrefix.get(loaded).stream()
+            .filter(appended -> appended.getEndRowIndex() > skippedRowCount)
+            .forEach(loadedFiles::add);
       }
     }
     return loadedFiles;
+  }
+
+  /** Returns the loaded files of other paths whose rows directly follow those of {@code prefix}. */
+  private List<LoadedFile> listAppendedFiles(LoadedFile prefix)
+      throws IOException, InterruptedException {
+    List<LoadedFile> appendedFiles = new ArrayList<>();
+    try (FileLinkIds.RangeReader ranges = linkIds.new RangeReader(prefix.file)) {
+      if (ranges.trySkipRows(prefix.getEndRowIndex())) {
+        for (LoadedFile next = readAppendedFile(ranges, prefix);
+            next != null;
+            next = readAppendedFile(ranges, next)) {
+          // A log may repeat rows that were once all of its content.
+          if (!next.isRewritten()) {
+            appendedFiles.add(next);
+          }
+        }
+      }
+    }
+    return appendedFiles;
+  }
+
+  private @Nullable LoadedFile readAppendedFile(FileLinkIds.RangeReader ranges, LoadedFile previous)
+      throws IOException, InterruptedException {
+    List<FileLink> candidates = new ArrayList<>();
+    for (String headId : ranges.peekHeadIds()) {
+      candidates.addAll(headHistory.listFiles(headId));
+    }
+    for (long rowCount : collectRowCounts(candidates)) {
+      FileLink original = fetchLink(ranges.extendRange(rowCount));
+      FilePosition position = original == null ? null : fetchPosition(original.fileId());
+      if (position != null && position.rowCount() == rowCount) {
+        ranges.startRange();
+        return new LoadedFile(previous.file, position, original, true, previous.getEndRowIndex());
+      }
+    }
+    return null;
+  }
+
+  private SortedSet<Long> collectRowCounts(List<FileLink> links)
+      throws IOException, InterruptedException {
+    SortedSet<Long> rowCounts = new TreeSet<>();
+    for (FileLink link : links) {
+      FilePosition position = fetchPosition(link.fileId());
+      if (position != null && !position.equals(EXPIRED)) {
+        rowCounts.add(position.rowCount());
+      }
+    }
+    return rowCounts;
+  }
+
+  private @Nullable FileLink fetchLink(Optional<String> linkId)
+      throws IOException, InterruptedException {
+    String link = linkId.isEmpty() ? null : fetchStatus(linkId.get()).position();
+    return link == null ? null : FileLink.parsePosition(link);
   }
 
   /** Returns null too for a repeat of an earlier file of the list, which a first run would send. */
@@ -392,6 +521,7 @@ final class LoadedFiles {
   private @Nullable LoadedFile findLoadedPrefix(SourceFile file)
       throws IOException, InterruptedException {
     LoadedFile grown = findGrownFile(file);
+    String sharedHeadId = null;
     for (String headId : linkIds.listHeadIds(file).reversed()) {
       String link = fetchStatus(headId).position();
       if (link != null) {
@@ -403,19 +533,48 @@ final class LoadedFiles {
                 grown == null ? 0 : grown.position.rowCount());
         // The file of a shorter head is already a part of this head's file.
         grown = rotated != null ? rotated : grown;
+        sharedHeadId = headId;
         break;
       }
     }
-    return grown != null ? grown : findRenamedFile(file);
+    LoadedFile loaded = grown != null ? grown : findRenamedFile(file);
+    if (loaded != null || sharedHeadId == null) {
+      return loaded;
+    }
+    if (!predecessorsByFile.containsKey(file)) {
+      predecessorsByFile.put(file, findPredecessor(file, sharedHeadId));
+    }
+    FileLink predecessor = predecessorsByFile.get(file);
+    return predecessor == null ? null : findRotatedFile(file, sharedHeadId, predecessor, 0);
+  }
+
+  /** Returns the longest file that starts {@code file} and whose head cursor another has taken. */
+  private @Nullable FileLink findPredecessor(SourceFile file, String headId)
+      throws IOException, InterruptedException {
+    List<FileLink> candidates = new ArrayList<>();
+    for (FileLink link : Iterables.skip(headHistory.listFiles(headId), 1)) {
+      // An unchanged file has not grown, so this one is an export that returns to its values.
+      if (!link.hasSamePath(file) && !link.isUnchangedSibling(file)) {
+        candidates.add(link);
+      }
+    }
+    FileLink longest = null;
+    if (!candidates.isEmpty()) {
+      try (FileLinkIds.RangeReader ranges = linkIds.new RangeReader(file)) {
+        for (long rowCount : collectRowCounts(candidates)) {
+          FileLink link = fetchLink(ranges.extendRange(rowCount));
+          longest = link != null ? link : longest;
+        }
+      }
+    }
+    return longest;
   }
 
   private @Nullable LoadedFile findRenamedFile(SourceFile file)
       throws IOException, InterruptedException {
     Optional<String> inodeId = linkIds.findInodeId(file);
-    String link = inodeId.isEmpty() ? null : fetchStatus(inodeId.get()).position();
-    return link == null
-        ? null
-        : findRotatedFile(file, inodeId.orElseThrow(), FileLink.parsePosition(link), 0);
+    FileLink link = fetchLink(inodeId);
+    return link == null ? null : findRotatedFile(file, inodeId.orElseThrow(), link, 0);
   }
 
   private @Nullable LoadedFile findGrownFile(SourceFile file)
@@ -428,7 +587,7 @@ final class LoadedFiles {
     FilePosition position = fetchPosition(last.fileId());
     return position != null
             && (startsWithBytes(file, last, position) || startsWithFile(file, position))
-        ? new LoadedFile(file, position, FileLink.createLink(request, file), true)
+        ? new LoadedFile(file, position, FileLink.createLink(request, file), true, 0)
         : null;
   }
 
@@ -450,18 +609,39 @@ final class LoadedFiles {
       return null;
     }
     rotatedFilesByHeadId.put(headId, file);
-    return new LoadedFile(file, position, original, true);
+    return new LoadedFile(file, position, original, true, 0);
   }
 
   /**
-   * Returns whether a file in a new path starts with a loaded file that is unchanged in the same
-   * directory. It is then no rotated log, and may be a new export whose rows must not be skipped.
+   * Returns whether a file starts with a loaded file of another path, and nothing shows that it is
+   * that file. It may then be a new export, whose rows must not be skipped.
    */
-  private boolean extendsSiblingFile(LoadedFile loaded) throws IOException, InterruptedException {
+  private boolean mayBeNewExport(LoadedFile loaded) throws IOException, InterruptedException {
     return loaded.hasGrown
-        && loaded.original != null
-        && fetchStatus(request.computePathId(loaded.file)).position() == null
-        && loaded.original.isUnchangedSibling(loaded.file);
+        && findGrownFile(loaded.file) == null
+        && !leadsToPosition(linkIds.findInodeId(loaded.file), loaded.position)
+        && !hasTruncatedOriginal(loaded);
+  }
+
+  /**
+   * Returns whether the original's path, in the same directory, now lacks the rows that were last
+   * loaded from it, as after a rotation by a copy.
+   */
+  private boolean hasTruncatedOriginal(LoadedFile loaded) throws IOException, InterruptedException {
+    Path path = loaded.original == null ? null : loaded.original.findSiblingPath(loaded.file);
+    List<SourceFile> siblings = new ArrayList<>();
+    if (path != null) {
+      SourceFile.addFiles(path, siblings);
+    }
+    for (SourceFile sibling : siblings) {
+      String link = fetchStatus(request.computePathId(sibling)).position();
+      if (link != null
+          && loaded.position.equals(fetchPosition(PathLink.parsePosition(link).fileId()))
+          && findGrownFile(sibling) == null) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the list has the original's rows in their own path or in an earlier file. */
@@ -504,8 +684,8 @@ final class LoadedFiles {
 
   private boolean leadsToPosition(Optional<String> linkId, FilePosition position)
       throws IOException, InterruptedException {
-    String link = linkId.isEmpty() ? null : fetchStatus(linkId.get()).position();
-    return link != null && position.equals(fetchPosition(FileLink.parsePosition(link).fileId()));
+    FileLink link = fetchLink(linkId);
+    return link != null && position.equals(fetchPosition(link.fileId()));
   }
 
   /**

@@ -49,8 +49,12 @@ final class PendingResends {
     return (digest & PARTIAL_FILE_FLAG) != 0;
   }
 
-  /** The files are added in the order in which they are sent. */
+  /** The files are added in the order in which they are sent. More rows extend the last file's. */
   void addCondition(SourceFile file, long rowCount, String onlyWriterId) {
+    ConditionalResend last = conditionalResends.peekLast();
+    if (last != null && last.file.equals(file) && last.rowCount < rowCount) {
+      conditionalResends.removeLast();
+    }
     conditionalResends.add(new ConditionalResend(file, rowCount, onlyWriterId));
   }
 

@@ -44,6 +44,8 @@ final class TotalsRowsTest {
         "Total Sales,1,Summary,300,10",
         "-,1,North Total,300,5",
         "2,1,North Total,300,5",
+        "2,1,NORTH TOTAL,300,5",
+        "c,1,,100,2\n3,1,North Total,400,4",
         "c,1,Subtotal,300,5"
       })
   void refusesARowThatMayHoldTotals(String lastRow) {
