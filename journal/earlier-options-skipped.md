@@ -9,3 +9,6 @@ An independent model tester of `load` ran `--replace` with A, B and A. The table
 **Test.** `LoadRerunTest.needsAnOptionToRestoreAnEarlierReplacement`.
 
 **Cost.** More status requests for each skipped file, and one more read if another command loaded it.
+
+That tester also showed it for a grown file with `--set`, and for a restored file. Both checks now use the cursor of the path, and `--resume` stores its decision in one more cursor.
+The tests are `needsAnOptionToRestoreAnEarlierConstantOfAGrownFile` and the one after it.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -457,6 +458,33 @@ class GrownFileLoadTest extends LoadRerunFixture {
     correctOrder("b", 7);
 
     assertThat(assertLoaded("--resume", Files.writeString(file, "5", APPEND))).startsWith("loaded");
+  }
+
+  @Test
+  void resumeSendsOnlyTheCompletedLastRowAgain() throws IOException {
+    Path file = Files.writeString(writeOrder("1.csv", "a", 1), formatRow("b", 10).strip(), APPEND);
+    assertLoaded(file);
+    correctOrder("a", 2);
+    Files.writeString(file, "5\n" + formatRow("c", 100), APPEND);
+
+    assertRefused("with --resume to skip its first 1 rows", file);
+    assertThat(assertLoaded("--resume", file))
+        .contains("an earlier run, up to " + file + ": line 2");
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the incomplete row.*")
+  void sendsNoIncompleteRowOfAnIdleWriter() throws IOException {
+    Path file = directory.resolve("1.csv");
+    try (Writer writer = Files.newBufferedWriter(file)) {
+      writer.append(HEADER).append(formatRow("a", 1).strip()).flush();
+      String output = runLoad(file).getOutput();
+      writer.append("5\n");
+
+      assertThat(output)
+          .as("the load of the incomplete row")
+          .doesNotContain("up to " + file + ": line 2");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Order;
@@ -41,6 +42,49 @@ class LoadRerunTest extends LoadRerunFixture {
     assertLoaded("--reload", option + 10, file);
     assertThat(assertLoaded(option + 10, file)).startsWith("an earlier run");
     assertSellerTotal(1, 10);
+  }
+
+  @Test
+  void needsAnOptionToRestoreAnEarlierConstantOfAGrownFile() throws IOException {
+    String rows = HEADER.replace("amount_cents,", "") + formatRow("a", 5).replace(",5,", ",");
+    Path file = Files.writeString(directory.resolve("1.csv"), rows);
+    assertLoaded("--set=amount_cents=10", file);
+    assertLoaded("--set=amount_cents=99", file);
+    Files.writeString(file, rows + formatRow("b", 5).replace(",5,", ","));
+
+    assertRefused("with other values of --set", "--set=amount_cents=10", file);
+  }
+
+  @Test
+  void needsAnOptionForARestoredFileWhosePathAnotherCommandLoaded() throws IOException {
+    Path file = writeOrder("in/1.csv", "a", 10);
+    assertLoaded(file.getParent());
+    Path backup = Files.move(file, directory.resolve("1.csv"));
+    assertLoaded(writeOrder("in/1.csv", "a", 999));
+    Files.move(backup, file, StandardCopyOption.REPLACE_EXISTING);
+
+    assertRefused("since loaded with other options or content", file.getParent());
+    assertLoaded("--resume", file.getParent());
+    assertThat(assertLoaded(file.getParent())).startsWith("an earlier run");
+    assertSellerTotal(1, 999);
+  }
+
+  @Test
+  void refusesARerunAfterAnInterruptedReloadByAnotherCommand() throws IOException {
+    Path first = writeOrder("in/1.csv", "a", 10);
+    Path last = writeOrder("in/2.csv", "a", 99);
+    assertLoaded(first.getParent());
+    assertRefused("continues from there", "--reload", first, writeInvalidFile("3.csv"), last);
+
+    assertRefused("an interrupted load", first.getParent());
+    assertLoaded("--reload", first.getParent());
+    assertSellerTotal(1, 99);
+  }
+
+  @Test
+  void advisesTheSameReloadAfterAnErrorBeforeItsFirstCommit() throws IOException {
+    assertRefused(
+        "the same command continues", "--reload", "--time-zone=UTC", writeInvalidFile("1.csv"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.Waiting;
+import io.snaproll.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -124,6 +125,18 @@ class Release2LoadTest extends LoadRerunFixture {
     assertThat(assertLoaded("--resume", file))
         .contains("an earlier run, up to " + file + ": line 2");
     assertSellerTotal(1, 10);
+  }
+
+  @Test
+  @ExpectedFailure("(?s).*the load of the new export.*")
+  void resumeSkipsNoRowOfAnExportThatStartsWithAFileOfRelease2() throws IOException {
+    String rows = HEADER + "loaded,1,3,2027-01-05T12:00:00Z,USD,placed,1000,0\n";
+    Files.setLastModifiedTime(Files.writeString(directory.resolve("1.csv"), rows), BEFORE_UPGRADE);
+    Path export = Files.writeString(directory.resolve("2.csv"), rows + formatRow("a", 10));
+
+    assertThat(runLoad("--resume", export).getOutput())
+        .as("the load of the new export")
+        .doesNotContain("an earlier run");
   }
 
   @Test

@@ -70,7 +70,9 @@ final class LoadCommand extends BaseCommand {
         throw new IOException(
             "%s. Before this error, %s; the same command%s continues from there"
                 .formatted(
-                    e.getMessage(), loader.describeResult(), reload ? " without --reload" : ""),
+                    e.getMessage(),
+                    loader.describeResult(),
+                    reload && loader.hasCommittedRows() ? " without --reload" : ""),
             e);
       }
       bar.draw(totalBytes);

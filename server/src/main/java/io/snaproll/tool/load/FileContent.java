@@ -48,8 +48,9 @@ record FileContent(
           format == Format.CSV
               && options.layout().declaredDialect() == null
               && SparkCsvInput.hasSparkName(file);
+      InputStream text = format == Format.CSV ? new GrowingCsvInput(file, utf8) : utf8;
       return new FileContent(
-          file, format, seekable, mayBeSpark ? new SparkCsvInput(utf8) : utf8, prefix, stored);
+          file, format, seekable, mayBeSpark ? new SparkCsvInput(text) : text, prefix, stored);
     } catch (IOException | RuntimeException e) {
       stored.close();
       throw e;

@@ -246,10 +246,15 @@ final class FileLinkIds {
     return digestFile(file).sizeBytes;
   }
 
-  /** Returns the id that the first {@code sizeBytes} would have as a file, if they end a line. */
-  Optional<String> computePrefixId(SourceFile file, long sizeBytes) {
+  /**
+   * Returns the id that the first {@code sizeBytes} would have as a file, if they end a line or,
+   * without {@code endsLine}, within one.
+   */
+  Optional<String> computePrefixId(SourceFile file, long sizeBytes, boolean endsLine) {
     try {
-      return Optional.of(digestPrefix(file, sizeBytes)).filter(Digest::endsLine).map(Digest::id);
+      return Optional.of(digestPrefix(file, sizeBytes))
+          .filter(digest -> digest.endsLine == endsLine)
+          .map(Digest::id);
     } catch (IOException | IllegalArgumentException _) {
       return Optional.empty();
     }

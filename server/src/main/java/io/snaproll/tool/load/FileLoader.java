@@ -72,13 +72,13 @@ public final class FileLoader {
         }
         if (request.mode() == Mode.DETECT) {
           checkSkippedConstants(chunks, table);
-          checkSkippedValues(chunks, plan.continued());
         }
         lastSkipped = chunks.getLastSkipped();
         if (lastSkipped != null) {
           progressListener.accept(lastSkipped.fileOffset());
         }
         recordSkippedPaths(chunks, linkIds, upgradeTimeMillis);
+        checkSkippedValues(chunks, plan.continued());
         if (contentId == null || chunks.peekRows() == null) {
           checkHeaders(chunks);
         } else {
@@ -100,7 +100,7 @@ public final class FileLoader {
           LoadPlanner.fetchStatus(client, request.computeConstantsId(file, table)).position();
       if (lastPathId != null
           && !lastPathId.equals(request.computePathId(file))
-          && LoadPlanner.fetchStatus(client, request.computeFileId(file)).position() != null) {
+          && LoadPlanner.fetchStatus(client, request.computePathId(file)).position() != null) {
         throw LoadPlanner.createChoiceError(
             "an earlier load committed rows of %s, which was since loaded with other values of --set"
                 .formatted(file));
@@ -108,20 +108,44 @@ public final class FileLoader {
     }
   }
 
-  /** Throws IllegalArgumentException if another command has sent other values of a skipped file. */
+  /**
+   * Throws IllegalArgumentException if another command has loaded other rows from the path of a
+   * skipped file, or was interrupted in a resend that included it. {@code --resume} accepts other
+   * rows, for later runs too.
+   */
   private void checkSkippedValues(ChunkSequence chunks, @Nullable EarlierLoad continued)
       throws IOException, InterruptedException {
-    if (continued == null) {
+    if (continued != null && LoadPlanner.fetchStatus(client, continued.commandId()).onlyWriter()) {
       return;
     }
+    String commandId = continued == null ? request.computeCommandId() : continued.commandId();
     for (SourceFile file : chunks.listConsumedFiles()) {
-      String text = LoadPlanner.fetchStatus(client, request.computeFileId(file)).position();
-      FilePosition last = text == null ? null : FilePosition.parsePosition(text);
-      if (last != null
-          && !last.commandId().equals(continued.commandId())
-          && !chunks.startsWithRows(file, last)) {
+      String link = LoadPlanner.fetchStatus(client, request.computePathId(file)).position();
+      String position =
+          link == null
+              ? null
+              : LoadPlanner.fetchStatus(client, PathLink.parsePosition(link).fileId()).position();
+      if (position == null) {
+        continue;
+      }
+      FilePosition last = FilePosition.parsePosition(position);
+      if (last.commandId().equals(commandId)) {
+        continue;
+      }
+      String run = LoadPlanner.fetchStatus(client, last.commandId()).position();
+      if (continued != null && run != null && LoadPosition.parsePosition(run).requiresResends()) {
+        throw LoadedFiles.createInterruptionError(file);
+      }
+      if (chunks.startsWithRows(file, last) || !chunks.mayHaveRows(file)) {
+        continue;
+      }
+      String acceptedId = request.computeAcceptedPositionId(file);
+      String acceptedPosition = LoadPlanner.fetchStatus(client, acceptedId).position();
+      if (request.mode() == Mode.RESUME) {
+        createSender(acceptedId, acceptedPosition).moveCursor(position);
+      } else if (!position.equals(acceptedPosition)) {
         throw LoadPlanner.createChoiceError(
-            "an earlier load committed rows of %s, which was since loaded with other options"
+            "an earlier load committed rows of %s, which was since loaded with other options or content"
                 .formatted(file));
       }
     }
@@ -330,6 +354,10 @@ public final class FileLoader {
       lastCommitted = chunk;
       progressListener.accept(chunk.fileOffset());
     }
+  }
+
+  public boolean hasCommittedRows() {
+    return lastCommitted != null;
   }
 
   /** Says which rows are known to be in the lake. */

@@ -32,6 +32,11 @@ record FilePosition(
         countAndFlag % 2 == 1);
   }
 
+  /** The result's {@code rowsHash} matches no rows. */
+  FilePosition withoutLastRow() {
+    return new FilePosition(rowCount - 1, 0, commandId, runId, runRowCount, false);
+  }
+
   boolean hasSameRows(LoadPosition other) {
     return rowCount == other.rowCount() && rowsHash == other.rowsHash();
   }

@@ -80,6 +80,19 @@ public record LoadRequest(
                 .isPresent());
   }
 
+  /**
+   * Returns the id of the cursor that has another command's {@link FilePosition} in the path of
+   * {@code file}, which this command has accepted with {@code --resume}.
+   */
+  String computeAcceptedPositionId(SourceFile file) {
+    HashStream128 hash =
+        Hashing.xxh3_128()
+            .hashStream()
+            .putString(computeCommandId())
+            .putString(computePathId(file));
+    return CursorUpdate.FILE_ID_PREFIX + HexFormat.of().formatHex(hash.get().toByteArray());
+  }
+
   /** Returns the id of the cursor that names the last command that began with these rows. */
   String computeContentId(Chunk firstRows) {
     HashStream128 hash = Hashing.xxh3_128().hashStream().putString(table);

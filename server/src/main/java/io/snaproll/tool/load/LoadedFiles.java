@@ -374,7 +374,11 @@ final class LoadedFiles {
       }
       chunks.skipRows(
           chunks.getPosition().rowCount() + loaded.rowCount() - chunks.countConsumedFileRows());
-      if (!loaded.hasSameRows(chunks.getFilePosition()) && !startsWithValues(next.file, loaded)) {
+      // An option that skips rows may give the loaded bytes another number of rows.
+      if (!loaded.hasSameRows(chunks.getFilePosition())
+          && !startsWithValues(next.file, loaded)
+          && !(request.options().columns().requiredColumn() == null
+              && extendsLastLine(next.file))) {
         throw new IllegalArgumentException(
             "an earlier load committed rows of %s, with other options or columns; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
                 .formatted(next.describeFile()));
@@ -585,10 +589,30 @@ final class LoadedFiles {
     }
     PathLink last = PathLink.parsePosition(link);
     FilePosition position = fetchPosition(last.fileId());
+    if (position == null) {
+      return null;
+    }
+    if (!startsWithBytes(file, last, position) && !startsWithFile(file, position)) {
+      if (position.rowCount() == 1 || !extendsLastLine(file)) {
+        return null;
+      }
+      position = position.withoutLastRow();
+    }
+    return new LoadedFile(file, position, FileLink.createLink(request, file), true, 0);
+  }
+
+  /** Returns whether the bytes that were last loaded from the path now end within a line. */
+  private boolean extendsLastLine(SourceFile file) throws IOException, InterruptedException {
+    String link = fetchStatus(request.computePathId(file)).position();
+    if (link == null) {
+      return false;
+    }
+    PathLink last = PathLink.parsePosition(link);
+    FilePosition position = fetchPosition(last.fileId());
     return position != null
-            && (startsWithBytes(file, last, position) || startsWithFile(file, position))
-        ? new LoadedFile(file, position, FileLink.createLink(request, file), true, 0)
-        : null;
+        && position.complete()
+        && !position.equals(EXPIRED)
+        && leadsToPosition(linkIds.computePrefixId(file, last.sizeBytes(), false), position);
   }
 
   /**
@@ -673,7 +697,7 @@ final class LoadedFiles {
   /** Unlike the hash of the rows, this does not depend on the options and the table's columns. */
   private boolean startsWithBytes(SourceFile file, PathLink last, FilePosition position)
       throws IOException, InterruptedException {
-    return leadsToPosition(linkIds.computePrefixId(file, last.sizeBytes()), position);
+    return leadsToPosition(linkIds.computePrefixId(file, last.sizeBytes(), true), position);
   }
 
   /** Unlike the hash of the rows, this does not depend on the header and the notations. */
@@ -756,7 +780,7 @@ final class LoadedFiles {
     return resends;
   }
 
-  private static IllegalArgumentException createInterruptionError(SourceFile file) {
+  static IllegalArgumentException createInterruptionError(SourceFile file) {
     return new IllegalArgumentException(
         "an interrupted load was sending files again and may have replaced rows of %s, and the table, the files or the command have changed since; pass --reload to send all rows again, which replace later rows of an equal version"
             .formatted(file));
