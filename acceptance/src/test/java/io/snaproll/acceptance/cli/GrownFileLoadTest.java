@@ -461,15 +461,25 @@ class GrownFileLoadTest extends LoadRerunFixture {
   }
 
   @Test
-  void resumeSendsOnlyTheCompletedLastRowAgain() throws IOException {
+  void refusesToResumeBehindAnIncompleteRow() throws IOException {
     Path file = Files.writeString(writeOrder("1.csv", "a", 1), formatRow("b", 10).strip(), APPEND);
     assertLoaded(file);
     correctOrder("a", 2);
     Files.writeString(file, "5\n" + formatRow("c", 100), APPEND);
 
     assertRefused("with --resume to skip its first 1 rows", file);
-    assertThat(assertLoaded("--resume", file))
-        .contains("an earlier run, up to " + file + ": line 2");
+    assertRefused("an incomplete last row", "--resume", file);
+    assertSellerTotal(2, 12);
+  }
+
+  @Test
+  void loadsACompletedRowWithoutAnOptionAsTheOnlyWriter() throws IOException {
+    Path file = Files.writeString(writeOrder("1.csv", "a", 1), formatRow("b", 10).strip(), APPEND);
+    assertLoaded(file);
+    Files.writeString(file, "0\n" + formatRow("c", 100), APPEND);
+
+    assertLoaded(file);
+    assertSellerTotal(3, 111);
   }
 
   @Test

@@ -374,11 +374,12 @@ final class LoadedFiles {
       }
       chunks.skipRows(
           chunks.getPosition().rowCount() + loaded.rowCount() - chunks.countConsumedFileRows());
-      // An option that skips rows may give the loaded bytes another number of rows.
-      if (!loaded.hasSameRows(chunks.getFilePosition())
-          && !startsWithValues(next.file, loaded)
-          && !(request.options().columns().requiredColumn() == null
-              && extendsLastLine(next.file))) {
+      if (!loaded.hasSameRows(chunks.getFilePosition()) && !startsWithValues(next.file, loaded)) {
+        if (extendsLastLine(next.file)) {
+          throw new IllegalArgumentException(
+              "an earlier load committed an incomplete last row of %s, which may have had the key of another row, so --resume cannot continue; load that row and the later ones from a new file if its key was complete, or pass --reload to send all rows, which replace later rows of an equal version"
+                  .formatted(next.describeFile()));
+        }
         throw new IllegalArgumentException(
             "an earlier load committed rows of %s, with other options or columns; name only the new files, or pass --reload to send all rows, which replace later rows of an equal version"
                 .formatted(next.describeFile()));
