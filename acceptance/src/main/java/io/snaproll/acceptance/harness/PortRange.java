@@ -10,14 +10,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * 100 consecutive loopback ports, enough for 9 nodes. The range lies below the ephemeral ports, so
  * a killed node finds its ports free again. A listening socket on the last port reserves the range
- * against concurrent runs.
+ * against concurrent runs. The environment variables {@code SNAPROLL_TEST_FIRST_PORT} and {@code
+ * SNAPROLL_TEST_PORT_COUNT} select the ports of all ranges.
  */
 public final class PortRange implements AutoCloseable {
   public static final int MAX_NODE_COUNT = 9;
 
-  private static final int FIRST_PORT = 10_000;
+  private static final int FIRST_PORT = readVariable("SNAPROLL_TEST_FIRST_PORT", 10_000);
   private static final int RANGE_SIZE = 100;
-  private static final int RANGE_COUNT = 60;
+  private static final int RANGE_COUNT =
+      readVariable("SNAPROLL_TEST_PORT_COUNT", 6_000) / RANGE_SIZE;
   private static final int PORTS_PER_NODE = 10;
   private static final AtomicInteger NEXT_RANGE_INDEX = new AtomicInteger();
 
@@ -25,6 +27,11 @@ public final class PortRange implements AutoCloseable {
 
   private PortRange(ServerSocket reservation) {
     this.reservation = reservation;
+  }
+
+  private static int readVariable(String name, int defaultValue) {
+    String value = System.getenv(name);
+    return value == null ? defaultValue : Integer.parseInt(value);
   }
 
   public static PortRange reserveRange() {
