@@ -14,7 +14,7 @@ import io.snaproll.common.StoredFormat;
  * log for all earlier ones, whatever they would make of its content.
  */
 public final class FeatureLevel {
-  public static final int CURRENT = 3;
+  public static final int CURRENT = 4;
 
   private FeatureLevel() {}
 
