@@ -47,7 +47,7 @@ final class ArchitectureTest {
           Set.of("lake.iceberg", "ingest", "lake.maintenance", "merge", "query.plan"),
           Set.of("query.execute"),
           Set.of("query.format"),
-          Set.of("ingest.kafka", "tool.backup", "tool.load", "rollup.replica"),
+          Set.of("ingest.kafka", "ingest.source", "tool.backup", "tool.load", "rollup.replica"),
           Set.of("query.coordinate"),
           Set.of("sql"),
           Set.of("api.postgres", "node"),

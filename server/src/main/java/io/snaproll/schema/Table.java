@@ -93,9 +93,12 @@ public final class Table {
 
   /** Returns {@code text} as the column stores it: without trailing spaces, if it is a CHAR(n). */
   public String toStoredText(int columnIndex, String text) {
-    return constraints.textTypes().get(columnIndex).isChar()
-        ? TextFunctions.trimPadding(text)
-        : text;
+    return isPadded(columnIndex) ? TextFunctions.trimPadding(text) : text;
+  }
+
+  /** Returns whether the column is a CHAR(n). */
+  public boolean isPadded(int columnIndex) {
+    return constraints.textTypes().get(columnIndex).isChar();
   }
 
   Constraints constraints() {
