@@ -12,6 +12,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.collect.Sets;
 import io.snaproll.acceptance.harness.ApiClient;
 import io.snaproll.acceptance.harness.Cluster;
+import io.snaproll.acceptance.source.MySqlDatabase;
+import io.snaproll.acceptance.source.PostgresDatabase;
+import io.snaproll.acceptance.source.SourceDatabase;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -89,14 +92,14 @@ class DebeziumDifferentialTest {
 
   @Test
   void lakeEqualsPostgres() throws IOException {
-    database = new PostgresSource();
+    database = new PostgresDatabase();
     replicateThroughFaults(3);
   }
 
   /** After a failover, binlog positions cannot order a row's moves between partitions. */
   @Test
   void lakeEqualsMySql() throws IOException {
-    database = new MySqlSource();
+    database = new MySqlDatabase();
     replicateThroughFaults(1);
   }
 
@@ -107,7 +110,7 @@ class DebeziumDifferentialTest {
   @Test
   void lakeEqualsMySqlAfterLostResponsesAndAPausedWorker() throws IOException {
     String name = "resent";
-    database = new MySqlSource();
+    database = new MySqlDatabase();
     lakeTables = List.of("payments");
     try (ProduceProxy proxy = broker.startProxy()) {
       connectorOverrides.put("producer.override.bootstrap.servers", proxy.getAddress());
@@ -156,8 +159,8 @@ class DebeziumDifferentialTest {
 
   @Test
   void lakeEqualsAPartitionedPostgresTable() throws IOException {
-    database = new PostgresSource();
-    database.startServers();
+    database = new PostgresDatabase();
+    DebeziumSetup.startServers(database);
     lakeTables = List.of("payments");
     database.executeSql(
         """
@@ -181,8 +184,8 @@ class DebeziumDifferentialTest {
 
   @Test
   void narrowedPostgresTimestampStopsItsPartition() throws IOException {
-    database = new PostgresSource();
-    database.startServers();
+    database = new PostgresDatabase();
+    DebeziumSetup.startServers(database);
     database.executeSql(
         """
         CREATE TABLE shop.timed (id BIGINT PRIMARY KEY, x TIMESTAMPTZ);
@@ -234,8 +237,8 @@ class DebeziumDifferentialTest {
                 "VARCHAR",
                 "repeat('x', 9000)",
                 "omitted the value"));
-    database = new PostgresSource();
-    database.startServers();
+    database = new PostgresDatabase();
+    DebeziumSetup.startServers(database);
     StringBuilder ddl = new StringBuilder();
     for (Case lossy : cases) {
       database.executeSql(
@@ -274,18 +277,19 @@ class DebeziumDifferentialTest {
   }
 
   private void startReplication(String name, int rekeyedPartitionCount) throws IOException {
-    database.startServers();
+    DebeziumSetup.startServers(database);
     if (SEED % 2 == 0) {
-      connectorOverrides.putAll(database.enableCompactEncoding());
+      connectorOverrides.putAll(DebeziumSetup.enableCompactEncoding(database));
       connectorOverrides.put("key.converter.schemas.enable", "false");
       connectorOverrides.put("value.converter.schemas.enable", "false");
       connectorOverrides.put("value.converter.decimal.format", "NUMERIC");
     }
-    database.createTable(
-        "signals", "id VARCHAR(64) PRIMARY KEY, type VARCHAR(32), data VARCHAR(2048)");
+    DebeziumSetup.createTable(
+        database, "signals", "id VARCHAR(64) PRIMARY KEY, type VARCHAR(32), data VARCHAR(2048)");
     StringBuilder ddl = new StringBuilder();
     for (String table : TABLES) {
-      database.createTable(table, COLUMNS.formatted("TIMESTAMP(6)") + " DEFAULT 250, note TEXT");
+      DebeziumSetup.createTable(
+          database, table, COLUMNS.formatted("TIMESTAMP(6)") + " DEFAULT 250, note TEXT");
       ddl.append(formatWorkloadDdl(table));
     }
     broker.createTopic(name + ".shop.signals", 1, Map.of());
@@ -352,7 +356,8 @@ class DebeziumDifferentialTest {
   }
 
   private void putConnector(String name) {
-    Map<String, String> settings = new HashMap<>(database.createConnectionSettings(broker));
+    Map<String, String> settings =
+        new HashMap<>(DebeziumSetup.createConnectionSettings(database, broker));
     settings.putAll(
         Map.of(
             "database.hostname", "127.0.0.1",

@@ -3,6 +3,7 @@ package io.snaproll.acceptance.kafka;
 import static io.snaproll.acceptance.harness.Waiting.waitUntil;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.snaproll.acceptance.source.SourceDatabase;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.SQLException;

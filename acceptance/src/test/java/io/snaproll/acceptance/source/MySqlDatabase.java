@@ -1,4 +1,4 @@
-package io.snaproll.acceptance.kafka;
+package io.snaproll.acceptance.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,19 +7,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** MySQL with GTIDs, whose primary writes binlog file 6 and whose replica writes file 1. */
-final class MySqlSource extends SourceDatabase {
-  MySqlSource() throws IOException {}
+public final class MySqlDatabase extends SourceDatabase {
+  public MySqlDatabase() throws IOException {}
 
   @Override
-  String getName() {
+  public String getName() {
     return "mysql";
   }
 
   @Override
-  void startServers() throws IOException {
+  public void startServers() throws IOException {
     runCommand(buildCommand(PRIMARY, "--initialize-insecure"));
     Files.delete(getDataDirectory(PRIMARY).resolve("auto.cnf"));
     Directories.copyDirectory(getDataDirectory(PRIMARY), getDataDirectory(REPLICA));
@@ -70,25 +69,7 @@ final class MySqlSource extends SourceDatabase {
   }
 
   @Override
-  Map<String, String> createConnectionSettings(KafkaBroker broker) {
-    String prefix = "schema.history.internal.";
-    Map<String, String> settings =
-        broker.createPrefixedProperties(
-            prefix + "kafka.", prefix + "producer.", prefix + "consumer.");
-    settings.put("database.user", "root");
-    return settings;
-  }
-
-  @Override
-  Map<String, String> enableCompactEncoding() {
-    for (int serverIndex : List.of(PRIMARY, REPLICA)) {
-      executeSql(serverIndex, "SET GLOBAL binlog_transaction_compression = ON");
-    }
-    return Map.of();
-  }
-
-  @Override
-  void failOver() {
+  public void failOver() {
     executeSql(PRIMARY, "SET GLOBAL super_read_only = ON");
     String gtidSet = executeSql(PRIMARY, "SELECT @@gtid_executed");
     assertThat(executeSql(REPLICA, "SELECT WAIT_FOR_EXECUTED_GTID_SET('" + gtidSet + "', 180)"))
