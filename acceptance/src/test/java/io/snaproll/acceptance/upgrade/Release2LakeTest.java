@@ -1,137 +1,31 @@
 package io.snaproll.acceptance.upgrade;
 
-import static io.snaproll.acceptance.Fixtures.ORDERS_PATH;
 import static io.snaproll.acceptance.Fixtures.assertProblem;
-import static io.snaproll.acceptance.Fixtures.assertTotal;
-import static io.snaproll.acceptance.Fixtures.commitOrders;
-import static io.snaproll.acceptance.Fixtures.formatDelete;
 import static io.snaproll.acceptance.Fixtures.formatOrder;
 import static io.snaproll.acceptance.Fixtures.querySellerTotal;
 import static io.snaproll.acceptance.Fixtures.readMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.acceptance.harness.ApiClient;
-import io.snaproll.acceptance.harness.Cluster;
-import io.snaproll.acceptance.harness.Directories;
-import io.snaproll.acceptance.harness.Launcher;
-import io.snaproll.acceptance.harness.Response;
-import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import tools.jackson.databind.JsonNode;
 
-/** The upgrade of the changelog: one node returns with its data directory, and one is new. */
-class Release2LakeTest {
-  private static final String AT_PIN = "snapshot=" + Release2Lake.PINNED_SNAPSHOT_ID;
-
-  @Test
-  void opensTheWholeLakeAndContinuesIt() throws IOException {
-    try (Cluster cluster =
-        Release2Lake.createBuilder("release-2")
-            .enableFrequentMaintenance()
-            .addNodes(2)
-            .startCluster()) {
-      ApiClient client = cluster.getClient(0);
-      List<String> answers = Files.readAllLines(cluster.getDirectory().resolve("answers.tsv"));
-      assertThat(answers).hasSize(32);
-      cluster.getNodes().forEach(node -> assertAnswers(node.getClient(), answers));
-      assertTotal(querySellerTotal(client, 1, ""), 4, 654_900);
-      assertMetadata(client);
-
-      Response repeat =
-          client.postBody(
-              ORDERS_PATH,
-              BodyPublishers.ofString(formatOrder("e", 1, 1, 50_000)),
-              Map.of("Idempotency-Key", "release-2"));
-      assertThat(repeat.getSnapshotId()).isLessThan(Release2Lake.NEWEST_SNAPSHOT_ID);
-      String session = amendOrders(client);
-      assertTotal(querySellerTotal(client, 1, session), 3, 650_700);
-
-      cluster.killAllNodes();
-      cluster.startAllNodes();
-      assertTotal(querySellerTotal(client, 1, session), 3, 650_700);
-      assertAnswers(client, selectHeldAnswers(answers));
-      client.sendWithRetries("PUT", "/v1/tags/upgraded", "{}").requireStatus(201);
-      assertVerified(cluster, "tag=first", "tag=past", "tag=second", "tag=upgraded", AT_PIN);
-      client.sendWithRetries("PUT", "/v1/pins/" + Release2Lake.PIN_ID, "{}").requireStatus(200);
-      runCommand(
-          "backup",
-          "--lake=" + cluster.getLakeDirectory(),
-          "--to=" + cluster.getDirectory().resolve("backup"));
-    }
+class Release2LakeTest extends UpgradedLakeContract {
+  Release2LakeTest() {
+    super(
+        new Fixture(
+            "release-2",
+            formatOrder("e", 1, 1, 50_000),
+            Release2Lake.ARCHIVE,
+            32,
+            Release2Lake.PIN_ID,
+            Release2Lake.PINNED_SNAPSHOT_ID,
+            Release2Lake.NEWEST_SNAPSHOT_ID));
   }
 
-  @Test
-  void restoresItsBackup() throws IOException {
-    Path directory = Launcher.createRunDirectory("release-2-backup");
-    Directories.extractArchive(Release2Lake.ARCHIVE, directory);
-    Path lake = directory.resolve("restored");
-    runCommand("restore", "--from=" + directory.resolve("backup"), "--lake=" + lake);
-    try (Cluster cluster =
-        Cluster.builder("release-2-restored")
-            .useExistingLake(lake.toString())
-            .addNodes(1)
-            .startCluster()) {
-      ApiClient client = cluster.getClient(0);
-      assertAnswers(
-          client, selectHeldAnswers(Files.readAllLines(directory.resolve("answers.tsv"))));
-      assertMetadata(client);
-      assertTotal(querySellerTotal(client, 1, amendOrders(client)), 2, 50_700);
-      assertVerified(cluster, "tag=third");
-    }
-  }
-
-  /** Only the first two events win over the stored rows and deletes. Returns a session. */
-  private static String amendOrders(ApiClient client) {
-    return "min_snapshot="
-        + commitOrders(
-            client,
-            formatOrder("a", 6, 1, 700),
-            formatDelete("d", 3),
-            formatOrder("b", 7, 1, 1),
-            formatOrder("c", 1, 1, 1),
-            formatOrder("z", 8, 1, 1));
-  }
-
-  private static void assertMetadata(ApiClient client) {
-    assertProblem(client.queryRollup("seller_currency_orders"), 404);
+  @Override
+  void assertReleaseMetadata(ApiClient client) {
     assertProblem(querySellerTotal(client, 1, "snapshot=" + Release2Lake.LOST_SNAPSHOT_ID), 410);
-    assertThat(client.getPath("/v1/schema").getField("seller_views"))
-        .map(JsonNode::asString)
-        .containsExactlyInAnyOrder("seller_daily_revenue", "seller_channel_orders");
-    assertThat(client.getPath("/v1/erasure").getField("phase").asString()).isEqualTo("complete");
     assertThat(readMetric(client, "snaproll_key_buckets")).isEqualTo(4);
     assertThat(client.getPath("/v1/snapshots?as_of=2027-01-08T21:49:13.830Z").getSnapshotId())
         .isEqualTo(179_944_493_077_385L);
-  }
-
-  private static List<String> selectHeldAnswers(List<String> lines) {
-    return lines.stream().filter(line -> line.contains("?")).toList();
-  }
-
-  private static void assertAnswers(ApiClient client, List<String> lines) {
-    assertTotal(querySellerTotal(client, 1, "tag=first"), 3, 123);
-    assertTotal(querySellerTotal(client, 1, "tag=past"), 3, 4_503);
-    assertTotal(querySellerTotal(client, 1, AT_PIN), 3, 4_903);
-    assertTotal(querySellerTotal(client, 1, "tag=third"), 3, 54_900);
-    for (String line : lines) {
-      String[] fields = line.split("\t", 2);
-      assertThat(client.queryRollup(fields[0]).getRows()).as(fields[0]).isEqualTo(fields[1]);
-    }
-  }
-
-  private static void assertVerified(Cluster cluster, String... selectors) {
-    assertThat(Stream.of(selectors).parallel().map(s -> cluster.runVerify("--" + s)).toList())
-        .allMatch(result -> result.exitCode() == 0);
-  }
-
-  private static void runCommand(Object... arguments) {
-    Launcher.Result result = Launcher.runCommand(arguments);
-    assertThat(result.exitCode()).as("%s", result).isZero();
   }
 }
