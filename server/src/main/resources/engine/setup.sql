@@ -17,7 +17,7 @@ WHERE proname LIKE '%\_to\_xml%' OR (provolatile = 'v' AND proname NOT IN (
   'pg_relation_size', 'pg_table_size', 'pg_total_relation_size', 'pg_database_size',
   'pg_partition_ancestors'));
 
--- The time zone never changes, so these may be evaluated ahead, in a condition for the shards.
+-- The time zone never changes during a statement, so these may be evaluated ahead, in a condition for the shards.
 UPDATE pg_proc SET provolatile = 'i'
 WHERE provolatile = 's' AND pronargs > 0 AND proname NOT LIKE 'pg\_%'
   AND prorettype IN ('date'::regtype, 'timestamp'::regtype, 'timestamptz'::regtype);
@@ -61,7 +61,7 @@ BEGIN
   IF $1 = 'jit' AND $2 = 'off' THEN
     RETURN $2;
   END IF;
-  RAISE feature_not_supported USING MESSAGE = 'set_config is not supported; use SET';
+  RAISE feature_not_supported USING MESSAGE = 'set_config is supported only in a SELECT of nothing but its calls, with literals or parameters; use SET';
 END $$;
 
 -- These two list the views alone.

@@ -68,7 +68,7 @@ record DimensionCondition(
    * Returns null if the query path cannot evaluate a condition on the dimension at {@code index}.
    */
   static @Nullable DimensionCondition tryConvert(
-      ColumnCondition condition, View view, int index, WorkLimits limits) {
+      ColumnCondition condition, View view, int index, Frame frame, WorkLimits limits) {
     Column dimension = view.dimensions().get(index);
     if (condition.typeOid() == 0) {
       return new DimensionCondition(index, dimension, condition.operator(), List.of());
@@ -80,13 +80,19 @@ record DimensionCondition(
     String text = condition.value();
     limits.reserve(text == null ? 0 : SqlMemory.estimateDecodedBytes(text.length()));
     try {
-      Object value = text == null ? null : type.parseValue(text);
-      return view.getTextType(index).isChar() && hasPadding(value)
-          ? null
-          : new DimensionCondition(
+      Object value = text == null ? null : type.parseValue(text, frame.zone);
+      if (view.getTextType(index).isChar() && hasPadding(value)) {
+        return null;
+      }
+      DimensionCondition converted =
+          new DimensionCondition(
               index, dimension, condition.operator(), List.of(new Term(type.type(), _ -> value)));
+      if (type.type().isTemporal()) {
+        var _ = converted.evaluate(frame, false);
+      }
+      return converted;
     } catch (SqlException e) {
-      // Such as infinity, or an array of two dimensions.
+      // Such as infinity, an array of two dimensions, or a time that only the engine can convert.
       return null;
     }
   }
@@ -138,7 +144,14 @@ record DimensionCondition(
                 .anyMatch(
                     constant -> !(constant instanceof NullLiteral) && compiler.isUntyped(constant))
             && terms.stream().anyMatch(term -> term.type().compareTo(type) > 0);
-    return isAmbiguous || terms.stream().anyMatch(term -> !term.type().isComparableWith(type))
+    // PostgreSQL converts the local times in a list with an instant, which can merge two of them.
+    boolean mixesTimes =
+        type != SqlType.TIMESTAMPTZ
+            && terms.stream().map(term -> term.type() == SqlType.TIMESTAMPTZ).distinct().count()
+                > 1;
+    return isAmbiguous
+            || mixesTimes
+            || terms.stream().anyMatch(term -> !term.type().isComparableWith(type))
         ? null
         : new DimensionCondition(index, dimension, operator, terms);
   }
@@ -218,12 +231,18 @@ record DimensionCondition(
         List<?> values = listValues(frame);
         for (int i = 0; i < values.size(); i++) {
           appendComparison(
-              values.get(i), operands.get(operator == Operator.IN ? i : 0).type(), comparisons);
+              values.get(i),
+              operands.get(operator == Operator.IN ? i : 0).type(),
+              frame.zone,
+              comparisons);
         }
       }
       default ->
           appendComparison(
-              operands.getFirst().evaluate(frame), operands.getFirst().type(), comparisons);
+              operands.getFirst().evaluate(frame),
+              operands.getFirst().type(),
+              frame.zone,
+              comparisons);
     }
     if (comparisons.isEmpty()) {
       // No value matches, which an empty range says.
@@ -254,21 +273,29 @@ record DimensionCondition(
 
   /** Appends nothing if no value of the dimension can match. */
   private void appendComparison(
-      @Nullable Object value, SqlType type, List<Comparison> comparisons) {
+      @Nullable Object value, SqlType type, SessionZone zone, List<Comparison> comparisons) {
     ColumnType columnType = dimension.type();
     switch (value) {
       case null -> {}
       case DimensionValue text -> comparisons.add(new Comparison(getFilterOperator(true), text));
       case Boolean flag -> appendNumber(flag ? 1 : 0, true, comparisons);
-      case Long time when type.isTemporal() -> {
-        SqlType target = SqlType.of(columnType);
-        long floor = Times.convert(time, type, target);
-        appendNumber(floor, Times.convert(floor, target, type) == time, comparisons);
-      }
+      case Long time when type.isTemporal() -> appendTime(time, type, zone, comparisons);
       case Long integer when columnType.isInteger() && columnType.canHold(integer) ->
           appendNumber(integer, true, comparisons);
       default ->
           appendUnscaled(Numbers.toDecimal(value).movePointRight(columnType.scale()), comparisons);
+    }
+  }
+
+  private void appendTime(long time, SqlType type, SessionZone zone, List<Comparison> comparisons) {
+    SqlType target = SqlType.of(dimension.type());
+    if (target == SqlType.TIMESTAMPTZ) {
+      appendNumber(Times.convert(time, type, target, zone), true, comparisons);
+    } else if (type == SqlType.TIMESTAMPTZ) {
+      appendTime(zone.toComparableLocalTime(time), SqlType.TIMESTAMP, zone, comparisons);
+    } else {
+      long floor = Times.convert(time, type, target, zone);
+      appendNumber(floor, Times.convert(floor, target, type, zone) == time, comparisons);
     }
   }
 

@@ -137,7 +137,12 @@ final class EngineExecution {
       planning.reserve(SqlMemory.estimateParseBytes(statement.query()));
       EngineStatement parsed =
           EngineStatement.describe(
-              connection, statement.query(), catalog, prepared.parameterTypes(), planning);
+              connection,
+              statement.query(),
+              catalog,
+              prepared.parameterTypes(),
+              frame.settings,
+              planning);
       if (!prepared.hasColumns(parsed.columns())) {
         throw SqlState.FEATURE_NOT_SUPPORTED.createError(
             "the statement's view has other columns now; prepare it again");
@@ -160,7 +165,7 @@ final class EngineExecution {
               planning);
       List<ViewScan> scans = new ArrayList<>();
       for (ViewUsage usage : ViewUsage.analyze(tree, objects, conditions)) {
-        scans.add(new ViewScan(catalog.getRelation(usage.view().name()), usage, context));
+        scans.add(new ViewScan(catalog.getRelation(usage.view().name()), usage, frame, context));
       }
       // The newest view chooses the snapshot, since it may not exist at one that the others have.
       scans.sort(Comparator.comparingInt(scan -> -scan.view().id()));
@@ -195,7 +200,9 @@ final class EngineExecution {
     try (RequestContext decoding = context.createChild()) {
       decoding.reserve(SqlMemory.estimateDecodedBytes(text.length()));
       Object array =
-          text.isEmpty() ? List.of() : new ParameterType(SqlType.TEXT, true).parseOrEncode(text);
+          text.isEmpty()
+              ? List.of()
+              : new ParameterType(SqlType.TEXT, true).parseOrEncode(text, SessionZone.UTC);
       if (!(array instanceof List<?> elements)) {
         return null;
       }
@@ -295,12 +302,13 @@ final class EngineExecution {
   private void assignSession(EngineConnection connection, long snapshotId, boolean keepsJoinOrder)
       throws IOException {
     connection.runScript(
-        "SET snaproll.time = '%s'; SET snaproll.principal = '%s'; SET snaproll.version = 'PostgreSQL %s'; SET snaproll.snapshot_id = '%d'; SET join_collapse_limit = %s"
-            .formatted(
-                ValueText.format(ColumnType.TIMESTAMPTZ, frame.timeMicros),
-                frame.caller.getPrincipal().toString().replace("'", "''"),
-                Settings.SERVER_VERSION,
-                snapshotId,
-                keepsJoinOrder ? "1" : "DEFAULT"));
+        frame.settings.formatEngineScript()
+            + "SET snaproll.time = '%s'; SET snaproll.principal = '%s'; SET snaproll.version = 'PostgreSQL %s'; SET snaproll.snapshot_id = '%d'; SET join_collapse_limit = %s"
+                .formatted(
+                    ValueText.format(ColumnType.TIMESTAMPTZ, frame.timeMicros),
+                    frame.caller.getPrincipal().toString().replace("'", "''"),
+                    Setting.SERVER_VERSION.defaultValue,
+                    snapshotId,
+                    keepsJoinOrder ? "1" : "DEFAULT"));
   }
 }

@@ -36,8 +36,11 @@ record EngineStatement(
       String query,
       Catalog catalog,
       List<ParameterType> types,
+      Settings settings,
       RequestContext context)
       throws IOException {
+    // The zone decides which abbreviations a literal may have.
+    connection.runScript(settings.formatEngineScript());
     NameFolding names = new NameFolding(replaceSessionKeywords(query), catalog);
     while (true) {
       try {

@@ -1,7 +1,6 @@
 package io.snaproll.sql;
 
 import com.google.common.primitives.Longs;
-import io.snaproll.schema.Interval;
 import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.BooleanLiteral;
 import io.snaproll.schema.syntax.Expression.Call;
@@ -78,6 +77,10 @@ final class ExpressionCompiler {
       case NullLiteral _ -> new Term(defaultType, _ -> null);
       case BooleanLiteral(boolean value) -> new Term(SqlType.BOOLEAN, _ -> value);
       case NumberLiteral(String text) -> compileNumberLiteral(text);
+      // A plan serves sessions of every zone.
+      case StringLiteral(String text)
+          when defaultType == SqlType.TIMESTAMPTZ && Times.lacksOffset(text) ->
+          compile(expression, SqlType.TIMESTAMP).castTo(defaultType);
       case StringLiteral(String text) -> {
         Object constant = Values.parse(defaultType, text);
         yield new Term(defaultType, _ -> constant);
@@ -115,8 +118,13 @@ final class ExpressionCompiler {
       return compileParameter(parameter, defaultType, true);
     }
     if (array instanceof StringLiteral(String text)) {
-      List<@Nullable Object> elements = Values.parseArray(defaultType, text);
-      return new Term(defaultType, _ -> elements);
+      List<@Nullable Object> elements = Values.parseArray(defaultType, text, SessionZone.UTC);
+      return new Term(
+          defaultType,
+          frame ->
+              defaultType == SqlType.TIMESTAMPTZ && !frame.zone.isUtc()
+                  ? Values.parseArray(defaultType, text, frame.zone)
+                  : elements);
     }
     if (array instanceof Call cast
         && cast.operator() == Operator.CAST
@@ -217,7 +225,10 @@ final class ExpressionCompiler {
       case SNAPSHOT_ID -> new Term(SqlType.BIGINT, frame -> frame.snapshotId);
       case NOW, CURRENT_TIMESTAMP -> new Term(SqlType.TIMESTAMPTZ, frame -> frame.timeMicros);
       case CURRENT_DATE ->
-          new Term(SqlType.DATE, frame -> Math.floorDiv(frame.timeMicros, Times.MICROS_PER_DAY));
+          new Term(
+              SqlType.DATE,
+              frame ->
+                  Times.convert(frame.timeMicros, SqlType.TIMESTAMPTZ, SqlType.DATE, frame.zone));
       default -> throw Planner.createNoTileError();
     };
   }
@@ -303,8 +314,14 @@ final class ExpressionCompiler {
     boolean isDate = time.type() == SqlType.DATE;
     if (time.type().isTemporal() && distance.type() == SqlType.INTERVAL) {
       SqlType type = isDate ? SqlType.TIMESTAMP : time.type();
-      return time.castTo(type)
-          .combine(distance, type, (a, b) -> Times.addInterval((Long) a, (Interval) b, sign));
+      Term start = time.castTo(type);
+      return new Term(
+          type,
+          frame ->
+              start.evaluate(frame) instanceof Long micros
+                      && distance.evaluate(frame) instanceof Times.SqlInterval interval
+                  ? Times.addInterval(micros, interval, sign, selectZone(type, frame.zone))
+                  : null);
     }
     if (isDate && distance.type().isInteger()) {
       return time.combine(
@@ -334,14 +351,18 @@ final class ExpressionCompiler {
     Term typed = compileValue(operands.get(typedIndex));
     Term adapted = compile(operands.get(1 - typedIndex), typed.type());
     SqlType common = findCommonType(typed.type(), adapted.type());
-    Term first = (typedIndex == 0 ? typed : adapted).castTo(common);
+    Term first = typedIndex == 0 ? typed : adapted;
     Term second = (typedIndex == 0 ? adapted : typed).castTo(common);
+    // A cast to TIMESTAMPTZ and back would move a local time that the zone skips.
+    var toCommonType = Values.getCast(first.type(), common);
     return new Term(
-            common,
+            first.type(),
             frame -> {
               Object value = first.evaluate(frame);
               Object other = second.evaluate(frame);
-              return value != null && other != null && Values.compare(value, other) == 0
+              return value != null
+                      && other != null
+                      && Values.compare(toCommonType.apply(value, frame.zone), other) == 0
                   ? null
                   : value;
             })
@@ -375,7 +396,14 @@ final class ExpressionCompiler {
       throw Planner.createNoTileError();
     }
     // An unknown unit throws now, and so reaches the engine.
-    var _ = Times.truncate(unit, 0);
-    return time.castTo(type).map(type, micros -> Times.truncate(unit, (Long) micros));
+    var _ = Times.truncate(unit, 0, SessionZone.UTC);
+    return time.castTo(type)
+        .mapInZone(
+            type, (micros, zone) -> Times.truncate(unit, (Long) micros, selectZone(type, zone)));
+  }
+
+  /** The calendar of a TIMESTAMP has no transitions. */
+  private static SessionZone selectZone(SqlType type, SessionZone sessionZone) {
+    return type == SqlType.TIMESTAMPTZ ? sessionZone : SessionZone.UTC;
   }
 }

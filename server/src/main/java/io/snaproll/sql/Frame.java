@@ -12,11 +12,15 @@ final class Frame {
   final Caller caller;
   final List<@Nullable Object> parameters;
   final long timeMicros;
+  final Settings settings;
+  final SessionZone zone;
   long snapshotId;
   RowSet rows = NO_ROWS;
   int row;
 
-  Frame(Caller caller, List<@Nullable Object> parameters, long timeMillis) {
+  Frame(Caller caller, List<@Nullable Object> parameters, long timeMillis, Settings settings) {
+    this.settings = settings;
+    zone = settings.zone();
     this.caller = caller;
     this.parameters = parameters;
     timeMicros = TimeUnit.MILLISECONDS.toMicros(timeMillis);

@@ -51,16 +51,16 @@ public record ParameterType(SqlType type, boolean isArray, int oid) {
   }
 
   /** Leaves text that a tile cannot read, such as {@code infinity}, for the engine to decode. */
-  public Object parseOrEncode(String text) {
+  public Object parseOrEncode(String text, SessionZone zone) {
     try {
-      return parseValue(text);
+      return parseValue(text, zone);
     } catch (SqlException e) {
       return EncodedValue.ofText(text);
     }
   }
 
-  Object parseValue(String text) {
-    return isArray ? Values.parseArray(type, text) : Values.parse(type, text);
+  Object parseValue(String text, SessionZone zone) {
+    return isArray ? Values.parseArray(type, text, zone) : Values.parse(type, text, zone);
   }
 
   /** Returns {@code value}, which has this type, as the engine takes it. */

@@ -16,6 +16,20 @@ record Plan(
     Term offset,
     Term limit) {
 
+  /** Throws unless {@code zone} has the offset of each TIMESTAMPTZ that will be sent as text. */
+  void checkOffsets(RowSet rows, boolean[] isBinary, SessionZone zone) {
+    for (int column = 0; !zone.isUtc() && column < columns.size(); column++) {
+      if (columns.get(column).type() == SqlType.TIMESTAMPTZ
+          && (isBinary.length == 0 || !isBinary[column])) {
+        for (int row = 0; row < rows.rowCount(); row++) {
+          if (rows.getValue(row, column) instanceof Long instant) {
+            var _ = zone.getOffset(instant);
+          }
+        }
+      }
+    }
+  }
+
   /** Returns OFFSET or LIMIT, or {@code defaultCount} if it is NULL. */
   static long evaluateCount(Term count, long defaultCount, Frame frame) {
     long value = count.evaluate(frame) instanceof Long number ? number : defaultCount;

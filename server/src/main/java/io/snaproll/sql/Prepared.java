@@ -54,13 +54,24 @@ public final class Prepared {
       return tryCreateTile(read, catalog, declaredTypes, false);
     }
     List<ParameterType> types = new ArrayList<>(declaredTypes);
-    if (statement instanceof Statement.Assign assign) {
-      var _ = new ExpressionCompiler(List.of(), types, false).compileValue(assign.value());
+    ExpressionCompiler compiler = new ExpressionCompiler(List.of(), types, false);
+    List<ResultColumn> columns = new ArrayList<>();
+    switch (statement) {
+      case Statement.Assign assign -> {
+        var _ = compiler.compileValue(assign.value());
+      }
+      case Statement.SetConfig(List<Statement.ConfigCall> calls) -> {
+        for (Statement.ConfigCall call : calls) {
+          var _ = compiler.compileAs(call.name(), SqlType.TEXT);
+          var _ = compiler.compileAs(call.value(), SqlType.TEXT);
+          var _ = compiler.compileAs(call.isLocal(), SqlType.BOOLEAN);
+          columns.add(new ResultColumn(call.label(), SqlType.TEXT));
+        }
+      }
+      case Statement.Show(String name) ->
+          columns.add(new ResultColumn(Setting.formatLabel(name), SqlType.TEXT));
+      default -> {}
     }
-    List<ResultColumn> columns =
-        statement instanceof Statement.Show(String name)
-            ? List.of(new ResultColumn(name, SqlType.TEXT))
-            : List.of();
     return new Prepared(statement, catalog, null, types, columns);
   }
 

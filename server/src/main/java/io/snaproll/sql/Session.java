@@ -1,6 +1,7 @@
 package io.snaproll.sql;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
@@ -11,6 +12,7 @@ import io.snaproll.access.RequestOwners;
 import io.snaproll.query.plan.ReadOptions;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.schema.ValueText;
+import io.snaproll.schema.syntax.Expression;
 import io.snaproll.schema.syntax.Expression.Parameter;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.sql.Statement.Control;
@@ -23,6 +25,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
   /** The parameter that reports the snapshot of the latest SELECT. */
   public static final String SNAPSHOT_ID = "snaproll.snapshot_id";
-
-  private static final String MIN_SNAPSHOT = "snaproll.min_snapshot";
 
   /** The limits of a read and of its evaluation end a statement before a longer timeout can. */
   private static final long MAX_EFFECTIVE_TIMEOUT_MILLIS = 2 * SqlService.ANALYST_TIMEOUT_MILLIS;
@@ -67,10 +69,11 @@ public final class Session {
   private final String owner;
   private final Executor executor;
   private final Listener listener;
-  private final Settings defaults;
+  private Settings defaults;
   private Settings settings;
   private Settings settingsAfterCommit;
   private Settings settingsAfterRollback;
+  private @Nullable Settings reportedSettings;
   private Status status = Status.IDLE;
   private @Nullable SnapshotPin pin;
 
@@ -86,14 +89,8 @@ public final class Session {
   private long highestSnapshotId;
   private long lastSnapshotId = -1;
 
-  /** {@code options} are assignments, with names in lower case, that RESET ALL returns to. */
   public Session(
-      SqlService service,
-      Caller caller,
-      String owner,
-      Map<String, String> options,
-      Executor executor,
-      Listener listener) {
+      SqlService service, Caller caller, String owner, Executor executor, Listener listener) {
     caller.checkPermission(Permission.QUERY);
     this.service = service;
     this.caller = caller;
@@ -101,22 +98,52 @@ public final class Session {
     this.executor = executor;
     this.listener = listener;
     service.cluster().peers().getOpenTransactions().recordSessionStart();
-    Settings initial = Settings.DEFAULT;
-    for (Map.Entry<String, String> option : options.entrySet()) {
-      if (option.getKey().equals(MIN_SNAPSHOT)) {
-        highestSnapshotId = Settings.parseCount(MIN_SNAPSHOT, option.getValue());
-      } else {
-        initial = initial.assign(option.getKey(), option.getValue());
-      }
-    }
-    defaults = initial;
-    settings = initial;
-    settingsAfterCommit = initial;
-    settingsAfterRollback = initial;
+    defaults =
+        Settings.DEFAULT.assignValue(
+            Setting.SESSION_AUTHORIZATION, caller.getPrincipal().toString());
+    settings = defaults;
+    settingsAfterCommit = defaults;
+    settingsAfterRollback = defaults;
   }
 
-  public static Map<String, String> getReportedParameters() {
-    return Settings.REPORTED_CONSTANTS;
+  /**
+   * Makes the assignments that RESET returns to. Returns a future that is complete or completes on
+   * the executor.
+   */
+  public CompletableFuture<?> applyStartupOptions(Map<String, String> options) {
+    CompletableFuture<?> assignments = completedFuture(this);
+    for (Map.Entry<String, String> option : options.entrySet()) {
+      assignments =
+          assignments.thenCompose(_ -> assignSetting(option.getKey(), option.getValue(), false));
+    }
+    return assignments.thenRun(
+        () -> {
+          defaults = settings;
+          highestSnapshotId = requestedMinSnapshotId;
+          endImplicitTransaction();
+        });
+  }
+
+  /**
+   * Passes each parameter that the client must be told, unless an earlier call passed its value.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public void reportChangedParameters(BiConsumer<String, String> receiver) {
+    if (reportedSettings == settings) {
+      return;
+    }
+    for (Setting setting : Setting.values()) {
+      String value = settings.getValue(setting);
+      if (setting.isReported()
+          && (reportedSettings == null || !reportedSettings.getValue(setting).equals(value))) {
+        receiver.accept(setting.sqlName, value);
+      }
+    }
+    reportedSettings = settings;
+  }
+
+  public SessionZone getZone() {
+    return settings.zone();
   }
 
   public Status status() {
@@ -160,13 +187,16 @@ public final class Session {
       case Statement.Read _ -> select(prepared, parameters, isBinary);
       case Statement.Savepoint savepoint -> complete(applySavepoint(savepoint));
       case Statement.Cleanup cleanup -> complete(cleanup.command());
-      case Statement.Assign assign -> complete(assign(assign, prepared, parameters));
+      case Statement.Assign assign ->
+          assignSetting(
+                  assign.name(),
+                  formatArgument(assign.value(), prepared, parameters),
+                  assign.isLocal())
+              .thenCompose(_ -> complete(assign.command()));
+      case Statement.SetConfig(List<Statement.ConfigCall> calls) ->
+          callSetConfig(calls, prepared, parameters);
       case Statement.Show(String name) ->
-          completedFuture(
-              new Result(
-                  "SHOW",
-                  RowSet.of(
-                      List.<@Nullable Object[]>of(new Object[] {Values.ofText(show(name))}))));
+          completedFuture(createRowResult("SHOW", List.of(showSetting(Setting.getByName(name)))));
       case Statement.Deallocate(String name) -> {
         listener.deallocate(name);
         yield complete(name == null ? "DEALLOCATE ALL" : "DEALLOCATE");
@@ -267,7 +297,7 @@ public final class Session {
     stepCount++;
     timer = timer == null ? service.startTimer(caller) : timer;
     timer.resume();
-    return new SqlRequest(caller, getReadOptions(), executor, timer);
+    return new SqlRequest(caller, getReadOptions(), executor, timer, settings);
   }
 
   /** Lets statement_timeout and a cancel request end {@code step}. */
@@ -328,50 +358,83 @@ public final class Session {
     return Math.max(requestedMinSnapshotId, highestSnapshotId);
   }
 
-  private String show(String name) {
-    return switch (name) {
+  private String showSetting(Setting setting) {
+    return switch (setting) {
       case SNAPSHOT_ID -> lastSnapshotId < 0 ? "" : Long.toString(lastSnapshotId);
       case MIN_SNAPSHOT -> Long.toString(getMinSnapshotId());
-      default -> settings.show(name);
+      default -> settings.getValue(setting);
     };
   }
 
-  private String assign(
-      Statement.Assign assign, Prepared prepared, List<@Nullable Object> parameters) {
-    String name = assign.name();
-    String value = assign.value() instanceof StringLiteral(String text) ? text : null;
-    if (assign.value() instanceof Parameter(int index)) {
-      Object parameter = parameters.get(index);
-      value =
-          parameter == null
-              ? null
-              : formatParameter(prepared.parameterTypes().get(index), parameter);
+  private static Result createRowResult(String command, List<String> values) {
+    return new Result(
+        command,
+        RowSet.of(List.<@Nullable Object[]>of(values.stream().map(Values::ofText).toArray())));
+  }
+
+  private CompletableFuture<Result> callSetConfig(
+      List<Statement.ConfigCall> calls, Prepared prepared, List<@Nullable Object> parameters) {
+    List<String> results = new ArrayList<>();
+    CompletableFuture<?> assignments = completedFuture(this);
+    for (Statement.ConfigCall call : calls) {
+      String name = requireNonNullElse(formatArgument(call.name(), prepared, parameters), "NULL");
+      String value = formatArgument(call.value(), prepared, parameters);
+      String flag = formatArgument(call.isLocal(), prepared, parameters);
+      boolean isLocal = flag != null && (Boolean) Values.parse(SqlType.BOOLEAN, flag);
+      assignments =
+          assignments
+              .thenCompose(_ -> assignSetting(name, value, isLocal))
+              .thenRun(() -> results.add(showSetting(Setting.getByName(name))));
     }
-    if (name.equals(MIN_SNAPSHOT)) {
-      long snapshotId = value == null ? 0 : Settings.parseCount(name, value);
+    return assignments.thenApply(_ -> createRowResult("SELECT", results));
+  }
+
+  /** Resets the setting if {@code text} is null. Only a time zone may wait, for an engine. */
+  private CompletableFuture<?> assignSetting(String name, @Nullable String text, boolean isLocal) {
+    Setting setting = Setting.getByName(name);
+    String value = text == null ? null : setting.normalizeValue(text);
+    if (setting == Setting.MIN_SNAPSHOT) {
+      long snapshotId = value == null ? 0 : Long.parseLong(value);
       if (pin != null && snapshotId > pin.snapshotId()) {
         prepareSnapshotChange("SET " + name);
       }
       // A rollback does not take a session token back.
       requestedMinSnapshotId = snapshotId;
+    } else if (value == null) {
+      changeSettings(name, isLocal, base -> base.resetValue(setting, defaults));
+    } else if (setting == Setting.TIME_ZONE) {
+      SqlRequest request = startStep();
+      timer = null;
+      return superviseStep(service.resolveZone(request, value), request.timer())
+          .thenAccept(zone -> changeSettings(name, isLocal, base -> base.assignZone(zone)));
     } else {
-      replaceSettings("SET " + name, assignOrReset(settings, name, value));
-      settingsAfterCommit =
-          assign.isLocal() ? settingsAfterCommit : assignOrReset(settingsAfterCommit, name, value);
+      changeSettings(name, isLocal, base -> base.assignValue(setting, value));
     }
-    return "SET";
+    return completedFuture(setting);
   }
 
-  private static String formatParameter(ParameterType type, Object value) {
-    if (value instanceof EncodedValue) {
-      throw SqlState.INVALID_TEXT_REPRESENTATION.createError(
-          "the parameter of SET is not of type " + type.type());
-    }
-    return Values.format(type.type(), value);
+  private void changeSettings(String name, boolean isLocal, UnaryOperator<Settings> change) {
+    replaceSettings("SET " + name, change.apply(settings));
+    settingsAfterCommit = isLocal ? settingsAfterCommit : change.apply(settingsAfterCommit);
   }
 
-  private Settings assignOrReset(Settings base, String name, @Nullable String value) {
-    return value == null ? base.reset(name, defaults) : base.assign(name, value);
+  /** Returns the text of a literal or a parameter, or null for NULL. */
+  private static @Nullable String formatArgument(
+      Expression argument, Prepared prepared, List<@Nullable Object> parameters) {
+    return switch (argument) {
+      case StringLiteral(String text) -> text;
+      case Expression.BooleanLiteral(boolean value) -> Boolean.toString(value);
+      case Parameter(int index) -> {
+        SqlType type = prepared.parameterTypes().get(index).type();
+        Object value = parameters.get(index);
+        if (value instanceof EncodedValue) {
+          throw SqlState.INVALID_TEXT_REPRESENTATION.createError(
+              "the parameter of SET is not of type " + type);
+        }
+        yield value == null ? null : Values.format(type, value);
+      }
+      default -> null;
+    };
   }
 
   private void replaceSettings(String command, Settings replacement) {

@@ -12,4 +12,13 @@ import java.util.concurrent.Executor;
  * @param executor single-threaded; the statement's futures complete on it
  */
 public record SqlRequest(
-    Caller caller, ReadOptions options, Executor executor, StatementTimer timer) {}
+    Caller caller,
+    ReadOptions options,
+    Executor executor,
+    StatementTimer timer,
+    Settings settings) {
+  /** Creates a request outside a session, which has the default settings. */
+  public SqlRequest(Caller caller, ReadOptions options, Executor executor, StatementTimer timer) {
+    this(caller, options, executor, timer, Settings.DEFAULT);
+  }
+}

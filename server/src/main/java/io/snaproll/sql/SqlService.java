@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -35,6 +36,7 @@ import io.snaproll.sql.engine.StatementTimer;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +81,7 @@ public final class SqlService {
   /** No process that has had an analyst's rows runs a seller's SQL. */
   private final EnginePool sellerEngines;
 
+  private final SessionZones zones = new SessionZones();
   private final MemoryAccount memory;
   private final SchemaRetry schemaRetry;
   private final Cache<Schema, PlanCache> taggedPlanCaches =
@@ -191,17 +194,30 @@ public final class SqlService {
       RequestContext context,
       LongConsumer snapshotListener) {
     request.caller().checkPermission(Permission.QUERY);
-    Frame frame = new Frame(request.caller(), parameters, timeMillis);
+    Frame frame = new Frame(request.caller(), parameters, timeMillis, request.settings());
     CompletableFuture<Result> tile =
-        trySelectTile(request, prepared, frame, context, snapshotListener);
+        trySelectTile(request, prepared, frame, isBinary, context, snapshotListener);
     if (tile != null && tile.state() == Future.State.SUCCESS) {
       return tile;
     }
     Supplier<CompletableFuture<Result>> engine =
         () ->
-            new EngineExecution(
-                    prepared, frame, createReader(request, context, snapshotListener), context)
-                .start(selectEngines(request.caller()), request, isBinary);
+            frame.zone.needsOffsets()
+                ? loadOffsets(request, context)
+                    .thenComposeAsync(
+                        _ ->
+                            select(
+                                request,
+                                prepared,
+                                decodeParameters(prepared, frame),
+                                isBinary,
+                                timeMillis,
+                                context,
+                                snapshotListener),
+                        request.executor())
+                : new EngineExecution(
+                        prepared, frame, createReader(request, context, snapshotListener), context)
+                    .start(selectEngines(request.caller()), request, isBinary);
     CompletableFuture<Result> evaluation =
         tile == null
             ? engine.get()
@@ -213,11 +229,59 @@ public final class SqlService {
             result -> measureStaleness(request, result, context), request.executor()));
   }
 
+  /** Returns a future that is complete or completes on the request's executor. */
+  CompletableFuture<SessionZone> resolveZone(SqlRequest request, String spelling) {
+    SessionZone known = zones.findZone(spelling);
+    if (known != null) {
+      return completedFuture(known);
+    }
+    Caller caller = request.caller();
+    RequestContext context =
+        createContext(RequestOwners.selectQueryPool(caller), caller.getPrincipal().toString());
+    CompletableFuture<SessionZone> result =
+        resumeOn(
+            request.executor(),
+            selectEngines(caller)
+                .submit(
+                    context,
+                    request.timer(),
+                    engine -> zones.resolveZone(spelling, engine.connectWithAnyViews(), context)));
+    var _ = result.whenComplete((_, _) -> context.close());
+    return result;
+  }
+
+  private CompletableFuture<SessionZone> loadOffsets(SqlRequest request, RequestContext context) {
+    SessionZone zone = request.settings().zone();
+    return selectEngines(request.caller())
+        .submit(
+            context,
+            request.timer(),
+            engine -> {
+              zone.loadOffsets(engine.connectWithAnyViews(), context);
+              return zone;
+            });
+  }
+
+  /** Reads the text parameters that needed the offsets of the zone. */
+  private static List<@Nullable Object> decodeParameters(Prepared prepared, Frame frame) {
+    List<@Nullable Object> parameters = new ArrayList<>(frame.parameters);
+    for (int i = 0; i < parameters.size(); i++) {
+      if (parameters.get(i) instanceof EncodedValue(ByteBuffer bytes, boolean isBinary)
+          && !isBinary
+          && prepared.parameterTypes().get(i).type() == SqlType.TIMESTAMPTZ) {
+        String text = UTF_8.decode(bytes.duplicate()).toString();
+        parameters.set(i, prepared.parameterTypes().get(i).parseOrEncode(text, frame.zone));
+      }
+    }
+    return parameters;
+  }
+
   /** Returns null if the engine must answer. */
   private @Nullable CompletableFuture<Result> trySelectTile(
       SqlRequest request,
       Prepared prepared,
       Frame frame,
+      boolean[] isBinary,
       RequestContext context,
       LongConsumer snapshotListener) {
     Plan plan = prepared.plan;
@@ -227,7 +291,13 @@ public final class SqlService {
               || (plan.pushdown() != null && !plan.pushdown().canRun(frame))
           ? null
           : selectTile(
-              plan, frame, request.options(), request.executor(), context, snapshotListener);
+              plan,
+              frame,
+              isBinary,
+              request.options(),
+              request.executor(),
+              context,
+              snapshotListener);
     } catch (SqlException e) {
       if (exceedsTileLimit(e)) {
         return null;
@@ -236,7 +306,10 @@ public final class SqlService {
     }
   }
 
-  /** The engine reads exports, which have no row limit, and has wider numbers and dates. */
+  /**
+   * The engine reads exports, which have no row limit, and has wider numbers and dates, and every
+   * offset of a zone.
+   */
   private static boolean exceedsTileLimit(@Nullable Throwable cause) {
     return (cause instanceof RequestException refusal && refusal.code() == ErrorCode.UNPROCESSABLE)
         || (cause instanceof SqlException error
@@ -275,6 +348,7 @@ public final class SqlService {
   private CompletableFuture<Result> selectTile(
       Plan plan,
       Frame frame,
+      boolean[] isBinary,
       ReadOptions options,
       Executor executor,
       RequestContext context,
@@ -311,12 +385,12 @@ public final class SqlService {
                       .run(
                           !plan.projection().isCheap(source.rowCount()),
                           context,
-                          limits ->
-                              new Result(
-                                  plan.projection()
-                                      .evaluate(source, startRow, endRow, frame, limits),
-                                  answer,
-                                  context)));
+                          limits -> {
+                            RowSet rows =
+                                plan.projection().evaluate(source, startRow, endRow, frame, limits);
+                            plan.checkOffsets(rows, isBinary, frame.zone);
+                            return new Result(rows, answer, context);
+                          }));
             });
   }
 
@@ -397,7 +471,7 @@ public final class SqlService {
                 .submit(
                     context,
                     request.timer(),
-                    engine -> List.of(describeInEngine(engine, key, context)));
+                    engine -> List.of(describeInEngine(engine, key, request.settings(), context)));
     return new Preparation(
         preparation.thenApply(
             prepared -> {
@@ -435,7 +509,8 @@ public final class SqlService {
 
   /** The text is parsed again, so that no syntax tree waits for an engine. */
   private static Prepared describeInEngine(
-      PostgresEngine engine, PlanCache.Key key, RequestContext context) throws IOException {
+      PostgresEngine engine, PlanCache.Key key, Settings settings, RequestContext context)
+      throws IOException {
     context.reserve(SqlMemory.estimateParseBytes(key.text()));
     Statement.Read read = (Statement.Read) StatementParser.parseScript(key.text()).getFirst();
     EngineConnection connection = engine.connect(key.catalog().getEngineSql(read.query()));
@@ -443,7 +518,7 @@ public final class SqlService {
     try {
       parsed =
           EngineStatement.describe(
-              connection, read.query(), key.catalog(), key.declaredTypes(), context);
+              connection, read.query(), key.catalog(), key.declaredTypes(), settings, context);
     } catch (SqlException e) {
       // A tile can type parameters that PostgreSQL cannot, as in SUM(n) / $1 ... CURRENT_DATE - $1.
       Prepared tile =

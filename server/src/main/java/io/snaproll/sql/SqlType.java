@@ -19,9 +19,7 @@ public enum SqlType {
   DATE("date", 1_082, 1_182, 4),
   TIMESTAMP("timestamp without time zone", 1_114, 1_115, 8),
   TIMESTAMPTZ("timestamp with time zone", 1_184, 1_185, 8),
-  /**
-   * A {@link io.snaproll.schema.Interval}, which can only be added to a time or subtracted from it.
-   */
+  /** A {@link Times.SqlInterval}, which can only be added to a time or subtracted from it. */
   INTERVAL("interval", 1_186, 1_187, 16),
   /** A quoted literal, NULL or a parameter, whose type follows from its context. */
   UNKNOWN("unknown", 705, 0, -2),

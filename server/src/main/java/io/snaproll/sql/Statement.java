@@ -40,8 +40,19 @@ sealed interface Statement {
 
   record OrderItem(Expression expression, boolean descending, boolean nullsFirst) {}
 
-  /** {@code value} is a quoted literal, a parameter, or NULL to clear the setting. */
-  record Assign(String name, Expression value, boolean isLocal) implements Statement {}
+  /**
+   * SET or RESET, as {@code command} says.
+   *
+   * @param value a quoted literal, a parameter, or NULL to reset the setting
+   */
+  record Assign(String command, String name, Expression value, boolean isLocal)
+      implements Statement {}
+
+  /** A SELECT of nothing but calls of set_config. */
+  record SetConfig(List<ConfigCall> calls) implements Statement {}
+
+  /** Each argument is a literal or a parameter. */
+  record ConfigCall(Expression name, Expression value, Expression isLocal, String label) {}
 
   record Show(String name) implements Statement {}
 

@@ -13,6 +13,7 @@ import io.snaproll.schema.syntax.Expression.NumberLiteral;
 import io.snaproll.schema.syntax.Expression.StringLiteral;
 import io.snaproll.schema.syntax.ExpressionParser;
 import io.snaproll.schema.syntax.Lexer;
+import io.snaproll.schema.syntax.Operator;
 import io.snaproll.schema.syntax.StatementText;
 import io.snaproll.schema.syntax.SyntaxException;
 import io.snaproll.schema.syntax.Token;
@@ -41,6 +42,8 @@ final class StatementParser {
 
   private static final Set<String> INTERVAL_UNITS =
       TokenReader.splitWords("year month day hour minute second");
+  private static final Set<String> CONFIG_ARGUMENT_TYPES =
+      TokenReader.splitWords("text varchar bool boolean");
   private static final int MAX_NAME_BYTES = 63;
 
   static final int MAX_NODE_COUNT = 50_000;
@@ -77,6 +80,10 @@ final class StatementParser {
   }
 
   private Statement parseStatement() {
+    Statement setConfig = new StatementParser(text).tryParseSetConfig();
+    if (setConfig != null) {
+      return setConfig;
+    }
     if (Stream.of("select", "with", "values", "table", "(").anyMatch(tokens.peek()::is)) {
       return new Statement.Read(getSource(text), tryParseTile(), null);
     }
@@ -86,6 +93,48 @@ final class StatementParser {
     Statement statement = parseSessionStatement();
     tokens.expectEnd();
     return statement;
+  }
+
+  /** Any other use of set_config reaches the engine, which refuses it. */
+  private @Nullable Statement tryParseSetConfig() {
+    try {
+      if (!tokens.accept("select")
+          || !(tokens.peek().is("set_config") || tokens.peek(2).is("set_config"))) {
+        return null;
+      }
+      List<Statement.ConfigCall> calls = tokens.readList(this::parseConfigCall);
+      return tokens.isAtEnd() ? new Statement.SetConfig(calls) : null;
+    } catch (SyntaxException e) {
+      return null;
+    }
+  }
+
+  private Statement.ConfigCall parseConfigCall() {
+    tokens.acceptAll("pg_catalog", ".");
+    tokens.expect("set_config");
+    tokens.expect("(");
+    Expression name = parseConfigArgument(",");
+    Expression value = parseConfigArgument(",");
+    Expression isLocal = parseConfigArgument(")");
+    return new Statement.ConfigCall(
+        name, value, isLocal, requireNonNullElse(parseAlias(), "set_config"));
+  }
+
+  private Expression parseConfigArgument(String delimiter) {
+    Expression argument = expressions.parseExpression();
+    if (argument instanceof Expression.Call cast
+        && cast.operator() == Operator.CAST
+        && cast.getOperand(1) instanceof Expression.TypeName type
+        && !type.isArray()
+        && type.modifiers().isEmpty()
+        && CONFIG_ARGUMENT_TYPES.contains(type.name())) {
+      argument = cast.getOperand(0);
+    }
+    if (argument instanceof Expression.Call || argument instanceof Name) {
+      throw tokens.createError("a literal or a parameter");
+    }
+    tokens.expect(delimiter);
+    return argument;
   }
 
   private Statement.@Nullable Select tryParseTile() {
@@ -183,7 +232,7 @@ final class StatementParser {
     if (tokens.accept("reset")) {
       return tokens.accept("all")
           ? Control.RESET_ALL
-          : new Statement.Assign(parseSettingName(), new NullLiteral(), false);
+          : new Statement.Assign("RESET", parseSettingName(), new NullLiteral(), false);
     }
     if (tokens.accept("show")) {
       return new Statement.Show(parseSettingName());
@@ -305,21 +354,40 @@ final class StatementParser {
       return parseTransactionModes(Control.SET_TRANSACTION);
     }
     boolean isLocal = !tokens.accept("session") && tokens.accept("local");
+    boolean isZoneSyntax = tokens.peek().is("time");
     String name = parseSettingName();
-    if (!tokens.accept("=") && !tokens.accept("to") && !name.equals("timezone")) {
+    if (!tokens.accept("=") && !tokens.accept("to") && !isZoneSyntax) {
       throw SqlException.unsupported("SET " + name + " without = or TO");
     }
-    Expression value =
-        tokens.accept("default")
-            ? new NullLiteral()
-            : tokens.peek().kind() == Kind.PARAMETER
-                ? expressions.parseParameter()
-                : new StringLiteral(String.join(", ", tokens.readList(this::parseSettingValue)));
-    return new Statement.Assign(name, value, isLocal);
+    Expression value;
+    if (tokens.accept("default") || (isZoneSyntax && tokens.accept("local"))) {
+      value = new NullLiteral();
+    } else if (isZoneSyntax && tokens.accept("interval")) {
+      value = new StringLiteral(parseZoneInterval());
+    } else if (tokens.peek().kind() == Kind.PARAMETER) {
+      value = expressions.parseParameter();
+    } else {
+      value = new StringLiteral(String.join(", ", tokens.readList(this::parseSettingValue)));
+    }
+    return new Statement.Assign("SET", name, value, isLocal);
+  }
+
+  /** Returns a spelling for {@link SessionZones}. */
+  private String parseZoneInterval() {
+    if (tokens.accept("(")) {
+      // The precision applies to fractions of a second, which a zone drops.
+      parseSettingValue();
+      tokens.expect(")");
+    }
+    StringBuilder spelling = new StringBuilder("INTERVAL '" + parseSettingValue() + "'");
+    while (Stream.of("hour", "to", "minute").anyMatch(tokens.peek()::is)) {
+      spelling.append(' ').append(tokens.read().text());
+    }
+    return spelling.toString();
   }
 
   private String parseSettingValue() {
-    String sign = tokens.accept("-") ? "-" : "";
+    String sign = !tokens.accept("+") && tokens.accept("-") ? "-" : "";
     if (tokens.isAtEnd()
         || tokens.peek().kind() == Kind.SYMBOL
         || tokens.peek().kind() == Kind.ENCODED_STRING) {

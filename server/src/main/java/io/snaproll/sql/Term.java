@@ -1,5 +1,6 @@
 package io.snaproll.sql;
 
+import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +21,16 @@ record Term(SqlType type, Evaluator evaluator) {
 
   /** Applies {@code function} unless the value is NULL. */
   Term map(SqlType resultType, UnaryOperator<Object> function) {
+    return mapInZone(resultType, (value, _) -> function.apply(value));
+  }
+
+  /** Applies {@code function}, with the session's zone, unless the value is NULL. */
+  Term mapInZone(SqlType resultType, BiFunction<Object, SessionZone, Object> function) {
     return new Term(
         resultType,
         frame -> {
           Object value = evaluate(frame);
-          return value == null ? null : function.apply(value);
+          return value == null ? null : function.apply(value, frame.zone);
         });
   }
 
@@ -40,6 +46,6 @@ record Term(SqlType type, Evaluator evaluator) {
   }
 
   Term castTo(SqlType target) {
-    return target == type ? this : map(target, Values.getCast(type, target));
+    return target == type ? this : mapInZone(target, Values.getCast(type, target));
   }
 }

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Dates and timestamps of the years 0001 to 9999. The time zone is always UTC. Stateless. */
+/** Dates and timestamps of the years 0001 to 9999. Stateless. */
 public final class Times {
   public static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
@@ -30,10 +30,22 @@ public final class Times {
               + " ?(?<offset>Z|[+-][\\d:]+)?");
   private static final Pattern TRAILING_ZEROS = Pattern.compile("0+(?=Z?$)");
 
+  private static final Pattern DAY_PART =
+      Pattern.compile("([+-]?\\d+) *(day|week)", Pattern.CASE_INSENSITIVE);
+
+  /** An interval, with the days that {@code total} counts as 24 hours, although a zone's vary. */
+  record SqlInterval(Interval total, long dayCount) {}
+
   private Times() {}
 
+  /** Returns whether {@code text} is a time that {@link #parse} reads in the session's zone. */
+  static boolean lacksOffset(String text) {
+    Matcher matcher = TIME.matcher(text.strip());
+    return matcher.matches() && matcher.group("offset") == null;
+  }
+
   /** As in PostgreSQL, a DATE drops the time of day, and only TIMESTAMPTZ applies the offset. */
-  static long parse(SqlType type, String text) {
+  static long parse(SqlType type, String text, SessionZone zone) {
     try {
       if (type == SqlType.DATE && text.length() == DATE_LENGTH) {
         return ValueText.parse(ColumnType.DATE, text);
@@ -42,24 +54,33 @@ public final class Times {
       if (!matcher.matches()) {
         throw new IllegalArgumentException("expected 2027-01-05 or 2027-01-05 10:15:00+01");
       }
+      String offset = type == SqlType.TIMESTAMPTZ ? matcher.group("offset") : null;
       String timestamp =
           matcher.group("date")
               + "T"
               + requireNonNullElse(matcher.group("minute"), "00:00")
               + requireNonNullElse(matcher.group("second"), ":00")
-              + (type == SqlType.TIMESTAMPTZ
-                  ? requireNonNullElse(matcher.group("offset"), "Z")
-                  : "Z");
-      return convert(ValueText.parse(ColumnType.TIMESTAMPTZ, timestamp), SqlType.TIMESTAMPTZ, type);
+              + requireNonNullElse(offset, "Z");
+      long micros = ValueText.parse(ColumnType.TIMESTAMPTZ, timestamp);
+      return offset != null ? micros : convert(micros, SqlType.TIMESTAMP, type, zone);
     } catch (IllegalArgumentException e) {
       throw SqlState.INVALID_DATETIME_FORMAT.createError(
           "%s is not a %s: %s".formatted(ValueText.quote(text), type, e.getMessage()));
     }
   }
 
-  static Interval parseInterval(String text) {
+  static SqlInterval parseInterval(String text) {
     try {
-      return Interval.parse(text);
+      return new SqlInterval(
+          Interval.parse(text),
+          DAY_PART
+              .matcher(text)
+              .results()
+              .mapToLong(
+                  part ->
+                      Long.parseLong(part.group(1))
+                          * (Ascii.equalsIgnoreCase(part.group(2), "week") ? 7 : 1))
+              .sum());
     } catch (IllegalArgumentException e) {
       throw SqlState.INVALID_DATETIME_FORMAT.createError(
           ValueText.quote(text) + ": " + e.getMessage());
@@ -67,25 +88,51 @@ public final class Times {
   }
 
   /** Returns PostgreSQL's ISO style. */
-  static String format(SqlType type, long time) {
-    String text = ValueText.format(type.toColumnType(), time);
+  static String format(SqlType type, long time, SessionZone zone) {
+    long offsetMicros = type == SqlType.TIMESTAMPTZ ? zone.getOffset(time) : 0;
+    String text = ValueText.format(type.toColumnType(), time + offsetMicros);
     if (text.indexOf('.') >= 0) {
       text = TRAILING_ZEROS.matcher(text).replaceFirst("");
     }
-    return text.replace('T', ' ').replace("Z", "+00");
+    return text.replace('T', ' ').replace("Z", formatOffset(offsetMicros / MICROS_PER_SECOND));
   }
 
-  static long convert(long time, SqlType source, SqlType target) {
-    if ((source == SqlType.DATE) == (target == SqlType.DATE)) {
+  /** Omits minutes and seconds of zero. An offset may exceed the 18 hours of a ZoneOffset. */
+  private static String formatOffset(long offsetSeconds) {
+    StringBuilder text = new StringBuilder(offsetSeconds < 0 ? "-" : "+");
+    long remainingSeconds = Math.abs(offsetSeconds);
+    for (int unitSeconds = 3_600; ; unitSeconds /= 60) {
+      long count = remainingSeconds / unitSeconds;
+      text.append(count < 10 ? "0" : "").append(count);
+      remainingSeconds %= unitSeconds;
+      if (remainingSeconds == 0) {
+        return text.toString();
+      }
+      text.append(':');
+    }
+  }
+
+  static long convert(long time, SqlType source, SqlType target, SessionZone zone) {
+    if (source == target) {
       return time;
     }
-    return source == SqlType.DATE ? time * MICROS_PER_DAY : Math.floorDiv(time, MICROS_PER_DAY);
+    long localTime =
+        switch (source) {
+          case DATE -> time * MICROS_PER_DAY;
+          case TIMESTAMPTZ -> zone.toLocalTime(time);
+          default -> time;
+        };
+    return switch (target) {
+      case DATE -> Math.floorDiv(localTime, MICROS_PER_DAY);
+      case TIMESTAMPTZ -> zone.toInstant(localTime);
+      default -> localTime;
+    };
   }
 
   /** Returns {@code time + distance}, both in the unit of {@code type}. */
   public static long add(SqlType type, long time, long distance) {
     long sum = LongMath.saturatedAdd(time, distance);
-    long day = convert(sum, type, SqlType.DATE);
+    long day = convert(sum, type, SqlType.DATE, SessionZone.UTC);
     if (day < MIN_DAY || day > MAX_DAY) {
       throw SqlState.DATETIME_FIELD_OVERFLOW.createError(
           "a " + type + " is outside the years 0001 to 9999");
@@ -93,26 +140,41 @@ public final class Times {
     return sum;
   }
 
-  /** Adds {@code interval} to a timestamp, or with a {@code sign} of -1, subtracts it. */
-  static long addInterval(long micros, Interval interval, int sign) {
-    return add(SqlType.TIMESTAMP, (sign < 0 ? interval.negate() : interval).addTo(micros), 0);
+  /**
+   * Adds {@code interval} to an instant, or with a {@code sign} of -1, subtracts it. As in
+   * PostgreSQL, the months and then the days are added to the local time.
+   */
+  static long addInterval(long instant, SqlInterval interval, int sign, SessionZone zone) {
+    long monthCount = sign * interval.total().monthCount();
+    long dayMicros = sign * interval.dayCount() * MICROS_PER_DAY;
+    long sum = instant;
+    if (monthCount != 0) {
+      long localTime = new Interval(monthCount, 0).addTo(zone.toLocalTime(sum));
+      sum = zone.toInstant(add(SqlType.TIMESTAMP, localTime, 0));
+    }
+    if (dayMicros != 0) {
+      sum = zone.toInstant(add(SqlType.TIMESTAMP, zone.toLocalTime(sum), dayMicros));
+    }
+    return add(SqlType.TIMESTAMP, sum, sign * interval.total().micros() - dayMicros);
   }
 
-  static long truncate(String unit, long micros) {
-    LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(micros, MICROS_PER_DAY));
+  /** As in PostgreSQL, an hour or a minute keeps the offset of {@code instant}. */
+  static long truncate(String unit, long instant, SessionZone zone) {
+    long localTime = zone.toLocalTime(instant);
+    LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(localTime, MICROS_PER_DAY));
     return switch (Ascii.toLowerCase(unit)) {
-      case "year" -> toMicros(date.withDayOfYear(1));
-      case "quarter" -> toMicros(date.with(IsoFields.DAY_OF_QUARTER, 1));
-      case "month" -> toMicros(date.withDayOfMonth(1));
-      case "week" -> toMicros(date.with(DayOfWeek.MONDAY));
-      case "day" -> toMicros(date);
-      case "hour" -> micros - Math.floorMod(micros, 3_600 * MICROS_PER_SECOND);
-      case "minute" -> micros - Math.floorMod(micros, 60 * MICROS_PER_SECOND);
+      case "year" -> toInstant(date.withDayOfYear(1), zone);
+      case "quarter" -> toInstant(date.with(IsoFields.DAY_OF_QUARTER, 1), zone);
+      case "month" -> toInstant(date.withDayOfMonth(1), zone);
+      case "week" -> toInstant(date.with(DayOfWeek.MONDAY), zone);
+      case "day" -> toInstant(date, zone);
+      case "hour" -> instant - Math.floorMod(localTime, 3_600 * MICROS_PER_SECOND);
+      case "minute" -> instant - Math.floorMod(localTime, 60 * MICROS_PER_SECOND);
       default -> throw SqlException.unsupported("DATE_TRUNC with unit " + ValueText.quote(unit));
     };
   }
 
-  private static long toMicros(LocalDate date) {
-    return date.toEpochDay() * MICROS_PER_DAY;
+  private static long toInstant(LocalDate date, SessionZone zone) {
+    return zone.toInstant(date.toEpochDay() * MICROS_PER_DAY);
   }
 }

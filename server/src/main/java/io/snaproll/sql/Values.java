@@ -14,7 +14,7 @@ import io.snaproll.sql.error.SqlState;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -52,28 +52,38 @@ public final class Values {
     };
   }
 
+  /** Reads a TIMESTAMPTZ without an offset in UTC. */
   public static Object parse(SqlType type, String text) {
+    return parse(type, text, SessionZone.UTC);
+  }
+
+  static Object parse(SqlType type, String text, SessionZone zone) {
     return switch (type) {
       case ENCODED -> EncodedValue.ofText(text);
       case TEXT, UNKNOWN -> ofText(text);
       case BOOLEAN -> parseBoolean(SPACE.trimFrom(text));
       case SMALLINT, INTEGER, BIGINT -> parseInteger(type, SPACE.trimFrom(text));
       case NUMERIC -> Numbers.parse(SPACE.trimFrom(text));
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> Times.parse(type, SPACE.trimFrom(text));
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> Times.parse(type, SPACE.trimFrom(text), zone);
       case INTERVAL -> Times.parseInterval(SPACE.trimFrom(text));
     };
   }
 
+  /** Writes a TIMESTAMPTZ in UTC. */
   public static String format(SqlType type, Object value) {
+    return format(type, value, SessionZone.UTC);
+  }
+
+  public static String format(SqlType type, Object value, SessionZone zone) {
     return switch (value) {
       case DimensionValue text -> new String(text.text(), UTF_8);
       case BigDecimal number -> number.toPlainString();
-      case Long time when type.isTemporal() -> Times.format(type, time);
+      case Long time when type.isTemporal() -> Times.format(type, time, zone);
       default -> value.toString();
     };
   }
 
-  public static List<@Nullable Object> parseArray(SqlType type, String paddedText) {
+  static List<@Nullable Object> parseArray(SqlType type, String paddedText, SessionZone zone) {
     String text = SPACE.trimFrom(paddedText);
     boolean hasBraces = text.startsWith("{") && text.endsWith("}");
     String body = hasBraces ? SPACE.trimFrom(text.substring(1, text.length() - 1)) : "";
@@ -92,7 +102,7 @@ public final class Values {
       elements.add(
           quoted == null && Ascii.equalsIgnoreCase(element, "null")
               ? null
-              : Values.parse(type, element));
+              : parse(type, element, zone));
     }
     return elements;
   }
@@ -113,27 +123,27 @@ public final class Values {
     return ((Comparable<Object>) left).compareTo(right);
   }
 
-  static UnaryOperator<Object> getCast(SqlType source, SqlType target) {
+  static BiFunction<Object, SessionZone, Object> getCast(SqlType source, SqlType target) {
     if (source == target) {
-      return UnaryOperator.identity();
+      return (value, _) -> value;
     }
 
     if (target == SqlType.TEXT && source != SqlType.INTERVAL) {
-      return value -> ofText(format(source, value));
+      return (value, zone) -> ofText(format(source, value, zone));
     }
     if (!source.isComparableWith(target)) {
       throw SqlState.DATATYPE_MISMATCH.createError(
           "type %s cannot be cast to %s".formatted(source, target));
     }
     if (source.isTemporal()) {
-      return value -> Times.convert((Long) value, source, target);
+      return (value, zone) -> Times.convert((Long) value, source, target, zone);
     }
     if (target == SqlType.NUMERIC) {
-      return Numbers::toDecimal;
+      return (value, _) -> Numbers.toDecimal(value);
     }
     return source.compareTo(target) < 0
-        ? UnaryOperator.identity()
-        : value -> Numbers.toInteger(Numbers.toDecimal(value), target);
+        ? (value, _) -> value
+        : (value, _) -> Numbers.toInteger(Numbers.toDecimal(value), target);
   }
 
   private static long parseInteger(SqlType type, String text) {

@@ -53,15 +53,15 @@ final class ViewScan {
   /** For each summed dimension that WHERE reads, a value that satisfies its conditions. */
   private final Map<Integer, DimensionValue> substitutes = new HashMap<>();
 
-  ViewScan(ViewRelation relation, ViewUsage usage, WorkLimits limits) {
+  ViewScan(ViewRelation relation, ViewUsage usage, Frame frame, WorkLimits limits) {
     this.relation = relation;
     this.usage = usage;
     for (int dimension = 0; dimension < view().dimensions().size(); dimension++) {
-      addAlternatives(dimension, limits);
+      addAlternatives(dimension, frame, limits);
     }
   }
 
-  private void addAlternatives(int dimension, WorkLimits limits) {
+  private void addAlternatives(int dimension, Frame frame, WorkLimits limits) {
     List<List<ColumnCondition>> alternatives = usage.listAlternatives(dimension);
     if (alternatives.isEmpty()) {
       alternativesByDimension.put(
@@ -77,7 +77,8 @@ final class ViewScan {
       Set<ColumnCondition> accepted = new HashSet<>();
       for (ColumnCondition condition : conditions) {
         if (DimensionCondition.tryAdd(
-            DimensionCondition.tryConvert(condition, view(), dimension, limits), converted)) {
+            DimensionCondition.tryConvert(condition, view(), dimension, frame, limits),
+            converted)) {
           accepted.add(condition);
         }
       }

@@ -16,6 +16,7 @@ import io.snaproll.sql.RequestPin;
 import io.snaproll.sql.Result;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.RowSet;
+import io.snaproll.sql.SessionZone;
 import io.snaproll.sql.SqlMemory;
 import io.snaproll.sql.SqlRequest;
 import io.snaproll.sql.SqlService;
@@ -120,7 +121,7 @@ final class SqlEndpoint {
                   SqlType.TEXT, value.valueStream().map(SqlEndpoint::readScalar).toList())
               : readScalar(value);
       context.reserve(text == null ? 0 : SqlMemory.estimateDecodedBytes(text.length()));
-      parameters.add(text == null ? null : type.parseOrEncode(text));
+      parameters.add(text == null ? null : type.parseOrEncode(text, SessionZone.UTC));
     }
     return parameters;
   }

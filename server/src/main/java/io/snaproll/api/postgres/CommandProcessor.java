@@ -17,7 +17,6 @@ import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +41,12 @@ final class CommandProcessor {
   private boolean skipsUntilSync;
   private long reportedSnapshotId = -1;
 
-  CommandProcessor(
-      PostgresContext settings, Caller caller, String owner, Map<String, String> options) {
+  CommandProcessor(PostgresContext settings, Caller caller, String owner) {
     this.settings = settings;
     objects =
         new NamedObjects(
             settings.sql().createContext(RequestOwners.selectQueryPool(caller), owner));
-    session = new Session(settings.sql(), caller, owner, options, settings.eventLoop(), objects);
+    session = new Session(settings.sql(), caller, owner, settings.eventLoop(), objects);
   }
 
   /** Returns the size of the prepared statements, and of a message that is being processed. */
@@ -120,6 +118,7 @@ final class CommandProcessor {
   private void finishCycle() {
     skipsUntilSync = false;
     session.endImplicitTransaction();
+    session.reportChangedParameters(writer::writeParameterStatus);
     writer.writeReadyForQuery(session.status());
   }
 
@@ -278,8 +277,7 @@ final class CommandProcessor {
             });
   }
 
-  private static List<@Nullable Object> readParameters(
-      MessageReader message, List<ParameterType> types) {
+  private List<@Nullable Object> readParameters(MessageReader message, List<ParameterType> types) {
     boolean[] isBinary = expandFormats(message.readFormats(), types.size());
     int count = message.readUnsignedShort();
     if (count != types.size()) {
@@ -288,7 +286,8 @@ final class CommandProcessor {
     }
     List<@Nullable Object> parameters = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
-      parameters.add(ParameterDecoder.readField(types.get(i), isBinary[i], message));
+      parameters.add(
+          ParameterDecoder.readField(types.get(i), isBinary[i], session.getZone(), message));
     }
     return parameters;
   }

@@ -2,6 +2,7 @@ package io.snaproll.api.postgres;
 
 import io.netty.buffer.ByteBufUtil;
 import io.snaproll.sql.ParameterType;
+import io.snaproll.sql.SessionZone;
 import io.snaproll.sql.SqlType;
 import io.snaproll.sql.Times;
 import io.snaproll.sql.Values;
@@ -24,7 +25,8 @@ final class ParameterDecoder {
   private ParameterDecoder() {}
 
   /** Reads a length and a value. */
-  static @Nullable Object readField(ParameterType type, boolean isBinary, MessageReader reader) {
+  static @Nullable Object readField(
+      ParameterType type, boolean isBinary, SessionZone zone, MessageReader reader) {
     int byteCount = reader.readInt();
     if (byteCount == -1) {
       return null;
@@ -33,7 +35,7 @@ final class ParameterDecoder {
       return new EncodedValue(ByteBuffer.wrap(reader.readBytes(byteCount)), isBinary);
     }
     if (!isBinary) {
-      return type.parseOrEncode(reader.readText(byteCount));
+      return type.parseOrEncode(reader.readText(byteCount), zone);
     }
     MessageReader field = reader.readSlice(byteCount);
     try {

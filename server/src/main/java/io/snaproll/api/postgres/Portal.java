@@ -11,6 +11,7 @@ import io.snaproll.sql.Result;
 import io.snaproll.sql.ResultColumn;
 import io.snaproll.sql.RowSet;
 import io.snaproll.sql.Session;
+import io.snaproll.sql.SessionZone;
 import io.snaproll.sql.SqlType;
 import io.snaproll.sql.Values;
 import io.snaproll.sql.engine.EngineConnection;
@@ -26,6 +27,7 @@ final class Portal {
   private final SqlType[] types;
   private final boolean[] isBinary;
   private @Nullable Result result;
+  private SessionZone zone = SessionZone.UTC;
   private int nextRow;
   private boolean isClosed;
 
@@ -65,9 +67,11 @@ final class Portal {
 
   /** Executes the statement unless an earlier call has. */
   CompletableFuture<Result> execute(Session session) {
-    return result != null
-        ? completedFuture(result)
-        : session.execute(statement, parameters, isBinary).thenApply(this::keepResult);
+    if (result != null) {
+      return completedFuture(result);
+    }
+    zone = session.getZone();
+    return session.execute(statement, parameters, isBinary).thenApply(this::keepResult);
   }
 
   boolean isPendingSelect() {
@@ -128,7 +132,7 @@ final class Portal {
     return executed;
   }
 
-  private static void writeValue(
+  private void writeValue(
       @Nullable Object value, SqlType type, boolean isBinary, MessageWriter writer) {
     switch (value) {
       case null -> writer.writeInt(-1);
@@ -144,14 +148,14 @@ final class Portal {
     }
   }
 
-  private static void writeLong(long value, SqlType type, boolean isBinary, MessageWriter writer) {
+  private void writeLong(long value, SqlType type, boolean isBinary, MessageWriter writer) {
     if (!isBinary) {
       if (!type.isTemporal()) {
         writer.writeIntegerField(value);
       } else if (type == SqlType.DATE) {
         writer.writeDateField(value);
       } else {
-        writer.writeField(Values.format(type, value).getBytes(US_ASCII));
+        writer.writeField(Values.format(type, value, zone).getBytes(US_ASCII));
       }
       return;
     }

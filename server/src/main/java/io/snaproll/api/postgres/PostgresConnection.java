@@ -15,10 +15,10 @@ import io.snaproll.cluster.ConnectionLimiter;
 import io.snaproll.common.RequestException;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
+import io.snaproll.sql.Session;
 import io.snaproll.sql.error.SqlException;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -68,16 +68,19 @@ final class PostgresConnection extends ChannelInboundHandlerAdapter
   private long lastTurnNanos = System.nanoTime();
   private boolean isClosed;
 
-  /** Throws the refusal of an invalid token, a role that may not query, or an invalid option. */
-  PostgresConnection(
-      PostgresContext settings, String token, Map<String, String> options, int connectionId) {
+  /** Throws the refusal of an invalid token, or of a role that may not query. */
+  PostgresConnection(PostgresContext settings, String token, int connectionId) {
     this.settings = settings;
     this.token = token;
     caller = authenticate();
     ownerHash = RequestOwners.computeHash(caller, connectionId);
     String owner = RequestOwners.formatName(caller, connectionId);
     inputContext = settings.sql().createContext(MemoryPool.REQUESTS, owner);
-    processor = new CommandProcessor(settings, caller, owner, options);
+    processor = new CommandProcessor(settings, caller, owner);
+  }
+
+  Session getSession() {
+    return processor.session();
   }
 
   LengthFieldBasedFrameDecoder getFrameDecoder() {

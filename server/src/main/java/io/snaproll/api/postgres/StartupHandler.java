@@ -2,25 +2,20 @@ package io.snaproll.api.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.snaproll.access.TlsContext;
-import io.snaproll.schema.ValueText;
 import io.snaproll.sql.Session;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,19 +33,20 @@ final class StartupHandler extends ByteToMessageDecoder {
   private static final int CLEARTEXT_PASSWORD = 3;
   private static final String EXTENSION_PREFIX = "_pq_.";
 
-  /** The token names the caller, there is one database, and a client is told the time zone. */
-  private static final Set<String> IGNORED_PARAMETERS = Set.of("user", "database", "timezone");
-
-  private static final Pattern OPTION =
-      Pattern.compile("\\s*+(?:-c\\s*+|--)([\\w.]++)=([^\\s\\\\]*+)\\s*+");
+  private enum State {
+    AWAITING_STARTUP,
+    AWAITING_PASSWORD,
+    /** An engine resolves the time zone. */
+    APPLYING_OPTIONS,
+    CLOSING
+  }
 
   private final PostgresContext settings;
   private final MessageWriter writer = MessageWriter.getForCurrentThread();
   private final Set<Integer> answeredRequests = new HashSet<>();
-  private final Map<String, String> options = new LinkedHashMap<>();
+  private final StartupOptions options = new StartupOptions();
   private @Nullable Future<?> timeout;
-  private boolean awaitsPassword;
-  private boolean isClosing;
+  private State state = State.AWAITING_STARTUP;
 
   StartupHandler(PostgresContext settings) {
     this.settings = settings;
@@ -75,8 +71,15 @@ final class StartupHandler extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (state == State.APPLYING_OPTIONS) {
+      if (input.readableBytes() > MAX_MESSAGE_BYTES) {
+        close(context);
+      }
+      return;
+    }
+    boolean awaitsPassword = state == State.AWAITING_PASSWORD;
     int lengthOffset = awaitsPassword ? 1 : 0;
-    if (isClosing) {
+    if (state == State.CLOSING) {
       input.skipBytes(input.readableBytes());
     }
     if (input.readableBytes() < lengthOffset + Integer.BYTES) {
@@ -98,13 +101,17 @@ final class StartupHandler extends ByteToMessageDecoder {
           handleFirstMessage(context, message, input.isReadable());
         }
       } catch (RuntimeException e) {
-        SqlException error = SqlException.from(e);
-        settings.refusalRecorder().accept(error.state().errorCode());
-        writer.writeError(error, true);
-        flush(context);
-        close(context);
+        refuseConnection(context, e);
       }
     }
+  }
+
+  private void refuseConnection(ChannelHandlerContext context, Throwable failure) {
+    SqlException error = SqlException.from(failure);
+    settings.refusalRecorder().accept(error.state().errorCode());
+    writer.writeError(error, true);
+    flush(context);
+    close(context);
   }
 
   private void handleFirstMessage(
@@ -138,7 +145,7 @@ final class StartupHandler extends ByteToMessageDecoder {
       if (settings.tokens() == null) {
         startSession(context, "");
       } else {
-        awaitsPassword = true;
+        state = State.AWAITING_PASSWORD;
         writer.begin('R').writeInt(CLEARTEXT_PASSWORD).end();
         flush(context);
       }
@@ -151,10 +158,8 @@ final class StartupHandler extends ByteToMessageDecoder {
       String value = message.readString();
       if (name.startsWith(EXTENSION_PREFIX)) {
         extensions.add(name);
-      } else if (name.equals("options")) {
-        readOptions(value);
-      } else if (!IGNORED_PARAMETERS.contains(Ascii.toLowerCase(name))) {
-        options.put(Ascii.toLowerCase(name), value);
+      } else {
+        options.addParameter(name, value);
       }
     }
     if (version != PROTOCOL_VERSION || !extensions.isEmpty()) {
@@ -164,22 +169,31 @@ final class StartupHandler extends ByteToMessageDecoder {
     }
   }
 
-  private void readOptions(String text) {
-    Matcher matcher = OPTION.matcher(text);
-    for (int index = 0; index < text.length(); index = matcher.end()) {
-      if (!matcher.region(index, text.length()).lookingAt()) {
-        throw SqlState.INVALID_PARAMETER_VALUE.createError(
-            "options=" + ValueText.quote(text) + " is not a list of -c NAME=VALUE");
-      }
-      options.put(Ascii.toLowerCase(matcher.group(1)), matcher.group(2));
-    }
-  }
-
   private void startSession(ChannelHandlerContext context, String password) {
     PostgresConnection connection =
-        new PostgresConnection(settings, password, options, context.channel().id().hashCode());
+        new PostgresConnection(settings, password, context.channel().id().hashCode());
+    state = State.APPLYING_OPTIONS;
+    CompletableFuture<?> assignments =
+        connection.getSession().applyStartupOptions(options.getAssignments());
+    if (!assignments.isDone()) {
+      // Other connections use the writer meanwhile.
+      flush(context);
+      var _ = context.channel().closeFuture().addListener(_ -> connection.cancelStatement());
+    }
+    var _ =
+        assignments.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                refuseConnection(context, failure);
+              } else if (context.channel().isActive()) {
+                acceptConnection(context, connection);
+              }
+            });
+  }
+
+  private void acceptConnection(ChannelHandlerContext context, PostgresConnection connection) {
     writer.begin('R').writeInt(AUTHENTICATION_OK).end();
-    Session.getReportedParameters().forEach(writer::writeParameterStatus);
+    connection.getSession().reportChangedParameters(writer::writeParameterStatus);
     long cancelKey =
         settings.cancelKeys().registerAction(context.channel(), connection::cancelStatement);
     writer.begin('K').writeLong(cancelKey).end();
@@ -193,7 +207,7 @@ final class StartupHandler extends ByteToMessageDecoder {
   }
 
   private void close(ChannelHandlerContext context) {
-    isClosing = true;
+    state = State.CLOSING;
     PostgresConnection.close(context);
   }
 }

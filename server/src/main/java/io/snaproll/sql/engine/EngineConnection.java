@@ -136,7 +136,8 @@ public final class EngineConnection implements AutoCloseable {
   }
 
   /** Runs a query of the node's own, and returns the text of its values. */
-  List<List<@Nullable String>> queryText(Binding binding, WorkLimits limits) throws IOException {
+  public List<List<@Nullable String>> queryText(Binding binding, WorkLimits limits)
+      throws IOException {
     List<List<@Nullable String>> rows = new ArrayList<>();
     execute(
         binding,

@@ -102,6 +102,11 @@ public final class PostgresEngine {
       }
       installedCatalogSql = catalogSql;
     }
+    return connectWithAnyViews();
+  }
+
+  /** Returns the unprivileged connection, for a statement of the node that reads no view. */
+  public EngineConnection connectWithAnyViews() throws IOException {
     if (connection == null) {
       connection = new EngineConnection(directory, "snaproll_reader", DATABASE);
     }

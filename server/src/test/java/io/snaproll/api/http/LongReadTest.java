@@ -31,7 +31,6 @@ import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -154,7 +153,7 @@ class LongReadTest {
           @Override
           public void handleTransactionEnd() {}
         };
-    return new Session(sql, Caller.LOCAL, "test", Map.of(), tasks::add, listener);
+    return new Session(sql, Caller.LOCAL, "test", tasks::add, listener);
   }
 
   private ApiRequest createRequest(String body) {

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.security.KeyPairGenerator;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
@@ -35,6 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** pgJDBC, psql and psycopg, with a token and TLS. The last two are skipped unless installed. */
 class PostgresClientsTest {
@@ -210,6 +213,55 @@ class PostgresClientsTest {
   void psycopgPassesItsChecks() throws Exception {
     assumeTrue(canRun("python3", "-c", "import psycopg"), "python3 on the PATH lacks psycopg");
     assertThat(run("python3", "src/test/python/check_psycopg.py")).isEqualTo("passed\n");
+  }
+
+  @Test
+  void psycopgFollowsItsTimeZone() throws Exception {
+    assumeTrue(canRun("python3", "-c", "import psycopg"), "python3 on the PATH lacks psycopg");
+    assertThat(run("python3", "src/test/python/check_time_zone.py")).isEqualTo("passed\n");
+  }
+
+  @Test
+  void psqlFollowsPgtz() throws Exception {
+    assumeTrue(canRun("psql", "--version"), "psql is not on the PATH");
+    String sql =
+        "SELECT ship_time FROM shipments WHERE ship_time >= '2027-01-26' ORDER BY 1 LIMIT 1";
+    assertThat(run("env", "PGTZ=America/New_York", "psql", "-XAtc", sql))
+        .isEqualTo("2027-01-26 01:00:00-05\n");
+  }
+
+  /** pgJDBC sends the JVM's default zone, an offset in its POSIX form. */
+  @ParameterizedTest
+  @ValueSource(strings = {"Asia/Tokyo", "GMT+09:00"})
+  void jdbcFollowsTheZoneOfItsJvm(String zone, @TempDir Path programDirectory) throws Exception {
+    Path program =
+        Files.writeString(
+            programDirectory.resolve("Client.java"),
+            """
+            void main(String[] arguments) throws Exception {
+              try (var connection = java.sql.DriverManager.getConnection(arguments[0], "u", System.getenv("PGPASSWORD"))) {
+                var rows = connection.createStatement().executeQuery(
+                    "SELECT ship_time FROM shipments WHERE ship_time >= '2027-01-26 09:00' ORDER BY 1 LIMIT 1");
+                rows.next();
+                IO.println(rows.getString(1) + " " + rows.getTimestamp(1).toInstant());
+              }
+            }
+            """);
+    assertThat(
+            run(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx128m",
+                "-Duser.timezone=" + zone,
+                "--class-path="
+                    + DriverManager.getDriver("jdbc:postgresql:snaproll")
+                        .getClass()
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .getPath(),
+                program.toString(),
+                "jdbc:postgresql://127.0.0.1:%d/snaproll?sslmode=require".formatted(port)))
+        .isEqualTo("2027-01-26 09:00:00+09 2027-01-26T00:00:00Z\n");
   }
 
   @Test

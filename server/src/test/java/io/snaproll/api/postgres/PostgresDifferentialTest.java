@@ -31,6 +31,10 @@ class PostgresDifferentialTest {
   private static final String TEXT_FORMAT = "binaryTransfer=false";
   private static final List<String> DATA_EXCEPTION = List.of("SQLSTATE class 22");
 
+  private static final List<String> ZONES =
+      List.of(
+          "UTC", "UTC", "Asia/Tokyo", "america/los_angeles", "Asia/Kathmandu", "GMT+06:00", "-6.5");
+
   /** Of equal numbers with different scales any may represent a group, so groups use ROUND. */
   private static final List<String> VIEW_TEMPLATES =
       List.of(
@@ -123,15 +127,24 @@ class PostgresDifferentialTest {
   void matchesOnAnalystStatements(String template) throws SQLException {
     SplittableRandom random = new SplittableRandom(SEED + template.hashCode());
     for (int i = 0; i < QUERY_COUNT / 50; i++) {
+      String zone = assignRandomZone(random);
       String sql =
           Pattern.compile("<f>")
               .matcher(template)
               .replaceAll(_ -> createFilter(random) + " AND " + createFilter(random));
       assertThat(readResult(connection, sql, List.of(), false))
-          .as("seed=%d %s", SEED, sql)
+          .as("seed=%d zone=%s %s", SEED, zone, sql)
           .isEqualTo(readResult(reference, sql, List.of(), false))
           .isNotEqualTo(DATA_EXCEPTION);
     }
+  }
+
+  private static String assignRandomZone(SplittableRandom random) throws SQLException {
+    String zone = ZONES.get(random.nextInt(ZONES.size()));
+    for (Connection server : List.of(connection, reference)) {
+      SqlNode.query(server, "SET TIME ZONE '" + zone + "'");
+    }
+    return zone;
   }
 
   private static String createFilter(SplittableRandom random) {
@@ -153,11 +166,12 @@ class PostgresDifferentialTest {
   void matchesOnRandomClauses() throws SQLException {
     SplittableRandom random = new SplittableRandom(SEED);
     for (int i = 0; i < QUERY_COUNT; i++) {
+      String zone = assignRandomZone(random);
       RandomSelect select = new RandomSelect(random);
       // Either of 1 and 1.0 could represent their group.
       String sql = select.sql.replace("(tier, size)", "(tier, size * 1.0)");
       assertThat(readResult(connection, sql, select.parameters, select.isOrdered))
-          .as("seed=%d %s %s", SEED, sql, select.parameters)
+          .as("seed=%d zone=%s %s %s", SEED, zone, sql, select.parameters)
           .isEqualTo(readResult(reference, sql, select.parameters, select.isOrdered));
     }
   }
@@ -170,16 +184,18 @@ class PostgresDifferentialTest {
   @ValueSource(booleans = {false, true})
   void matchesOnRandomExpressions(boolean usesColumns) throws SQLException {
     RandomExpressions expressions = new RandomExpressions(new SplittableRandom(SEED), usesColumns);
+    SplittableRandom zoneRandom = new SplittableRandom(SEED + 1);
     int answeredCount = 0;
     int oneSidedErrorCount = 0;
     for (int i = 0; i < QUERY_COUNT; i++) {
+      String zone = assignRandomZone(zoneRandom);
       String sql = expressions.expandAny(usesColumns ? VIEW_TEMPLATES : List.of("SELECT <v>"));
       List<String> expected = readResult(reference, sql, List.of(), false);
       List<String> actual = readResult(connection, sql, List.of(), false);
       if (expected.equals(DATA_EXCEPTION) != actual.equals(DATA_EXCEPTION)) {
         oneSidedErrorCount++;
       } else if (!expected.equals(DATA_EXCEPTION)) {
-        assertThat(actual).as("seed=%d %s", SEED, sql).isEqualTo(expected);
+        assertThat(actual).as("seed=%d zone=%s %s", SEED, zone, sql).isEqualTo(expected);
         answeredCount++;
       }
     }

@@ -18,7 +18,9 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 
 /** One connection with a small receive buffer, which reads only when it is told to. */
@@ -27,6 +29,7 @@ final class RawPostgresClient implements AutoCloseable {
 
   private final Socket socket = new Socket();
   private final DataInputStream input;
+  private final Map<String, String> reportedParameters = new HashMap<>();
 
   RawPostgresClient(int port) throws IOException {
     socket.setReceiveBufferSize(16 * 1024);
@@ -36,9 +39,10 @@ final class RawPostgresClient implements AutoCloseable {
     input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
   }
 
-  static RawPostgresClient logIn(int port) throws IOException {
+  /** {@code parameters} alternates names and values. */
+  static RawPostgresClient logIn(int port, String... parameters) throws IOException {
     RawPostgresClient client = new RawPostgresClient(port);
-    client.sendStartup(3 << 16);
+    client.sendStartup(3 << 16, parameters);
     assertThat(client.readUntilReady()).isEqualTo("R K Z");
     return client;
   }
@@ -63,8 +67,8 @@ final class RawPostgresClient implements AutoCloseable {
     socket.getOutputStream().write(encode(fields));
   }
 
-  void sendStartup(int version) throws IOException {
-    byte[] content = encode(version, "user", "postgres", "");
+  void sendStartup(int version, String... parameters) throws IOException {
+    byte[] content = encode(version, "user", "postgres", encode((Object[]) parameters), "");
     sendBytes(Integer.BYTES + content.length, content);
   }
 
@@ -115,6 +119,8 @@ final class RawPostgresClient implements AutoCloseable {
         String content = body.toString(UTF_8);
         lines.clear();
         lines.add(ERROR_PREFIX + content.substring(content.indexOf("\0C") + 2).replace('\0', ' '));
+      } else if (type == 'S') {
+        recordParameter(body.toString(UTF_8));
       } else if (type == 'T' || type == 'D') {
         StringJoiner line = new StringJoiner("|");
         for (int count = body.readShort(); count > 0; count--) {
@@ -124,6 +130,18 @@ final class RawPostgresClient implements AutoCloseable {
       }
     }
     return lines;
+  }
+
+  /** Returns the latest value of each ParameterStatus. */
+  Map<String, String> getReportedParameters() {
+    return reportedParameters;
+  }
+
+  private void recordParameter(String content) {
+    int separatorIndex = content.indexOf('\0');
+    reportedParameters.put(
+        content.substring(0, separatorIndex),
+        content.substring(separatorIndex + 1, content.length() - 1));
   }
 
   void skipUntil(char lastType) throws IOException {
@@ -150,7 +168,9 @@ final class RawPostgresClient implements AutoCloseable {
       for (char type = ' '; type != 'Z'; ) {
         type = (char) input.readByte();
         String content = new String(input.readNBytes(input.readInt() - Integer.BYTES), UTF_8);
-        if (type != 'S') {
+        if (type == 'S') {
+          recordParameter(content);
+        } else {
           types.add(
               type == 'E'
                   ? "E" + content.substring(content.indexOf("\0C") + 2).substring(0, 5)
