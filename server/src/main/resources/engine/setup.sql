@@ -54,6 +54,34 @@ BEGIN
   END LOOP;
 END $$;
 
+-- current_user is the caller's principal, which has the privileges of snaproll_reader.
+DO $$
+DECLARE
+  item record;
+BEGIN
+  FOR item IN
+    SELECT oid, proname, oidvectortypes(proargtypes) AS types, (
+      SELECT string_agg(format(CASE type WHEN 'name'::regtype
+        THEN 'CASE $%1$s WHEN pg_catalog.current_user() THEN ''snaproll_reader'' ELSE $%1$s END'
+        ELSE '$%s' END, number), ', ' ORDER BY number)
+      FROM unnest(proargtypes) WITH ORDINALITY parameters(type, number)) AS arguments
+    FROM pg_proc WHERE proname ~ '^(has_.*_privilege|pg_has_role)$' AND 'name'::regtype = ANY(proargtypes)
+  LOOP
+    UPDATE pg_proc SET pronamespace = 'pg_replaced'::regnamespace WHERE oid = item.oid;
+    EXECUTE format('CREATE FUNCTION pg_catalog.%1$I(%2$s) RETURNS boolean STABLE RETURN pg_replaced.%1$I(%3$s)',
+      item.proname, item.types, item.arguments);
+  END LOOP;
+  FOR item IN
+    SELECT attrelid::regclass::text AS view_name, string_agg(format(CASE attnum WHEN 1
+      THEN 'CASE %1$I WHEN ''snaproll_reader'' THEN pg_catalog.current_user() ELSE %1$I END AS %1$I'
+      ELSE '%I' END, attname), ', ' ORDER BY attnum) AS columns
+    FROM pg_attribute WHERE attrelid IN ('pg_roles'::regclass, 'pg_user'::regclass) GROUP BY 1
+  LOOP
+    EXECUTE format('ALTER VIEW %1$I SET SCHEMA pg_replaced; CREATE VIEW pg_catalog.%1$I AS SELECT %2$s FROM pg_replaced.%1$I;
+      GRANT SELECT ON pg_catalog.%1$I TO PUBLIC', item.view_name, item.columns);
+  END LOOP;
+END $$;
+
 -- asyncpg turns jit off while it reads the catalog.
 UPDATE pg_proc SET pronamespace = 'pg_replaced'::regnamespace WHERE proname = 'set_config';
 CREATE FUNCTION pg_catalog.set_config(text, text, boolean) RETURNS text LANGUAGE plpgsql AS $$

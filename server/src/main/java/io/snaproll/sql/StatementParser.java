@@ -35,7 +35,7 @@ final class StatementParser {
   private static final Set<String> UNSUPPORTED_COMMANDS =
       TokenReader.splitWords(
           """
-          alter analyze call checkpoint close cluster comment create declare delete discard do
+          alter analyze call checkpoint close cluster comment create declare delete do
           drop execute explain fetch grant insert listen load lock merge move notify prepare refresh
           reindex revoke truncate unlisten update vacuum\
           """);
@@ -44,6 +44,11 @@ final class StatementParser {
       TokenReader.splitWords("year month day hour minute second");
   private static final Set<String> CONFIG_ARGUMENT_TYPES =
       TokenReader.splitWords("text varchar bool boolean");
+
+  /** These begin the forms of SET that need neither = nor TO. */
+  private static final Set<String> SETTING_KEYWORDS =
+      TokenReader.splitWords("time session role names schema");
+
   private static final int MAX_NAME_BYTES = 63;
 
   static final int MAX_NODE_COUNT = 50_000;
@@ -241,12 +246,26 @@ final class StatementParser {
       tokens.accept("prepare");
       return new Statement.Deallocate(tokens.accept("all") ? null : tokens.readName());
     }
-    if (tokens.acceptAll("discard", "all")) {
-      return Control.DISCARD_ALL;
+    if (tokens.accept("discard")) {
+      return parseDiscard();
     }
     throw UNSUPPORTED_COMMANDS.contains(tokens.peek().text())
         ? SqlException.unsupported(Ascii.toUpperCase(tokens.peek().text()))
         : tokens.createError("SELECT");
+  }
+
+  private Statement parseDiscard() {
+    if (tokens.accept("all")) {
+      return Control.DISCARD_ALL;
+    }
+    if (tokens.accept("temp") || tokens.accept("temporary")) {
+      return new Statement.Cleanup("DISCARD TEMP");
+    }
+    if (tokens.accept("plans")) {
+      return new Statement.Cleanup("DISCARD PLANS");
+    }
+    tokens.expect("sequences");
+    return new Statement.Cleanup("DISCARD SEQUENCES");
   }
 
   private Statement.Select parseSelect() {
@@ -353,10 +372,15 @@ final class StatementParser {
         || tokens.acceptAll("session", "characteristics", "as", "transaction")) {
       return parseTransactionModes(Control.SET_TRANSACTION);
     }
-    boolean isLocal = !tokens.accept("session") && tokens.accept("local");
+    boolean hasSessionScope = !tokens.peek(1).is("authorization") && tokens.accept("session");
+    boolean isLocal = !hasSessionScope && tokens.accept("local");
     boolean isZoneSyntax = tokens.peek().is("time");
-    String name = parseSettingName();
-    if (!tokens.accept("=") && !tokens.accept("to") && !isZoneSyntax) {
+    boolean isKeywordSyntax = SETTING_KEYWORDS.stream().anyMatch(tokens.peek()::is);
+    String name =
+        tokens.accept("names")
+            ? "client_encoding"
+            : tokens.accept("schema") ? "search_path" : parseSettingName();
+    if (!tokens.accept("=") && !tokens.accept("to") && !isKeywordSyntax) {
       throw SqlException.unsupported("SET " + name + " without = or TO");
     }
     Expression value;
@@ -399,6 +423,9 @@ final class StatementParser {
   private String parseSettingName() {
     if (tokens.acceptAll("time", "zone")) {
       return "timezone";
+    }
+    if (tokens.acceptAll("session", "authorization")) {
+      return "session_authorization";
     }
     if (tokens.acceptAll("transaction", "isolation", "level")) {
       return "transaction_isolation";

@@ -183,6 +183,51 @@ class PostgresClientsTest {
     }
   }
 
+  /** Sequelize, Rails, node-postgres and Npgsql's pool send these by themselves. */
+  @Test
+  void acceptsTheSetupStatementsOfDrivers() throws Exception {
+    assumeTrue(canRun("psql", "--version"), "psql is not on the PATH");
+    assertThat(
+            runPsql(
+                """
+                SET client_min_messages TO warning; SET TIME ZONE INTERVAL '+00:00' HOUR TO MINUTE;
+                SET intervalstyle = iso_8601; SET SESSION timezone TO 'UTC'; SET NAMES 'utf8'; SET SCHEMA 'public';
+                SET lock_timeout = 10000; SET idle_in_transaction_session_timeout = 0; SET ROLE NONE;
+                SET SESSION AUTHORIZATION DEFAULT\
+                """))
+        .isEqualTo("SET\n".repeat(10));
+    assertThat(
+            runPsql(
+                "SHOW server_version_num; SHOW SESSION AUTHORIZATION; RESET ROLE; DISCARD"
+                    + " SEQUENCES; DISCARD TEMP"))
+        .isEqualTo("180000\nanalyst/ana\nRESET\nDISCARD SEQUENCES\nDISCARD TEMP\n");
+    assertThat(runPsql("SET SESSION AUTHORIZATION admin"))
+        .contains("ERROR", "session_authorization");
+    assertThat(runPsql("SET ROLE admin")).contains("ERROR", "role");
+  }
+
+  /** Metabase finds tables by these functions. */
+  @Test
+  void theCurrentUserIsARoleThatCanOnlyRead() throws SQLException {
+    try (Connection connection = connect()) {
+      assertThat(
+              query(
+                  connection,
+                  """
+                  SELECT has_table_privilege(current_user, 'revenue', 'select'), has_table_privilege(current_user, 'revenue', 'insert'),
+                    has_any_column_privilege(current_user, 'public.revenue', 'select'), has_schema_privilege(session_user, 'public', 'usage'),
+                    pg_has_role(current_user, 'snaproll', 'member'), rolname, rolsuper
+                  FROM pg_roles JOIN pg_user ON usesysid = oid WHERE usename = current_user\
+                  """))
+          .containsExactly("true|false|true|true|false|analyst/ana|false");
+      SqlNode.assertRefused(
+          connection,
+          "SELECT has_table_privilege('analyst/bob', 'revenue', 'select')",
+          "42704",
+          "analyst/bob");
+    }
+  }
+
   @Test
   void psqlDescribesViewsAndRunsAScript() throws Exception {
     assumeTrue(canRun("psql", "--version"), "psql is not on the PATH");
