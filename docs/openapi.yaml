@@ -22,9 +22,7 @@ paths:
         - { name: Load-Id, in: header, description: "Commits only if this load is at Load-Previous-Position, and moves it to Load-Position.", schema: { type: string } }
         - { name: Load-Previous-Position, in: header, description: Absent if the load has no position yet., schema: { type: string } }
         - { name: Load-Position, in: header, schema: { type: string } }
-        - { name: Load-File-Id, in: header, description: "With Load-Id, up to seven more cursors that the commit sets to Load-File-Position. A comma separates the values of both.", schema: { type: string } }
-        - { name: Load-File-Position, in: header, schema: { type: string } }
-        - { name: Load-Only-Writer, in: header, description: "With Load-Id, a load that is or was the table's only writer. The request gets 409 if any but these two loads has written since.", schema: { type: string } }
+        - { name: Load-On-Conflict, in: header, description: "With Load-Id, writes only the rows that change the table. The value decides about a row whose key has the same version with other values; `fail` gives 422.", schema: { type: string, enum: [fail, keep, replace] } }
       requestBody:
         required: true
         content:
@@ -192,44 +190,6 @@ paths:
                 required: [position]
                 properties:
                   position: { type: [string, "null"] }
-        default: { $ref: "#/components/responses/Problem" }
-
-  /v1/loads/{load_id}/status:
-    get:
-      operationId: getLoadStatus
-      summary: Returns what `load` needs to tell a rerun from a new load, including every earlier commit.
-      parameters:
-        - { name: load_id, in: path, required: true, schema: { type: string }, example: orders-2027-01 }
-      responses:
-        "200":
-          description: The load's status.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [position, expired, only_writer, upgrade_time_millis, unrecorded_expiry_millis]
-                properties:
-                  position: { type: [string, "null"] }
-                  expired: { type: boolean, description: "The load has no position, but probably had one that later loads displaced." }
-                  only_writer: { type: boolean, description: "The load has written all of a table's events since it left a position that starts with `0-`." }
-                  upgrade_time_millis: { type: [integer, "null"], description: "When a lake with loads of release 1 or 2 was upgraded." }
-                  unrecorded_expiry_millis: { type: [integer, "null"], description: "The same time, if that release may have displaced loads." }
-        default: { $ref: "#/components/responses/Problem" }
-
-  /v1/legacy-loads:
-    get:
-      operationId: listLegacyLoads
-      summary: Lists the caller's load ids that start with `1-`, as those of releases 1 and 2 do.
-      responses:
-        "200":
-          description: The ids, by which `load` recognizes a file that has grown.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [ids]
-                properties:
-                  ids: { type: array, items: { type: string } }
         default: { $ref: "#/components/responses/Problem" }
 
   /v1/kafka/skips:
@@ -708,6 +668,9 @@ components:
             properties:
               snapshot_id: { $ref: "#/components/schemas/Count" }
               row_count: { $ref: "#/components/schemas/Count" }
+              written_count: { type: integer, description: "With Load-On-Conflict, the rows that changed the table." }
+              unchanged_count: { type: integer, description: "With Load-On-Conflict, the rows that the table had, or had a winning event for." }
+              kept_count: { type: integer, description: "With Load-On-Conflict, the rows that `keep` dropped." }
     Pin:
       description: The pin holds its snapshot on every node.
       content:

@@ -2,13 +2,13 @@
 
 An independent model tester of `load` appended through a block buffer. 123 was loaded for 123456, and the rerun reverted a correction.
 
-**Cause.** The end of the file ended a row, and the completed row made the file a new load.
+**Cause.** The end of the file ended a row.
 
-**Fix.** A CSV that changes during the load and ends within a line is refused. A file whose last loaded line was extended counts as grown, so it is refused after other writes, also with `--resume`.
+**Fix.** A CSV that changes during the load and ends within a line is refused. Otherwise its last line is a whole row, as in RFC 4180.
+If that row is completed later, the next load [compares it](load-compares-rows.md) and fails at its line.
 
-**Failed attempt.** `--resume` first continued at the completed row. An independent tester of the change cut the key `k12` to `k1`, whose row then stayed overwritten. The first refusal still names `--resume`, and only the second explains the cause.
+**Failed attempt.** Release 3 tried to recognize the extended line, and to continue at the completed row. A tester cut the key `k12` to `k1`, whose row then stayed overwritten.
 
-**Tests.** `GrowingCsvInputTest` and `GrownFileLoadTest.refusesToResumeBehindAnIncompleteRow`.
+**Test.** `GrowingCsvInputTest`.
 
-**Cost and limit.** Such a file may not load while its writer is busy. That of an idle writer equals a file without a final line break: `sendsNoIncompleteRowOfAnIdleWriter` is expected to fail.
-The same tester showed that the extended line is not recognized in a renamed file, or under `--replace` with 40,000 rows. No fix was tried for those, and they have no test.
+**Cost and limit.** Such a file may not load while its writer is busy. That of an idle writer equals a file without a final line break, so write whole lines.

@@ -2,8 +2,7 @@
 
 ## The problem
 
-Between equal versions the later row wins, so a load must commit its rows in file order: with parallel requests, after a retry, and
-after a rerun on another day. Exports often have one version for all rows, so this is the common case.
+Between equal versions the later row wins, so a load must commit its rows in file order: with parallel requests, and after a retry. Exports often have one version for all rows, so this is the common case.
 
 ## Options
 
@@ -16,15 +15,12 @@ Only the last one was built; the others fail on paper.
 | A progress file next to the input | It cannot be written atomically with the commit, and a request of the killed process can still commit late. |
 | A cursor in the commit log, moved conditionally with the rows | Chosen. Kafka ingest needs the same thing, so the state machine gains one rule for both. |
 
-One cursor covers the whole command, not one file. With a cursor for each file, correcting the first of two loaded files would
-load it again and skip the second, whose rows should win. The position is a hash of all chunks so far, so a changed file is noticed.
+Each run has a cursor of its own. What a rerun writes is [decided by its rows](load-compares-rows.md).
 
-Three requests are in flight. A node parses them at once and holds each until the cursor reaches it, so only writing and committing are serial.
+Three requests are in flight. A node parses them at once and holds each until the cursor reaches it, so only comparing, writing and committing are serial.
 
 ## Mistakes
 
-- Starting over directly from the old position was wrong: if that position is the one after chunk 1, chunk 2 matches it too and can
-  overtake chunk 1. A load that starts over now first moves the cursor to a random position.
 - A CSV file of one data row and no header looked like a header without rows, and succeeded. Such a header is now sent, and refused.
 - The `progressbar` library without its JLine dependency drew nothing and reported no error. One format string replaced it.
 

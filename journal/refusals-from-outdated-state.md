@@ -1,6 +1,6 @@
 # A node that was cut off refused valid requests
 
-**Found by** an independent model tester of recorded histories. A tester of the clients then showed `load --reload` committing nothing, from a stale position.
+**Found by** an independent model tester of recorded histories. A tester of the clients then showed a `load` that committed nothing, from a stale position.
 
 **Symptom.** The node gave 400 to the retry of a committed request, 404 for a new table, and 409 to a load's next chunk.
 

@@ -45,7 +45,7 @@ final class ArchitectureTest {
           Set.of("change", "lake", "tool.client"),
           Set.of("cluster", "lake.datafile", "rollup", "tool.verify"),
           Set.of("lake.iceberg", "ingest", "lake.maintenance", "merge", "query.plan"),
-          Set.of("query.execute"),
+          Set.of("ingest.load", "query.execute"),
           Set.of("query.format"),
           Set.of("ingest.kafka", "ingest.source", "tool.backup", "tool.load", "rollup.replica"),
           Set.of("query.coordinate"),

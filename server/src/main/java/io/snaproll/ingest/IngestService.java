@@ -171,7 +171,8 @@ public final class IngestService {
             : cluster.state().findCursorConflict(request.cursorUpdates());
     if (conflict == null) {
       addToGroup(request);
-    } else if (environment.monotonicMillis() - request.submitMillis() < HOLD_TIMEOUT_MILLIS) {
+    } else if (!request.cursorUpdates().getFirst().name().startsWith(CursorUpdate.LOAD_FENCE_PREFIX)
+        && environment.monotonicMillis() - request.submitMillis() < HOLD_TIMEOUT_MILLIS) {
       earlyRequests.add(request);
     } else {
       reservation.release(request.sizeBytes());

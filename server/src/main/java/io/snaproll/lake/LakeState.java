@@ -98,7 +98,7 @@ public final class LakeState {
         erasureRules.getErasures(),
         erasureParts.listParts(),
         cursors.copyPositions(),
-        cursors.copyHistory(),
+        cursors.getHistory(),
         new LinkedHashMap<>(appliedProposals),
         idempotencyKeys.encode());
   }
@@ -176,10 +176,6 @@ public final class LakeState {
 
   public synchronized Map<String, String> findCursorPositions(String namePrefix) {
     return cursors.findPositions(namePrefix);
-  }
-
-  public synchronized LoadStatus getLoadStatus(String name) {
-    return cursors.getLoadStatus(name, rules);
   }
 
   /** Returns the refusal that a commit with {@code updates} would get now, or null. */
@@ -408,7 +404,7 @@ public final class LakeState {
       case Command.CommitEvents events -> commitEvents(events, entry, files);
       case Command.SetRules(LogRules newRules) -> {
         FeatureLevel.requireSupported(newRules.featureLevel());
-        cursors.applyRules(rules, newRules, entry.commitTimeMillis());
+        cursors.applyRules(rules, newRules);
         rules = newRules;
         yield new Outcome.Applied();
       }

@@ -42,7 +42,6 @@ public record LogRules(
               new PinLimits(AccessRole.ANALYST, 32, 3_000, 128),
               new PinLimits(AccessRole.SELLER, 4, 3_000, 64)));
 
-  /** A {@code load} command has two. */
   private static final int MAX_LOAD_CURSOR_COUNT = 10_000;
 
   /** What this release records when it leads. A limit can change without a new feature level. */

@@ -1,5 +1,6 @@
 package io.snaproll.lake;
 
+import io.snaproll.lake.migration.LoadHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -15,8 +15,10 @@ import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,6 +171,34 @@ final class BucketMerger {
       }
     }
     return texts;
+  }
+
+  /** Passes the version of each key at the last merged snapshot, or null if it has had no event. */
+  void readVersions(
+      int tableId, KeyBatch keys, long snapshotId, Consumer<@Nullable RowVersion> consumer)
+      throws IOException {
+    Schema schema = catalog.getVersions().findSchema(snapshotId);
+    if (tableId >= schema.tables().size()) {
+      Collections.<@Nullable RowVersion>nCopies(keys.size(), null).forEach(consumer);
+      return;
+    }
+    prepareCodecs(schema);
+    RowCodec codec = codecs.getCodec(tableId);
+    codecs.evictExcessCodecs();
+    RowBatch emptyKey = new RowBatch(schema.tables().get(tableId), 1);
+    emptyKey.addRow();
+    StoredValues values = new StoredValues(entries, keys);
+    for (int i = 0; i < keys.size(); i++) {
+      values.moveToNextKey();
+      byte[] value = values.getValue();
+      if (value == null) {
+        consumer.accept(null);
+      } else if (RowCodec.isTombstone(value)) {
+        consumer.accept(new RowVersion(RowCodec.getVersion(value), true, 0));
+      } else {
+        consumer.accept(RowVersion.of(codec.decode(value, emptyKey, 0), 0));
+      }
+    }
   }
 
   /** Each snapshot is merged under its own schema, so that all replicas agree on its changes. */

@@ -39,6 +39,11 @@ final class BucketReplica {
   /** Snapshots that change nothing get no segment of their own until they are this many. */
   private static final long MAX_UNFLUSHED_EMPTY_SNAPSHOT_COUNT = 4_096;
 
+  /** Reads the entries of {@code merger}, which are at {@code snapshotId}. */
+  interface Read {
+    void run(BucketMerger merger, long snapshotId) throws IOException;
+  }
+
   private final MergeContext context;
   private final int bucketId;
   private final KeyIndex index;
@@ -68,6 +73,7 @@ final class BucketReplica {
   private boolean compactingLargeRuns;
   private boolean diskBound;
   private boolean merging;
+  private boolean reading;
   private boolean flushing;
   private boolean checkpointing;
   private boolean downloading;
@@ -167,7 +173,7 @@ final class BucketReplica {
 
   /** Like {@link BucketMerger#readRow}; null during a merge, or if it would wait for the lake. */
   @Nullable List<@Nullable String> tryReadRow(int tableId, byte[] key) {
-    if (merging || hasUnfinishedMerge() || missingBytes > 0) {
+    if (merging || reading || hasUnfinishedMerge() || missingBytes > 0) {
       return null;
     }
     try {
@@ -179,6 +185,36 @@ final class BucketReplica {
       fail(requireNonNull(e.getCause()));
       return null;
     }
+  }
+
+  /** Runs {@code read} on a worker, unless a merge or another read uses the entries. */
+  boolean tryStartRead(Read read) {
+    if (merging || reading || hasUnfinishedMerge()) {
+      return false;
+    }
+    reading = true;
+    long snapshotId = getSnapshotId();
+    IoTask.submit(
+        missingBytes > 0 ? context.lazyMergeExecutor() : context.liveWorkers().mergeExecutor(),
+        context.coordinator(),
+        () -> {
+          try {
+            read.run(merger, snapshotId);
+          } catch (UncheckedIOException e) {
+            throw requireNonNull(e.getCause());
+          }
+          return () -> reading = false;
+        },
+        failure -> {
+          reading = false;
+          fail(failure);
+        });
+    return true;
+  }
+
+  /** Returns whether merging must wait for {@link #tryStartRead}'s task. */
+  boolean isReading() {
+    return reading;
   }
 
   /** Starts no further task, and ends the long ones. */
@@ -201,6 +237,7 @@ final class BucketReplica {
 
   boolean hasRunningTask() {
     return merging
+        || reading
         || flushing
         || checkpointing
         || downloading
@@ -274,10 +311,11 @@ final class BucketReplica {
     updateBucketCount();
     long nowMillis = context.getNowMillis();
     tail.trim(durableEnd, bufferBytes, nowMillis);
-    if (!merging) {
+    if (!merging && !reading) {
       entries.releaseWrittenOverlay();
     }
     if (!merging
+        && !reading
         && !flushing
         && pendingCompactionCount < MAX_PENDING_COMPACTION_COUNT
         && isFlushDue(nowMillis)) {

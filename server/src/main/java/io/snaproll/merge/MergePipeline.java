@@ -113,7 +113,7 @@ final class MergePipeline {
     MergeContext.Workers workers =
         live || isNodeStarting ? context.liveWorkers() : context.replayWorkers();
     Executor mergeExecutor = isLazy() ? context.lazyMergeExecutor() : workers.mergeExecutor();
-    if (runningTaskCount == 0 && !mustWaitForFlush()) {
+    if (runningTaskCount == 0 && !isReading() && !mustWaitForFlush()) {
       if (hasUnfinishedMerge()) {
         startTasks(hasOversizedChunks ? 1 : MAX_TASK_COUNT, List.of(), mergeExecutor);
       } else {
@@ -178,6 +178,10 @@ final class MergePipeline {
       }
     }
     return false;
+  }
+
+  private boolean isReading() {
+    return replicas.stream().anyMatch(BucketReplica::isReading);
   }
 
   private boolean hasUnfinishedMerge() {

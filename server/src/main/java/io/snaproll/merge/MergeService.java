@@ -28,6 +28,7 @@ public final class MergeService implements AutoCloseable {
   private final MergeContext context;
   private final ChangeServer changeServer;
   private final RowServer rowServer;
+  private final VersionServer versionServer;
   private final ChangeRegenerator regenerator;
   private final List<Bucket> buckets = new ArrayList<>();
   private final List<MergePipeline> pipelines = new ArrayList<>();
@@ -53,8 +54,8 @@ public final class MergeService implements AutoCloseable {
     addNewBuckets();
     changeServer = new ChangeServer(cluster, this::findTail);
     changeServer.start(executor);
-    rowServer =
-        new RowServer(context, id -> id < buckets.size() ? buckets.get(id).findReplica() : null);
+    rowServer = new RowServer(context, this::findReplica);
+    versionServer = new VersionServer(context, this::findReplica);
     cluster
         .transport()
         .register(RegenerateChunks.class, executor, (_, request) -> regenerateChunks(request));
@@ -113,6 +114,10 @@ public final class MergeService implements AutoCloseable {
     return bucketId < buckets.size() ? buckets.get(bucketId).findTail() : null;
   }
 
+  private @Nullable BucketReplica findReplica(int bucketId) {
+    return bucketId < buckets.size() ? buckets.get(bucketId).findReplica() : null;
+  }
+
   private void regenerateChunks(RegenerateChunks request) {
     if (request.bucketId() >= buckets.size()) {
       return;
@@ -138,6 +143,7 @@ public final class MergeService implements AutoCloseable {
     changeServer.answerPendingFetches();
     rowServer.answerPendingLookups();
     buckets.forEach(Bucket::advance);
+    versionServer.answerPendingLookups();
     MergePipeline.removeDissolved(pipelines);
     boolean isBucketOpening = buckets.stream().anyMatch(Bucket::isOpening);
     pipelines.forEach(pipeline -> pipeline.advance(starting, isBucketOpening));

@@ -6,13 +6,13 @@ import io.snaproll.cluster.Cluster;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
+import io.snaproll.ingest.load.LoadChunk;
+import io.snaproll.ingest.load.LoadService;
 import io.snaproll.lake.CursorUpdate;
-import io.snaproll.lake.LoadStatus;
 import io.snaproll.lake.Outcome;
 import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.ValueText;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IngestPath {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
-  private static final int MAX_FILE_CURSOR_COUNT = 7;
   private static final Pattern LOAD_VALUE = Pattern.compile("[A-Za-z0-9._-]{1,64}");
 
   /**
@@ -83,85 +82,72 @@ public final class IngestPath {
         : null;
   }
 
-  /**
-   * Commits {@code batches} only if the caller's load is at {@code previousPosition}. The same
-   * commit sets the cursors of {@code fileId} to {@code filePosition}, wherever they are. Commas
-   * separate the values of both. For {@code onlyWriterId}, see {@link CursorUpdate}.
-   */
-  public static CompletableFuture<Long> submitLoadChunk(
-      Node node,
-      Caller caller,
-      List<RowBatch> batches,
-      String loadId,
-      @Nullable String previousPosition,
-      String position,
-      @Nullable String fileId,
-      String filePosition,
-      @Nullable String onlyWriterId) {
-    CursorUpdate update =
-        new CursorUpdate(
-            formatCursorName(caller, loadId),
-            previousPosition == null
-                ? null
-                : checkLoadValue("Load-Previous-Position", previousPosition),
-            checkLoadValue("Load-Position", position),
-            onlyWriterId == null
-                ? null
-                : formatCursorName(caller, checkLoadValue("Load-Only-Writer", onlyWriterId)));
-    List<CursorUpdate> updates = new ArrayList<>(List.of(update));
-    if (fileId != null) {
-      updates.addAll(parseFileCursors(caller, fileId, filePosition));
-    }
+  /** Returns the update that moves one of the caller's loads. */
+  public static CursorUpdate createLoadUpdate(
+      Caller caller, String loadId, @Nullable String previousPosition, String position) {
+    return new CursorUpdate(
+        formatCursorName(caller, loadId),
+        previousPosition == null
+            ? null
+            : checkLoadValue("Load-Previous-Position", previousPosition),
+        checkLoadValue("Load-Position", position));
+  }
+
+  /** Commits all of {@code batches}, if the load is at the position that {@code update} expects. */
+  public static CompletableFuture<Long> submitOrdered(
+      Node node, Caller caller, List<RowBatch> batches, CursorUpdate update) {
+    caller.checkPermission(Permission.WRITE_EVENTS);
     Cluster cluster = node.getCluster();
     RequestException costRefusal = findCostRefusal(cluster.lake().schema(), batches);
     if (costRefusal != null) {
-      return confirmConflict(cluster, updates, costRefusal);
+      return confirmConflict(cluster, update, costRefusal);
     }
-    return node.getIngest()
-        .submit(batches, updates)
-        .exceptionallyCompose(
-            failure -> {
-              RequestException refusal = RequestException.from(failure);
-              if (refusal.code() != ErrorCode.CONFLICT) {
-                throw refusal;
-              }
-              return confirmConflict(
-                  cluster,
-                  updates,
-                  RequestException.unavailable(
-                      "the load reached Load-Previous-Position too late; retry"));
-            });
+    return confirmPositionRefusal(
+        cluster, update, node.getIngest().submit(batches, List.of(update)));
   }
 
-  private static List<CursorUpdate> parseFileCursors(
-      Caller caller, String idList, String positionList) {
-    String[] ids = idList.split(",", -1);
-    String[] positions = positionList.split(",", -1);
-    if (ids.length != positions.length || ids.length > MAX_FILE_CURSOR_COUNT) {
-      throw RequestException.invalid(
-          "Load-File-Id has %d values and Load-File-Position has %d; the counts must be equal, and at most %d"
-              .formatted(ids.length, positions.length, MAX_FILE_CURSOR_COUNT));
+  /** Like {@link #submitOrdered}, for only those rows that change the table. */
+  public static CompletableFuture<LoadService.Commit> submitCompared(
+      Node node, Caller caller, LoadChunk chunk) {
+    caller.checkPermission(Permission.WRITE_EVENTS);
+    if (chunk.rows().rowCount() > IngestService.MAX_SMALL_CHUNK_ROW_COUNT) {
+      throw new RequestException(
+          ErrorCode.TOO_LARGE,
+          "a request with Load-On-Conflict has %d rows, and the limit is %d; split it"
+              .formatted(chunk.rows().rowCount(), IngestService.MAX_SMALL_CHUNK_ROW_COUNT));
     }
-    List<CursorUpdate> updates = new ArrayList<>();
-    for (int i = 0; i < ids.length; i++) {
-      updates.add(
-          new CursorUpdate(
-              formatCursorName(caller, checkLoadValue("Load-File-Id", ids[i])),
-              null,
-              checkLoadValue("Load-File-Position", positions[i])));
-    }
-    return updates;
+    return confirmPositionRefusal(
+        node.getCluster(),
+        chunk.cursorUpdate(),
+        node.getLoads()
+            .loadChunk(chunk, (batches, updates) -> node.getIngest().submit(batches, updates)));
+  }
+
+  private static <T> CompletableFuture<T> confirmPositionRefusal(
+      Cluster cluster, CursorUpdate update, CompletableFuture<T> commit) {
+    return commit.exceptionallyCompose(
+        failure -> {
+          RequestException refusal = RequestException.from(failure);
+          if (refusal.code() != ErrorCode.CONFLICT) {
+            throw refusal;
+          }
+          return confirmConflict(
+              cluster,
+              update,
+              RequestException.unavailable(
+                  "the request could not commit at Load-Previous-Position in time; retry"));
+        });
   }
 
   /** Fails with the conflict at the end of the log, or without one with {@code otherRefusal}. */
-  private static CompletableFuture<Long> confirmConflict(
-      Cluster cluster, List<CursorUpdate> updates, RequestException otherRefusal) {
+  private static <T> CompletableFuture<T> confirmConflict(
+      Cluster cluster, CursorUpdate update, RequestException otherRefusal) {
     return cluster
         .log()
         .syncOrFail()
         .thenApply(
             _ -> {
-              Outcome.Refused conflict = cluster.state().findCursorConflict(updates);
+              Outcome.Refused conflict = cluster.state().findCursorConflict(List.of(update));
               throw conflict == null
                   ? otherRefusal
                   : new RequestException(conflict.code(), conflict.detail());
@@ -176,22 +162,6 @@ public final class IngestPath {
 
   public static @Nullable String findLoadPosition(Node node, Caller caller, String loadId) {
     return node.getCluster().state().findCursorPosition(formatCursorName(caller, loadId));
-  }
-
-  public static LoadStatus getLoadStatus(Node node, Caller caller, String loadId) {
-    return node.getCluster().state().getLoadStatus(formatCursorName(caller, loadId));
-  }
-
-  /** Returns the caller's load ids that have the prefix of those of releases 1 and 2. */
-  public static List<String> listLegacyLoadIds(Node node, Caller caller) {
-    return node
-        .getCluster()
-        .state()
-        .findCursorPositions(formatCursorName(caller, "1-"))
-        .keySet()
-        .stream()
-        .map(name -> name.substring(name.lastIndexOf('/') + 1))
-        .toList();
   }
 
   private static String formatCursorName(Caller caller, String loadId) {

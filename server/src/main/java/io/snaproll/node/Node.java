@@ -6,6 +6,7 @@ import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
 import io.snaproll.ingest.kafka.CursorEraser;
 import io.snaproll.ingest.kafka.KafkaStatistics;
+import io.snaproll.ingest.load.LoadService;
 import io.snaproll.lake.Member.Role;
 import io.snaproll.lake.maintenance.Maintenance;
 import io.snaproll.merge.MergeService;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node {
   private final Cluster cluster;
   private final @Nullable IngestService ingest;
+  private final @Nullable LoadService loads;
   private final @Nullable MergeService merge;
   private final @Nullable ServeService serve;
   private final Maintenance maintenance;
@@ -49,6 +51,7 @@ public final class Node {
     this.cluster = cluster;
     long checkpointMillis = schedule.checkpointIntervalMillis();
     ingest = hasRole(Role.INGEST) ? new IngestService(cluster) : null;
+    loads = hasRole(Role.INGEST) ? new LoadService(cluster) : null;
     merge =
         hasRole(Role.MERGE)
             ? new MergeService(
@@ -142,6 +145,10 @@ public final class Node {
       throw RequestException.unavailable(shortage);
     }
     return service;
+  }
+
+  LoadService getLoads() {
+    return requireRole(loads, Role.INGEST);
   }
 
   /** Returns the serve role, or throws the refusal that a client should get. */

@@ -102,8 +102,11 @@ class ExpensiveRequestTest {
   }
 
   private long submitChunk(List<RowBatch> batches) {
-    return IngestPath.submitLoadChunk(
-            node.getNode(), Caller.LOCAL, batches, "load", null, "1", null, "", null)
+    return IngestPath.submitOrdered(
+            node.getNode(),
+            Caller.LOCAL,
+            batches,
+            IngestPath.createLoadUpdate(Caller.LOCAL, "load", null, "1"))
         .join();
   }
 

@@ -4,45 +4,51 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.snaproll.common.Json;
 import io.snaproll.lake.Command.CommitEvents;
+import io.snaproll.lake.migration.LoadHistory;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class CursorsTest {
-  private static final LogRules RULES = new LogRules(3, 0, 0, 0, 10, 0, List.of());
+  private static final LogRules LEVEL_3 = new LogRules(3, 0, 0, 0, 10, 0, List.of());
+  private static final LogRules LEVEL_4 = new LogRules(4, 0, 0, 0, 10, 0, List.of());
+  private static final String HASH = "0123456789abcdef".repeat(2);
 
+  private LogRules rules = LEVEL_3;
   private Cursors cursors = new Cursors(Map.of(), LoadHistory.EMPTY);
 
   @Test
-  void reportsEveryDisplacedLoadAsExpired() {
-    for (int i = 0; i < 20_000; i++) {
-      commitEvents(0, new CursorUpdate("load/" + i, null, "1"));
+  void keepsTheLoadsThatMovedLast() {
+    rules = LEVEL_4;
+    commitEvents(0, new CursorUpdate("load-fence/0", null, "1"));
+    for (int i = 0; i <= 10; i++) {
+      commitEvents(0, new CursorUpdate("load/w/" + (i % 2 == 0 ? "" : "file.") + i, "0-x", "1"));
     }
-    reloadCursors();
-
-    for (int i = 0; i < 19_990; i++) {
-      assertThat(getStatus("load/" + i).expired()).isTrue();
-      assertThat(getStatus("load/new" + i).expired()).isFalse();
-    }
-    assertThat(getStatus("load/19990")).isEqualTo(new LoadStatus("1", false, false, null, null));
+    assertThat(cursors.copyPositions())
+        .hasSize(11)
+        .containsKey("load-fence/0")
+        .doesNotContainKey("load/w/0");
+    assertThat(cursors.getHistory()).isEqualTo(LoadHistory.EMPTY);
   }
 
   @Test
-  void endsTheOnlyWriterAtAnotherWriteToItsTable() {
+  void dropsOnlyTheFileIdentitiesOfLevel3AtTheUpgrade() {
+    for (String kind : List.of("command.", "content.", "file.", "file.head.", "file.link.")) {
+      commitEvents(0, new CursorUpdate("load/w/" + kind + HASH, "0-x", "1"));
+    }
+    commitEvents(1, new CursorUpdate("load/w/file.orders.csv", null, "1"));
+    commitEvents(1, new CursorUpdate("kafka/file." + HASH, null, "1"));
+
+    cursors.applyRules(LEVEL_3, LEVEL_4);
+    assertThat(cursors.copyPositions())
+        .containsOnlyKeys("load/w/file.orders.csv", "kafka/file." + HASH);
+    assertThat(cursors.getHistory()).isEqualTo(LoadHistory.EMPTY);
+  }
+
+  @Test
+  void level3RefusesAConditionalCommitAfterAnotherWrite() {
     commitEvents(0, new CursorUpdate("load/a", "0-x", "1"));
-    commitEvents(1);
     commitEvents(0, new CursorUpdate("load/a", "1", "2"));
-    reloadCursors();
-    assertThat(getStatus("load/a").onlyWriter()).isTrue();
-
-    commitEvents(0);
-    commitEvents(0, new CursorUpdate("load/a", "2", "3"));
-    assertThat(getStatus("load/a").onlyWriter()).isFalse();
-  }
-
-  @Test
-  void refusesAConditionalCommitAfterAnotherWrite() {
-    commitEvents(0, new CursorUpdate("load/a", "0-x", "1"));
     CursorUpdate first = new CursorUpdate("load/b", null, "1", "load/a");
     assertThat(cursors.findConflict(List.of(first))).isNull();
     commitEvents(0, first);
@@ -50,64 +56,37 @@ final class CursorsTest {
     reloadCursors();
     List<CursorUpdate> second = List.of(new CursorUpdate("load/b", "1", "2", "load/a"));
     assertThat(cursors.findConflict(second)).isNull();
-    assertThat(getStatus("load/a").onlyWriter()).isFalse();
-    assertThat(getStatus("load/b").onlyWriter()).isFalse();
 
     commitEvents(0);
+    assertThat(cursors.findConflict(second)).isNotNull();
+    commitEvents(0, new CursorUpdate("load/a", "2", "3"));
     assertThat(cursors.findConflict(second)).isNotNull();
   }
 
   @Test
-  void recordsTheUpgradeOfALakeWithLoads() {
-    cursors.applyRules(LogRules.INITIAL, RULES, 5);
-    assertThat(getStatus("load/a").upgradeTimeMillis()).isNull();
-
-    cursors = new Cursors(Map.of("load/a", "1"), LoadHistory.EMPTY);
-    cursors.applyRules(LogRules.INITIAL, RULES, 7);
-    cursors.applyRules(RULES, RULES, 9);
-    reloadCursors();
-    assertThat(getStatus("load/b").upgradeTimeMillis()).isEqualTo(7);
-    assertThat(getStatus("load/b").unrecordedExpiryMillis()).isNull();
-  }
-
-  @Test
-  void recordsThatAnEarlierReleaseMayHaveDisplacedLoads() {
-    for (int i = 0; i <= 1_000; i++) {
-      List<CursorUpdate> updates = List.of(new CursorUpdate("load/" + i, null, "1"));
-      cursors.applyCommit(new CommitEvents(List.of(), 0, List.of(), updates, 0), LogRules.INITIAL);
-    }
-    cursors.applyRules(LogRules.INITIAL, RULES, 7);
-    reloadCursors();
-    assertThat(getStatus("load/0")).isEqualTo(new LoadStatus(null, false, false, 7L, 7L));
-  }
-
-  @Test
-  void letsNoFileDisplaceOrRefuseALoad() {
+  void level3LetsNoFileDisplaceOrRefuseALoad() {
     commitEvents(0, new CursorUpdate("load/w/idle", null, "1"));
     CursorUpdate load = new CursorUpdate("load/w/a", null, "1");
-    for (int i = 0; i <= RULES.maxLoadCursorCount() * 7 / 2; i++) {
-      assertThat(getStatus("load/w/file.0").expired()).isFalse();
+    for (int i = 0; i < 35; i++) {
       commitEvents(0, load, new CursorUpdate("load/w/file." + i, null, "1"));
     }
-    assertThat(getStatus("load/w/idle").position()).isEqualTo("1");
-    assertThat(getStatus("load/w/file.0").expired()).isTrue();
+    assertThat(cursors.findPosition("load/w/file.0")).isEqualTo("1");
+    commitEvents(0, load, new CursorUpdate("load/w/file.35", null, "1"));
+    assertThat(cursors.findPosition("load/w/file.0")).isNull();
+    assertThat(cursors.findPosition("load/w/idle")).isEqualTo("1");
     CursorUpdate file = new CursorUpdate("load/w/file.1", null, "2");
     assertThat(cursors.findConflict(List.of(new CursorUpdate("load/w/a", "1", "2"), file)))
         .isNull();
     assertThat(cursors.findConflict(List.of(load, file))).isNotNull();
   }
 
-  private LoadStatus getStatus(String name) {
-    return cursors.getLoadStatus(name, RULES);
-  }
-
   private void commitEvents(int tableId, CursorUpdate... updates) {
     List<EventFile> files = List.of(new EventFile(tableId, "data/file", 10, 100, 0, 1));
-    cursors.applyCommit(new CommitEvents(files, 1, List.of(), List.of(updates), 0), RULES);
+    cursors.applyCommit(new CommitEvents(files, 1, List.of(), List.of(updates), 0), rules);
   }
 
   private void reloadCursors() {
-    byte[] json = Json.MAPPER.writeValueAsBytes(cursors.copyHistory());
+    byte[] json = Json.MAPPER.writeValueAsBytes(cursors.getHistory());
     cursors = new Cursors(cursors.copyPositions(), Json.MAPPER.readValue(json, LoadHistory.class));
   }
 }

@@ -160,10 +160,9 @@ class ErasureRulesTest {
     }
   }
 
-  /** Otherwise a load would send a loaded file again, with its erased values, unasked. */
   @Test
-  void endsTheOnlyWriterOfItsTable() {
-    apply(new Command.SetRules(LogRules.CURRENT));
+  void endsTheOnlyWriterOfItsTableAtLevel3() {
+    apply(new Command.SetRules(new LogRules(3, 10, 10, 10, 10, 10, List.of())));
     EventFile file = new EventFile(0, "data/file", 1, 1, 0, 1);
     apply(
         new Command.CommitEvents(
@@ -171,11 +170,11 @@ class ErasureRulesTest {
     apply(
         new Command.CommitEvents(
             List.of(file), 1, List.of(), List.of(new CursorUpdate("load/a", "0-x", "1")), 0));
-    assertThat(state.getLoadStatus("load/a").onlyWriter()).isTrue();
+    assertThat(state.toManifest().loadHistory().onlyWriters()).containsValue("load/a");
 
     apply(START_ERASURE);
 
-    assertThat(state.getLoadStatus("load/a").onlyWriter()).isFalse();
+    assertThat(state.toManifest().loadHistory().onlyWriters()).isEmpty();
   }
 
   private static ErasurePart createPart(int tableId, String key) {

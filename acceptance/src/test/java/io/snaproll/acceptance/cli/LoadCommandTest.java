@@ -33,7 +33,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** {@code snaproll load}. Rows repeat a key and its version, so a wrong order changes the total. */
+/** {@code snaproll load}, on one node. */
 class LoadCommandTest {
   private static final String HEADER =
       "order_id,version,seller_id,order_time,currency,status,amount_cents,refund_cents\n";
@@ -58,34 +58,63 @@ class LoadCommandTest {
     Path json =
         Files.writeString(
             resolveFile("b.jsonl"),
-            formatOrder(sellerId + "-1", 1, sellerId, 10)
+            formatOrder(sellerId + "-1", 2, sellerId, 10)
                 + formatOrder(sellerId + "-2", 1, sellerId, 20));
     Path parquet = resolveFile("c.parquet");
     queryDuckDb(
-        "COPY (SELECT '%d-2' AS order_id, 1 AS version, %1$d AS seller_id, TIMESTAMPTZ '%s' AS order_time, 'USD' AS currency, 'placed' AS status, 300 AS amount_cents, 0 AS refund_cents) TO '%s'"
+        "COPY (SELECT '%d-2' AS order_id, 2 AS version, %1$d AS seller_id, TIMESTAMPTZ '%s' AS order_time, 'USD' AS currency, 'placed' AS status, 300 AS amount_cents, 0 AS refund_cents) TO '%s'"
             .formatted(sellerId, NOON, parquet),
         "SELECT 1");
     Object[] files = {csv, compressFile(json), compressFile(parquet)};
     long eventCount = countEvents();
 
     assertThat(runLoad(files).getOutput())
-        .isEqualTo("loaded all rows up to " + files[2] + ": row 1\n");
+        .isEqualTo(
+            "loaded all rows up to " + files[2] + ": row 1 (5 written, 0 unchanged, 0 kept)\n");
     assertSellerTotal(3, 310);
-    assertThat(runLoad(files).getOutput()).startsWith("an earlier run has loaded all rows");
+    assertThat(runLoad(files).getOutput()).contains("(0 written, 5 unchanged, 0 kept)");
     assertThat(countEvents()).isEqualTo(eventCount + 5);
+  }
 
-    Launcher.Result refusal = runLoad(csv);
+  @Test
+  void revertsACorrectionOnlyOnRequest() throws IOException {
+    Path file = Files.writeString(resolveFile("a.csv"), formatRows(3));
+    assertThat(runLoad(file).exitCode()).isZero();
+    commitOrders(client, formatOrder(sellerId + "-1", 1, sellerId, 987_654_321));
+    Files.writeString(file, formatRows(4));
+
+    Launcher.Result refusal = runLoad(file);
     assertThat(refusal.exitCode()).isEqualTo(2);
-    assertThat(refusal.getOutput()).contains("--resume", "--reload");
-    assertSellerTotal(3, 310);
-    commitOrders(client, formatOrder(sellerId + "-1", 1, sellerId, 50));
-    assertThat(runLoad("--reload", csv).exitCode()).isZero();
-    assertSellerTotal(3, 301);
+    assertThat(refusal.getOutput())
+        .contains(file + ": line 3: table orders has this key", "--on-conflict keep", "no rows")
+        .doesNotContain("987654321");
+    assertThat(runLoad("--resume", file).standardError()).contains("--on-conflict keep");
+    assertThat(runLoad("--reload", file).standardError()).contains("--on-conflict replace");
+    assertSellerTotal(3, 987_654_323);
+
+    assertThat(runLoad("--on-conflict=keep", file).getOutput())
+        .contains("(1 written, 2 unchanged, 1 kept)");
+    assertSellerTotal(4, 987_654_326);
+    assertThat(runLoad("--on-conflict=replace", file).getOutput())
+        .contains("(1 written, 3 unchanged, 0 kept)");
+    assertSellerTotal(4, 6);
+  }
+
+  @Test
+  void comparesARowWithThoseOfTheRequestsInFlight() throws IOException {
+    String rows = formatRows(100_000, 100_000);
+    Path file =
+        Files.writeString(
+            resolveFile("a.csv"), rows.replace(sellerId + "-80001,", sellerId + "-79999,"));
+
+    assertThat(runLoad(file).standardError()).contains(file + ": line 80003: ", "line 80001 (");
+    assertThat(runLoad("--on-conflict=keep", file).getOutput())
+        .contains("(19999 written, 80000 unchanged, 1 kept)");
   }
 
   @Test
   void namesAnInvalidValueAndContinuesAfterItsCorrection() throws IOException {
-    String rows = formatRows(200_000);
+    String rows = formatRows(200_000, 200_000);
     Path file = Files.writeString(resolveFile("orders.csv"), rows.replace(",90000,", ",900.50,"));
     long eventCount = countEvents();
 
@@ -95,16 +124,16 @@ class LoadCommandTest {
         .contains(
             file + ": line 90002: column amount_cents, value '900.50'",
             "loaded all rows up to " + file + ": line 80001");
-    assertLastRowsWon(80_000);
+    assertSellerTotal(80_000, 80_000L * 79_999 / 2);
 
     assertThat(runLoad(Files.writeString(file, rows)).exitCode()).isZero();
-    assertLastRowsWon(200_000);
+    assertSellerTotal(200_000, 200_000L * 199_999 / 2);
     assertThat(countEvents()).isEqualTo(eventCount + 200_000);
   }
 
   @Test
   void commitsEachRowOnceAfterTheCommandAndTheNodeAreKilled() throws Exception {
-    Path file = Files.writeString(resolveFile("large.csv"), formatRows(1_000_000));
+    Path file = Files.writeString(resolveFile("large.csv"), formatRows(1_000_000, 1_000_000));
     long eventCount = countEvents();
     Process first = startLoad(file);
     Waiting.waitUntil("the load starts", () -> countEvents() > eventCount);
@@ -116,9 +145,23 @@ class LoadCommandTest {
     cluster.startAllNodes();
 
     assertThat(second.waitFor()).isZero();
-    assertLastRowsWon(1_000_000);
+    assertSellerTotal(1_000_000, 1_000_000L * 999_999 / 2);
     assertThat(countEvents()).isEqualTo(eventCount + 1_000_000);
     assertThat(cluster.runVerify().exitCode()).isZero();
+  }
+
+  @Test
+  void replacesRowsInOrderAndOnceWhileTheNodeIsKilled() throws Exception {
+    Path file = Files.writeString(resolveFile("large.csv"), formatRows(1_000_000));
+    long eventCount = countEvents();
+    Process load = startLoad("--on-conflict=replace", file);
+    Waiting.waitUntil("the load starts", () -> countEvents() > eventCount);
+    cluster.killAllNodes();
+    cluster.startAllNodes();
+
+    assertThat(load.waitFor()).isZero();
+    assertSellerTotal(KEY_COUNT, KEY_COUNT * (2_000_000L - KEY_COUNT - 1) / 2);
+    assertThat(countEvents()).isEqualTo(eventCount + 1_000_000);
   }
 
   @Test
@@ -131,11 +174,14 @@ class LoadCommandTest {
     assertThat(early.join().getSnapshotId()).isGreaterThan(firstSnapshotId);
     assertProblem(postChunk(Map.of("Load-Position", "a"), 1), 409, "position b");
     assertProblem(postChunk(Map.of(), 1), 400, "Load-Position");
+    assertProblem(postChunk(Map.of("Load-Only-Writer", "x"), 1), 400, "use Load-On-Conflict");
+    assertProblem(postChunk(Map.of("Load-On-Conflict", "x"), 1), 400, "fail, keep or replace");
     assertProblem(
         postChunk(
-            Map.of("Load-Position", "c", "Load-File-Id", "x,y", "Load-File-Position", "z"), 1),
-        400,
-        "Load-File-Id has 2 values");
+            Map.of("Load-Previous-Position", "b", "Load-Position", "c", "Load-On-Conflict", "fail"),
+            1),
+        422,
+        "line 1");
     assertThat(client.getPath("/v1/loads/" + sellerId).body()).isEqualTo("{\"position\":\"b\"}");
     assertSellerTotal(1, 2);
   }
@@ -148,14 +194,18 @@ class LoadCommandTest {
         "POST", ORDERS_PATH, BodyPublishers.ofString(row), headers, Waiting.DEFAULT_TIMEOUT);
   }
 
-  /** Row {@code i} has the amount {@code i}. */
   private String formatRows(int rowCount) {
+    return formatRows(rowCount, KEY_COUNT);
+  }
+
+  /** Row {@code i} has the amount {@code i}. */
+  private String formatRows(int rowCount, int keyCount) {
     StringBuilder rows = new StringBuilder(HEADER);
     for (int i = 0; i < rowCount; i++) {
       rows.append(
           sellerId
               + "-"
-              + i % KEY_COUNT
+              + i % keyCount
               + ",1,"
               + sellerId
               + ","
@@ -165,10 +215,6 @@ class LoadCommandTest {
               + ",0\n");
     }
     return rows.toString();
-  }
-
-  private void assertLastRowsWon(long rowCount) {
-    assertSellerTotal(KEY_COUNT, KEY_COUNT * (2 * rowCount - KEY_COUNT - 1) / 2);
   }
 
   private void assertSellerTotal(int orderCount, long cents) {
@@ -197,9 +243,9 @@ class LoadCommandTest {
     return Launcher.runCommand(listArguments(arguments).toArray());
   }
 
-  private Process startLoad(Path file) {
+  private Process startLoad(Object... arguments) {
     return Launcher.startCommand(
-        Launcher.SMALL_JVM_OPTIONS, resolveFile("load.log"), listArguments(file));
+        Launcher.SMALL_JVM_OPTIONS, resolveFile("load.log"), listArguments(arguments));
   }
 
   private static List<Object> listArguments(Object... arguments) {

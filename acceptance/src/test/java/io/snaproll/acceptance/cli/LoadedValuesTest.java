@@ -93,7 +93,7 @@ class LoadedValuesTest {
     Path file = directory.resolve("a.csv");
     assertRefused(Files.writeString(file, rows + "fuel,1,Total,320000\n"), "may hold totals");
     Files.writeString(file, rows + "fuel,1,Shell,20\nfuel,1,Shell,30\nfuel,1,Total,50\n");
-    assertLoaded(file);
+    assertLoaded(file, "--on-conflict=replace");
   }
 
   @Test

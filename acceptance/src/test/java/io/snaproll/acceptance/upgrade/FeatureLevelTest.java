@@ -18,14 +18,11 @@ import io.snaproll.acceptance.harness.Launcher;
 import io.snaproll.acceptance.harness.PortRange;
 import io.snaproll.acceptance.harness.Waiting;
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,35 +105,23 @@ class FeatureLevelTest {
 
   @Test
   @EnabledIfSystemProperty(named = RELEASE_1_PROPERTY, matches = ".+")
-  void refusesALoadThatRelease1MayHaveForgotten() throws IOException {
+  void revertsNoCorrectionOfALoadOfRelease1() throws IOException {
     String release1 = System.getProperty(RELEASE_1_PROPERTY, "");
     Process oldNode = startNode(release1, 0);
     waitUntil("the old node is ready", oldClient::isReady);
     Path file = Files.writeString(directory.resolve("a.json"), formatOrder("loaded-a", 1, 3, 10));
     assertThat(runLoad(release1, oldClient, file).exitCode()).isZero();
     commitOrders(oldClient, formatOrder("loaded-a", 1, 3, 99));
-    IntStream.range(0, 1_000).parallel().forEach(this::createLoadCursor);
     Launcher.killProcessTree(oldNode);
 
     startNode(LAUNCHER, 1);
     waitUntil("the new node is ready", newClient::isReady);
     commitOrders(newClient, formatOrder("loaded-b", 1, 3, 100));
-    assertThat(runLoad(LAUNCHER, newClient, file).getOutput()).contains("may have loaded the file");
+    assertThat(runLoad(LAUNCHER, newClient, file).getOutput()).contains("--on-conflict keep");
     Files.writeString(file, formatOrder("loaded-c", 1, 3, 1_000));
     assertThat(runLoad(LAUNCHER, newClient, file).exitCode()).isZero();
     long snapshotId = newClient.getPath("/v1/status").getField("committed_snapshot_id").longValue();
     assertTotal(querySellerTotal(newClient, 3, "min_snapshot=" + snapshotId), 3, 1_199);
-  }
-
-  private void createLoadCursor(int index) {
-    oldClient
-        .sendRequest(
-            "POST",
-            ORDERS_PATH,
-            BodyPublishers.noBody(),
-            Map.of("Load-Id", "other-" + index, "Load-Position", "1"),
-            Waiting.DEFAULT_TIMEOUT)
-        .requireStatus(200);
   }
 
   private static Launcher.Result runLoad(String launcher, ApiClient client, Path file) {

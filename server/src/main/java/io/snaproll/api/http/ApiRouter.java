@@ -147,17 +147,7 @@ public final class ApiRouter {
                 "/v1/events",
                 WRITE_EVENTS,
                 confirmRefusal((request, _) -> events.postEvents(request))),
-            new Route(
-                GET,
-                "/v1/legacy-loads",
-                WRITE_EVENTS,
-                afterSync((request, _) -> LoadStatusEndpoint.listLegacyIds(node, request))),
             new Route(GET, "/v1/loads/*", WRITE_EVENTS, afterSync(events::getLoad)),
-            new Route(
-                GET,
-                "/v1/loads/*/status",
-                WRITE_EVENTS,
-                afterSync((request, id) -> LoadStatusEndpoint.getStatus(node, request, id))),
             new Route(
                 POST,
                 "/v1/kafka/skips",

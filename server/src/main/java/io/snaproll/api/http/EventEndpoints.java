@@ -1,5 +1,6 @@
 package io.snaproll.api.http;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -11,10 +12,14 @@ import io.snaproll.access.Caller;
 import io.snaproll.common.ErrorCode;
 import io.snaproll.common.RequestException;
 import io.snaproll.ingest.IngestService;
+import io.snaproll.ingest.load.ConflictPolicy;
+import io.snaproll.ingest.load.LoadChunk;
+import io.snaproll.ingest.load.LoadCounts;
 import io.snaproll.ingest.parse.EventFormat;
 import io.snaproll.ingest.parse.EventParser;
 import io.snaproll.ingest.parse.GzipInput;
 import io.snaproll.ingest.parse.ParseOptions;
+import io.snaproll.lake.CursorUpdate;
 import io.snaproll.node.IngestPath;
 import io.snaproll.node.Node;
 import io.snaproll.node.RequestKeys;
@@ -24,12 +29,15 @@ import io.snaproll.schema.RowBatch;
 import io.snaproll.schema.Schema;
 import io.snaproll.schema.Table;
 import io.snaproll.schema.ValueText;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/tables/TABLE/events}, {@code POST /v1/events} and {@code GET /v1/loads/ID}. */
@@ -47,9 +55,13 @@ final class EventEndpoints {
 
   record Acknowledgement(long snapshotId, long rowCount) {}
 
+  record LoadAcknowledgement(long snapshotId, long rowCount, @JsonUnwrapped LoadCounts counts) {}
+
   record Load(@Nullable String position) {}
 
-  private record ParsedBody(List<RowBatch> batches, long rowCount, long digest) {}
+  /** Only a request whose rows are compared has {@code lineNumbers}. */
+  private record ParsedBody(
+      List<RowBatch> batches, LongList lineNumbers, long rowCount, long digest) {}
 
   private final Node node;
   private final Environment environment;
@@ -98,16 +110,14 @@ final class EventEndpoints {
   private CompletableFuture<ApiResponse> ingest(
       ApiRequest request, Schema schema, @Nullable Table table) {
     IngestService ingest = node.getIngest();
+    LoadHeaders.checkHeaders(request.head().headers(), table);
     RequestContext context = request.context().get();
     long deadlineMillis = environment.monotonicMillis() + MAX_QUEUE_MILLIS;
     return CompletableFuture.supplyAsync(
             () -> parse(request, context, schema, table, ingest, deadlineMillis),
             task ->
                 executeAfterLakeStall(task, selectExecutor(request), ingest, MAX_LAKE_WAIT_MILLIS))
-        .thenCompose(
-            body ->
-                commit(request, body)
-                    .thenApply(snapshotId -> new Acknowledgement(snapshotId, body.rowCount())))
+        .thenCompose(body -> commit(request, table, body))
         .thenApply(acknowledgement -> ApiResponse.ofJson(HttpResponseStatus.OK, acknowledgement));
   }
 
@@ -138,27 +148,25 @@ final class EventEndpoints {
     return nowMillis < lakeStallEndMillis;
   }
 
-  private CompletableFuture<Long> commit(ApiRequest request, ParsedBody body) {
+  private CompletableFuture<?> commit(ApiRequest request, @Nullable Table table, ParsedBody body) {
     HttpHeaders headers = request.head().headers();
-    String idempotencyKey = headers.get(IDEMPOTENCY_KEY);
-    String loadId = headers.get("Load-Id");
-    if (loadId == null) {
-      return IngestPath.submit(
-          node, request.caller(), body.batches(), idempotencyKey, body.digest());
+    Caller caller = request.caller();
+    CursorUpdate update = LoadHeaders.findUpdate(headers, caller);
+    ConflictPolicy policy = LoadHeaders.findPolicy(headers);
+    if (update != null && policy != null && table != null) {
+      RowBatch rows = body.batches().isEmpty() ? new RowBatch(table) : body.batches().getFirst();
+      return IngestPath.submitCompared(
+              node, caller, new LoadChunk(rows, body.lineNumbers(), policy, update))
+          .thenApply(
+              commit ->
+                  new LoadAcknowledgement(commit.snapshotId(), body.rowCount(), commit.counts()));
     }
-    if (idempotencyKey != null) {
-      throw RequestException.invalid("a request has either Load-Id or Idempotency-Key");
-    }
-    return IngestPath.submitLoadChunk(
-        node,
-        request.caller(),
-        body.batches(),
-        loadId,
-        headers.get("Load-Previous-Position"),
-        headers.get("Load-Position", ""),
-        headers.get("Load-File-Id"),
-        headers.get("Load-File-Position", ""),
-        headers.get("Load-Only-Writer"));
+    CompletableFuture<Long> commit =
+        update == null
+            ? IngestPath.submit(
+                node, caller, body.batches(), headers.get(IDEMPOTENCY_KEY), body.digest())
+            : IngestPath.submitOrdered(node, caller, body.batches(), update);
+    return commit.thenApply(snapshotId -> new Acknowledgement(snapshotId, body.rowCount()));
   }
 
   CompletableFuture<ApiResponse> getLoad(ApiRequest request, String loadId) {
@@ -191,10 +199,7 @@ final class EventEndpoints {
       throw new RequestException(ErrorCode.OVERLOADED, "too many requests wait to be parsed");
     }
     ingest.checkBacklog();
-    ParseOptions options =
-        request.head().headers().contains("Load-File-Id")
-            ? ParseOptions.FILE_CHUNK
-            : ParseOptions.DEFAULT;
+    ParseOptions options = isCompared(request) ? ParseOptions.FILE_CHUNK : ParseOptions.DEFAULT;
     EventParser parser = new EventParser(schema, context, options);
     if (!isKeyCommitted(request.head(), request.caller())) {
       return readBody(request, request.openBody(context), parser, table, true);
@@ -225,18 +230,25 @@ final class EventEndpoints {
             ? EventFormat.CSV
             : EventFormat.JSON_LINES;
     try (EventBody body = new EventBody(decompress(request, content))) {
-      List<RowBatch> batches = keepsRows ? parser.parse(body, format, table) : List.of();
+      LongList lineNumbers = new LongArrayList();
+      LongConsumer lineListener = isCompared(request) ? lineNumbers::add : _ -> {};
+      List<RowBatch> batches =
+          keepsRows ? parser.parse(body, format, table, lineListener) : List.of();
       long rowCount =
           keepsRows
               ? batches.stream().mapToLong(RowBatch::rowCount).sum()
               : parser.countRows(body, format, table);
       return new ParsedBody(
-          batches, rowCount, body.getDigest() + (table == null ? -1 : table.id()));
+          batches, lineNumbers, rowCount, body.getDigest() + (table == null ? -1 : table.id()));
     } catch (CharacterCodingException _) {
       throw RequestException.invalid("the body is not valid UTF-16");
     } catch (IOException e) {
       throw RequestException.invalid("the body is not valid gzip: " + e.getMessage());
     }
+  }
+
+  private static boolean isCompared(ApiRequest request) {
+    return request.head().headers().contains(ConflictPolicy.HEADER);
   }
 
   private static InputStream decompress(ApiRequest request, InputStream content)

@@ -64,7 +64,7 @@ record CsvRowSink(RequestRows rows, RowBuilder builder, TableDescription table, 
 
   private void endRow(CsvRowReader reader) {
     try {
-      builder.endRow();
+      rows.endRow(builder, reader.getLineNumber());
     } catch (IllegalArgumentException e) {
       throw EventParser.createRowError(reader.getLineNumber(), e.getMessage());
     }

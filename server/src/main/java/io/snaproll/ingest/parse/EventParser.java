@@ -8,6 +8,7 @@ import io.snaproll.schema.Table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -50,7 +51,14 @@ public final class EventParser {
    */
   public List<RowBatch> parse(InputStream body, EventFormat format, @Nullable Table table)
       throws IOException {
-    return readRows(body, format, table, options).finishBatches();
+    return parse(body, format, table, _ -> {});
+  }
+
+  /** Also passes the line number of each row to {@code lineListener}. */
+  public List<RowBatch> parse(
+      InputStream body, EventFormat format, @Nullable Table table, LongConsumer lineListener)
+      throws IOException {
+    return readRows(body, format, table, options, lineListener).finishBatches();
   }
 
   /**
@@ -58,13 +66,17 @@ public final class EventParser {
    */
   public int countRows(InputStream body, EventFormat format, @Nullable Table table)
       throws IOException {
-    return readRows(body, format, table, ParseOptions.COUNT_ONLY).getRowCount();
+    return readRows(body, format, table, ParseOptions.COUNT_ONLY, _ -> {}).getRowCount();
   }
 
   private RequestRows readRows(
-      InputStream body, EventFormat format, @Nullable Table table, ParseOptions rowOptions)
+      InputStream body,
+      EventFormat format,
+      @Nullable Table table,
+      ParseOptions rowOptions,
+      LongConsumer lineListener)
       throws IOException {
-    RequestRows rows = new RequestRows(schema, limits, rowOptions);
+    RequestRows rows = new RequestRows(schema, limits, rowOptions, lineListener);
     InputStream text;
     try {
       text = Utf8Input.open(body);

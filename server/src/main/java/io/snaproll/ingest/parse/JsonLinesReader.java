@@ -129,7 +129,7 @@ final class JsonLinesReader {
     if (parser.currentLocation().getLineNr() != rowLineNumber) {
       throw new IllegalArgumentException("a JSON object must end on the line on which it starts");
     }
-    builder.endRow();
+    rows.endRow(builder, findLineNumber());
   }
 
   private RowBuilder readUntilTable() {

@@ -10,16 +10,19 @@ import io.snaproll.schema.ValueText;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** The rows of one request, by table. The parsing thread owns it. */
 final class RequestRows {
   private final Schema schema;
   private final WorkLimits limits;
   private final ParseOptions options;
+  private final LongConsumer lineListener;
   private final Map<String, RowBuilder> buildersByTableName = new LinkedHashMap<>();
   private int rowCount;
 
-  RequestRows(Schema schema, WorkLimits limits, ParseOptions options) {
+  RequestRows(Schema schema, WorkLimits limits, ParseOptions options, LongConsumer lineListener) {
+    this.lineListener = lineListener;
     this.options = options;
     this.limits = limits;
     this.schema = schema;
@@ -50,6 +53,11 @@ final class RequestRows {
           ErrorCode.TOO_LARGE,
           "a request holds at most " + EventParser.MAX_ROW_COUNT + " rows; split it");
     }
+  }
+
+  void endRow(RowBuilder builder, long lineNumber) {
+    builder.endRow();
+    lineListener.accept(lineNumber);
   }
 
   int getRowCount() {

@@ -123,7 +123,7 @@ final class ScanningJsonReader {
         setField(target, field);
       }
     }
-    target.endRow();
+    rows.endRow(target, lineCount + 1L);
     return true;
   }
 

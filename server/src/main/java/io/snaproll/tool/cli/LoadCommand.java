@@ -1,10 +1,9 @@
 package io.snaproll.tool.cli;
 
+import io.snaproll.ingest.load.ConflictPolicy;
 import io.snaproll.tool.client.NodeClient;
 import io.snaproll.tool.load.FileLoader;
 import io.snaproll.tool.load.LoadOptions;
-import io.snaproll.tool.load.LoadRequest;
-import io.snaproll.tool.load.LoadRequest.Mode;
 import io.snaproll.tool.load.SourceFile;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -20,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "load",
     description =
-        "Loads CSV, JSON Lines or Parquet files. Run it again to continue after a failure.")
+        "Loads CSV, JSON Lines or Parquet files. Writes only the rows that change the table.")
 @SuppressWarnings("NullAway.Init")
 final class LoadCommand extends BaseCommand {
   @Mixin private final UrlOption urlOption = new UrlOption();
@@ -30,13 +29,18 @@ final class LoadCommand extends BaseCommand {
 
   @Mixin private final FileOptions fileOptions = new FileOptions();
 
-  @Option(names = "--reload", description = "Also sends the rows that an earlier run has loaded.")
+  @Option(
+      names = "--on-conflict",
+      paramLabel = "POLICY",
+      description =
+          "For a row whose key has the same version with other values: fail (default), keep the"
+              + " table's row, or replace it.")
+  private ConflictPolicy conflictPolicy = ConflictPolicy.FAIL;
+
+  @Option(names = "--reload", hidden = true)
   private boolean reload;
 
-  @Option(
-      names = "--resume",
-      description =
-          "Skips the rows that an earlier run has loaded, even from another copy of the files.")
+  @Option(names = "--resume", hidden = true)
   private boolean resume;
 
   @Parameters(
@@ -49,10 +53,12 @@ final class LoadCommand extends BaseCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (reload && resume) {
-      throw new IllegalArgumentException("--reload and --resume exclude each other");
+    if (reload || resume) {
+      throw new IllegalArgumentException(
+          reload
+              ? "--reload was removed; pass --on-conflict replace"
+              : "--resume was removed; pass --on-conflict keep");
     }
-    Mode mode = reload ? Mode.RELOAD : resume ? Mode.RESUME : Mode.DETECT;
     LoadOptions options = fileOptions.createOptions();
     List<SourceFile> files = new ArrayList<>();
     for (Path path : paths) {
@@ -62,18 +68,12 @@ final class LoadCommand extends BaseCommand {
     NodeClient client = urlOption.createClient();
     String result;
     try (ProgressBar bar = createProgressBar(totalBytes)) {
-      FileLoader loader =
-          new FileLoader(client, new LoadRequest(table, paths, files, options, mode), bar::draw);
+      FileLoader loader = new FileLoader(client, table, conflictPolicy, bar::draw);
       try {
-        loader.load();
+        loader.loadFiles(files, options);
       } catch (IOException e) {
         throw new IOException(
-            "%s. Before this error, %s; the same command%s continues from there"
-                .formatted(
-                    e.getMessage(),
-                    loader.describeResult(),
-                    reload && loader.hasCommittedRows() ? " without --reload" : ""),
-            e);
+            e.getMessage() + ". Before this error, " + loader.describeResult(), e);
       }
       bar.draw(totalBytes);
       result = loader.describeResult();

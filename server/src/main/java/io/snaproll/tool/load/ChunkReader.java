@@ -6,17 +6,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Splits a file into chunks, always into the same ones. One thread uses it. */
+/** Splits a file into chunks. One thread uses it. */
 interface ChunkReader extends Closeable {
   int BUFFER_BYTES = 64 << 10;
 
   /** Returns null after the last chunk. */
   @Nullable Chunk readChunk() throws IOException;
-
-  /** Returns true only if the chunk that was read last is known to end the file. */
-  default boolean isExhausted() {
-    return false;
-  }
 
   static ChunkReader open(SourceFile file, TableDescription table, LoadOptions options)
       throws IOException {

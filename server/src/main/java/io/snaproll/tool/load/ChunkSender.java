@@ -1,6 +1,8 @@
 package io.snaproll.tool.load;
 
-import io.snaproll.lake.CursorUpdate;
+import io.snaproll.common.Json;
+import io.snaproll.ingest.load.ConflictPolicy;
+import io.snaproll.ingest.load.LoadCounts;
 import io.snaproll.tool.client.NodeClient;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -9,17 +11,19 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
- * Sends chunks with several requests in flight. Each names the position before it, so the lake
- * commits them in order and at most once, however they are delayed or repeated. After a failure the
- * load's cursor tells which of them are committed. One thread uses it.
+ * Sends the chunks of one run, with several requests in flight. Each names the position before it,
+ * so the lake commits them in order and at most once, however they are delayed or repeated. After a
+ * failure the run's position tells which of them are committed. One thread uses it.
  */
 final class ChunkSender {
   private static final int MAX_IN_FLIGHT_COUNT = 3;
@@ -27,100 +31,64 @@ final class ChunkSender {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final Pattern ROW_ERROR = Pattern.compile("line (\\d+): (.*)");
 
+  private record Load(@Nullable Long position) {}
+
   private final class Request {
     final Chunk chunk;
-    final @Nullable String position;
+    final long position;
     final Map<String, String> headers = new HashMap<>();
     CompletableFuture<HttpResponse<String>> response;
 
-    Request(Chunk chunk, @Nullable String previousPosition, @Nullable String position) {
-      this(chunk, previousPosition, position, Map.of());
-    }
-
-    Request(
-        Chunk chunk,
-        @Nullable String previousPosition,
-        @Nullable String position,
-        Map<String, String> fileHeaders) {
-      headers.putAll(fileHeaders);
+    Request(Chunk chunk, long position) {
       this.chunk = chunk;
       this.position = position;
       headers.put("Content-Type", chunk.contentType());
-      if (position != null) {
-        headers.put("Load-Id", loadId);
-        headers.put("Load-Position", position);
-      }
-      if (onlyWriterId != null) {
-        headers.put("Load-Only-Writer", onlyWriterId);
-      }
-      if (previousPosition != null) {
-        headers.put("Load-Previous-Position", previousPosition);
+      headers.put("Load-Id", loadId);
+      headers.put("Load-Position", Long.toString(position));
+      headers.put(ConflictPolicy.HEADER, policy.toString());
+      if (position > 0) {
+        headers.put("Load-Previous-Position", Long.toString(position - 1));
       }
       response = client.startPost(path, headers, chunk.body());
+    }
+
+    /** Waits for the response. */
+    boolean hasSucceeded() {
+      return response.handle((reply, _) -> reply != null && reply.statusCode() == 200).join();
     }
   }
 
   private final NodeClient client;
   private final String path;
-  private final String loadId;
-  private final Consumer<Chunk> commitListener;
+  private final ConflictPolicy policy;
+  private final BiConsumer<Chunk, @Nullable LoadCounts> commitListener;
+  private final String loadId = UUID.randomUUID().toString();
   private final Deque<Request> requests = new ArrayDeque<>();
-  private @Nullable String sentPosition;
-  private @Nullable String onlyWriterId;
+  private long nextPosition;
+  private boolean hasReceivedCounts;
 
-  /** {@code position} is the load's current one. */
+  /** {@code commitListener} gets no counts for a chunk whose reply was lost. */
   ChunkSender(
       NodeClient client,
       String path,
-      String loadId,
-      @Nullable String position,
-      Consumer<Chunk> commitListener) {
+      ConflictPolicy policy,
+      BiConsumer<Chunk, @Nullable LoadCounts> commitListener) {
     this.client = client;
-    this.loadId = loadId;
-    this.commitListener = commitListener;
     this.path = path;
-    sentPosition = position;
+    this.policy = policy;
+    this.commitListener = commitListener;
   }
 
-  /** Unless {@code commandId} is null, later requests commit only before any other write. */
-  ChunkSender requireOnlyWriter(@Nullable String commandId) {
-    onlyWriterId = commandId;
-    return this;
-  }
-
-  /** The commit also sets the cursors of {@code filePositionsById}. */
-  void send(Chunk chunk, String position, Map<String, String> filePositionsById)
-      throws IOException, InterruptedException {
+  void sendChunk(Chunk chunk) throws IOException, InterruptedException {
+    // A node that would write rows without comparing them shows it before it gets any.
+    while (!hasReceivedCounts) {
+      requests.add(new Request(Chunk.EMPTY, nextPosition++));
+      awaitAll();
+    }
     if (requests.size() == MAX_IN_FLIGHT_COUNT) {
       awaitFirst();
     }
-    requests.add(
-        new Request(
-            chunk,
-            sentPosition,
-            position,
-            Map.of(
-                "Load-File-Id",
-                String.join(",", filePositionsById.keySet()),
-                "Load-File-Position",
-                String.join(",", filePositionsById.values()))));
-    sentPosition = position;
-  }
-
-  /** Commits {@code position} without rows, unless the load has it. */
-  void moveCursor(String position) throws IOException, InterruptedException {
-    if (!position.equals(sentPosition)) {
-      requests.add(new Request(Chunk.EMPTY, sentPosition, position));
-      sentPosition = position;
-      awaitAll();
-    }
-  }
-
-  /** Lets the node validate a chunk without rows, which moves no cursor. */
-  void checkHeader(Chunk chunk) throws IOException, InterruptedException {
-    awaitAll();
-    requests.add(new Request(chunk, null, null));
-    awaitAll();
+    requests.add(new Request(chunk, nextPosition++));
   }
 
   void awaitAll() throws IOException, InterruptedException {
@@ -135,7 +103,7 @@ final class ChunkSender {
     while (first.equals(requests.peekFirst())) {
       String failure = awaitResponse(first);
       if (failure == null) {
-        commitListener.accept(requests.remove().chunk);
+        removeCommitted();
       } else if (System.nanoTime() - deadlineNanos > 0) {
         throw new IOException(failure);
       } else {
@@ -160,41 +128,48 @@ final class ChunkSender {
     }
     String detail = NodeClient.describeError(response);
     Matcher rowError = ROW_ERROR.matcher(detail);
-    if (status == 400 && rowError.matches()) {
+    if ((status == 400 || status == 422) && rowError.matches()) {
       String location = request.chunk.locator().apply(Long.parseLong(rowError.group(1)));
       throw new IOException(location + ": " + Remedies.appendRemedy(rowError.group(2)));
     }
     String failure = "POST %s%s returned %d: %s".formatted(client, path, status, detail);
-    if (status == 409 && detail.contains(CursorUpdate.OTHER_WRITE_DETAIL)) {
-      throw new IllegalArgumentException(
-          "the load has stopped, because the table had another write while it was sending loaded"
-              + " rows again, and the rows sent so far may have replaced later ones of its files;"
-              + " pass --reload to send all rows again, which replace later rows of an equal"
-              + " version");
-    }
-    if (status == 409) {
-      return failure + "; another process is loading the same files";
-    }
-    if (status == 429 || status >= 500) {
+    if (status == 409 || status == 429 || status >= 500) {
       return failure;
     }
     throw new IOException(failure);
   }
 
-  private void resendUncommitted() throws InterruptedException {
-    String position;
+  private void removeCommitted() throws IOException {
+    Request request = requests.remove();
+    LoadCounts counts = request.hasSucceeded() ? parseCounts(request.response.join().body()) : null;
+    hasReceivedCounts |= counts != null;
+    commitListener.accept(request.chunk, counts);
+  }
+
+  private LoadCounts parseCounts(String reply) throws IOException {
     try {
-      position = LoadPlanner.fetchStatus(client, loadId).position();
+      return Json.MAPPER.readValue(reply, LoadCounts.class);
+    } catch (JacksonException e) {
+      throw new IOException(
+          "POST %s%s returned no written_count; upgrade the cluster to this release"
+              .formatted(client, path),
+          e);
+    }
+  }
+
+  private void resendUncommitted() throws IOException, InterruptedException {
+    Long position;
+    try {
+      position = client.callJson("GET", "/v1/loads/" + loadId, Map.of(), Load.class).position();
     } catch (IOException _) {
       // The request's own failure is reported at the timeout.
       return;
     }
-    while (position != null
-        && requests.stream().anyMatch(request -> position.equals(request.position))) {
-      commitListener.accept(requests.remove().chunk);
+    while (position != null && !requests.isEmpty() && requests.getFirst().position <= position) {
+      removeCommitted();
     }
     for (Request request : requests) {
-      if (request.response.isDone()) {
+      if (request.response.isDone() && !request.hasSucceeded()) {
         request.response = client.startPost(path, request.headers, request.chunk.body());
       }
     }

@@ -20,7 +20,6 @@ final class FileChecks {
   private final TableDescription table;
   private final List<SourceFile> files;
   private final LoadOptions options;
-  private final Set<SourceFile> checkedFiles = new HashSet<>();
 
   /** The targets of the fields that were read ahead in JSON files, whose writers omit NULLs. */
   private final BitSet jsonTargets = new BitSet();
@@ -37,9 +36,6 @@ final class FileChecks {
   }
 
   void checkFile(SourceFile file) throws IOException {
-    if (checkedFiles.contains(file)) {
-      return;
-    }
     Compression.verifyChecksums(file);
     ColumnMapping mapping = new ColumnMapping(table, options, file.directories());
     try (FileContent content = FileContent.openFile(file, options)) {
@@ -64,7 +60,6 @@ final class FileChecks {
         }
       }
     }
-    checkedFiles.add(file);
   }
 
   /** Reading the first row checks the header and the lines before it. */

@@ -29,7 +29,7 @@ final class GrowingCsvInput extends InputStream {
     if (count > 0) {
       lastByte = Byte.toUnsignedInt(target[offset + count - 1]);
     } else if (count < 0 && !reachedEnd) {
-      if (!FileLinkIds.isLineEnd(lastByte) && file.hasChanged()) {
+      if (lastByte >= 0 && lastByte != '\n' && lastByte != '\r' && file.hasChanged()) {
         throw new IOException(
             "the file was modified during the load, and its last row has no line break, so that row"
                 + " may be incomplete");

@@ -1,7 +1,5 @@
 package io.snaproll.tool.load;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.common.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,25 +20,11 @@ final class MappedChunkReader implements ChunkReader {
   private final ByteWriter body = new ByteWriter();
   private final ByteWriter row = new ByteWriter();
 
-  /** Seeded with the name of each target. */
-  private final List<Hasher64> fieldHashers;
-
-  /** The sum of the hashes of the row's fields that are not NULL. */
-  private long rowHash;
-
-  private boolean exhausted;
-
   MappedChunkReader(SourceFile file, SourceRows rows, ColumnMapping mapping) {
     this.file = file;
     this.rows = rows;
     requiredTarget = mapping.findRequiredTarget().orElse(null);
     targets = mapping.getTargets().stream().sorted(TargetColumn.WRITE_ORDER).toList();
-    fieldHashers =
-        targets.stream()
-            .map(
-                target ->
-                    Hashing.xxh3_64(Hashing.xxh3_64().hashCharsToLong(target.getField().name())))
-            .toList();
   }
 
   @Override
@@ -52,22 +36,17 @@ final class MappedChunkReader implements ChunkReader {
     }
     IntArrayList lineNumbers = new IntArrayList();
     LongArrayList locations = new LongArrayList();
-    IntArrayList rowOffsets = new IntArrayList();
-    LongArrayList rowHashes = new LongArrayList();
     int lineNumber = 2;
     while (lineNumbers.size() < Chunk.MAX_ROW_COUNT
         && body.size() < Chunk.MAX_BYTES
         && rows.advanceRow()) {
       if (formatRow()) {
-        rowOffsets.add(body.size());
-        rowHashes.add(rowHash);
         body.writeRaw(row.array(), 0, row.size());
         lineNumbers.add(lineNumber);
         locations.add(rows.getLocation());
         lineNumber += Chunk.countLines(row.array(), row.size());
       }
     }
-    exhausted = lineNumbers.size() < Chunk.MAX_ROW_COUNT && body.size() < Chunk.MAX_BYTES;
     if (lineNumbers.isEmpty()) {
       return null;
     }
@@ -76,8 +55,7 @@ final class MappedChunkReader implements ChunkReader {
     return new Chunk(
         body.toByteArray(),
         Chunk.CSV,
-        rowOffsets,
-        rowHashes,
+        starts.length,
         line ->
             line == 1
                 ? file.toString()
@@ -86,15 +64,9 @@ final class MappedChunkReader implements ChunkReader {
         rows.getFileOffset());
   }
 
-  @Override
-  public boolean isExhausted() {
-    return exhausted;
-  }
-
   /** Returns false for a row that the options skip. */
   private boolean formatRow() {
     row.clear();
-    rowHash = 0;
     try {
       TargetColumn missingKey = null;
       for (int i = 0; i < targets.size(); i++) {
@@ -106,11 +78,6 @@ final class MappedChunkReader implements ChunkReader {
             return false;
           }
           missingKey = target.getField().primaryKey() ? target : missingKey;
-        } else {
-          rowHash +=
-              fieldHashers
-                  .get(i)
-                  .hashBytesToLong(row.array(), startOffset, row.size() - startOffset);
         }
         writeSeparator(i, row);
       }

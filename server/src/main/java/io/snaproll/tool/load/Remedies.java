@@ -7,6 +7,9 @@ import java.util.Map;
 final class Remedies {
   private static final ImmutableMap<String, String> REMEDIES_BY_CAUSE =
       ImmutableMap.<String, String>builder()
+          .put(
+              "has this key and version with other values",
+              "pass --on-conflict keep to drop such rows, or replace to write them")
           .put("partition column", "pass --rename, or --skip to drop it")
           .put(
               "is unknown in table",

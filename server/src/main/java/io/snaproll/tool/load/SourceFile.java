@@ -48,7 +48,7 @@ public record SourceFile(
     long sizeBytes = Files.size(path);
     if (!Files.isRegularFile(path)) {
       throw new IllegalArgumentException(
-          path + " is not a regular file, which a rerun needs in order to read it again");
+          path + " is not a regular file, but load reads each file more than once");
     }
     List<String> directories = new ArrayList<>();
     path.toAbsolutePath()
@@ -133,16 +133,6 @@ public record SourceFile(
     return Files.notExists(path)
         || readModifiedMillis(path) != modifiedMillis
         || (entryName == null && Files.size(path) != sizeBytes);
-  }
-
-  void checkUnchanged() throws IOException {
-    if (hasChanged()) {
-      throw new IOException(this + " was modified during the load");
-    }
-  }
-
-  String formatAbsoluteName() {
-    return path.toAbsolutePath().normalize() + (entryName == null ? "" : "/" + entryName);
   }
 
   @Override

@@ -1,10 +1,7 @@
 package io.snaproll.tool.load;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.snaproll.ingest.parse.CsvHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -21,10 +18,8 @@ final class TextChunkReader implements ChunkReader {
   private final PushbackInputStream text;
   private final @Nullable CsvHeader header;
   private final LongSupplier storedBytes;
-  private final Hasher64 rowHasher;
   private final byte[] buffer = new byte[Chunk.MAX_BYTES];
   private boolean started;
-  private boolean reachedEnd;
   private int size;
   private long lineNumber;
 
@@ -35,14 +30,11 @@ final class TextChunkReader implements ChunkReader {
     text = new PushbackInputStream(utf8, CsvHeader.MAX_END_OFFSET);
     header = json ? null : CsvHeader.read(text);
     lineNumber = header == null ? 1 : header.lineNumber() + 1;
-    rowHasher =
-        Hashing.xxh3_64(header == null ? 0 : Hashing.xxh3_64().hashBytesToLong(header.line()));
   }
 
   @Override
   public @Nullable Chunk readChunk() throws IOException {
     size += text.readNBytes(buffer, size, buffer.length - size);
-    reachedEnd = size < buffer.length;
     // A header without rows is sent too, in case it is a row without a header.
     if (size == 0 && started) {
       return null;
@@ -53,14 +45,9 @@ final class TextChunkReader implements ChunkReader {
     int end = skipRows(rowEnds);
     long lineCount = lineNumber - firstLineNumber;
     byte[] rows = copyRows(end);
-    IntArrayList rowOffsets = new IntArrayList(rowEnds.size());
-    LongArrayList rowHashes = new LongArrayList(rowEnds.size());
+    int rowCount = 0;
     for (int i = 0; i < rowEnds.size(); i++) {
-      int start = i == 0 ? 0 : rowEnds.getInt(i - 1);
-      if (!isBlank(start, rowEnds.getInt(i))) {
-        rowOffsets.add(rows.length - end + start);
-        rowHashes.add(hashRow(start, rowEnds.getInt(i)));
-      }
+      rowCount += isBlank(i == 0 ? 0 : rowEnds.getInt(i - 1), rowEnds.getInt(i)) ? 0 : 1;
     }
     size -= end;
     System.arraycopy(buffer, end, buffer, 0, size);
@@ -69,8 +56,7 @@ final class TextChunkReader implements ChunkReader {
       return new Chunk(
           rows,
           Chunk.JSON_LINES,
-          rowOffsets,
-          rowHashes,
+          rowCount,
           line -> formatLine(firstLineNumber + line - 1),
           lineCount,
           fileOffset);
@@ -79,19 +65,13 @@ final class TextChunkReader implements ChunkReader {
     return new Chunk(
         rows,
         Chunk.CSV,
-        rowOffsets,
-        rowHashes,
+        rowCount,
         line -> formatLine(line == 1 ? headerLineNumber : firstLineNumber + line - 2),
         lineCount + 1,
         fileOffset);
   }
 
-  @Override
-  public boolean isExhausted() {
-    return reachedEnd && size == 0;
-  }
-
-  /** The node skips such a row, and an editor may put new rows before it. */
+  /** The node skips such a row. */
   private boolean isBlank(int start, int end) {
     for (int i = start; i < end; i++) {
       byte character = buffer[i];
@@ -103,16 +83,6 @@ final class TextChunkReader implements ChunkReader {
       }
     }
     return true;
-  }
-
-  /** Ignores the line break, which the last row of a file gets only when another follows. */
-  private long hashRow(int start, int end) {
-    int length = end - start;
-    while (length > 0
-        && (buffer[start + length - 1] == '\n' || buffer[start + length - 1] == '\r')) {
-      length--;
-    }
-    return rowHasher.hashBytesToLong(buffer, start, length);
   }
 
   private byte[] copyRows(int end) {

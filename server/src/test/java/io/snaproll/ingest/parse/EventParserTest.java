@@ -405,7 +405,8 @@ class EventParserTest {
       List<String> expected =
           describeResult(
               () -> {
-                RequestRows rows = new RequestRows(SCHEMA, WorkLimits.NONE, ParseOptions.DEFAULT);
+                RequestRows rows =
+                    new RequestRows(SCHEMA, WorkLimits.NONE, ParseOptions.DEFAULT, _ -> {});
                 InputStream input = new ByteArrayInputStream(body, 0, length);
                 JsonLinesReader.read(new StrictUtf8Reader(input), rows, null, 0);
                 return rows.finishBatches();

@@ -186,7 +186,7 @@ final class CommandLineTest {
           .as(name)
           .containsExactlyInAnyOrderElementsOf(
               command.getCommandSpec().options().stream()
-                  .filter(option -> !option.usageHelp())
+                  .filter(option -> !option.usageHelp() && !option.hidden())
                   .map(OptionSpec::longestName)
                   .toList());
     }

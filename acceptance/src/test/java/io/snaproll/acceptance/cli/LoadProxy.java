@@ -1,0 +1,85 @@
+package io.snaproll.acceptance.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.snaproll.acceptance.harness.ApiClient;
+import io.snaproll.acceptance.harness.Response;
+import io.snaproll.acceptance.harness.Waiting;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Distributes the requests of one load over some nodes. It refuses those beyond {@code
+ * lastPosition}, and drops the reply to the commit of {@code lostReplyPosition}.
+ */
+final class LoadProxy implements AutoCloseable {
+  private final HttpServer server;
+  private final List<ApiClient> nodes;
+  private final int lastPosition;
+  private final int lostReplyPosition;
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private volatile boolean hasCommittedLastPosition;
+
+  LoadProxy(List<ApiClient> nodes, int lastPosition, int lostReplyPosition) throws IOException {
+    this.nodes = nodes;
+    this.lastPosition = lastPosition;
+    this.lostReplyPosition = lostReplyPosition;
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::forwardRequest);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  boolean hasCommittedLastPosition() {
+    return hasCommittedLastPosition;
+  }
+
+  private void forwardRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      byte[] requestBody = exchange.getRequestBody().readAllBytes();
+      String header = exchange.getRequestHeaders().getFirst("Load-Position");
+      int position = header == null ? -1 : Integer.parseInt(header);
+      if (position > lastPosition) {
+        exchange.sendResponseHeaders(503, -1);
+        return;
+      }
+      Response response =
+          nodes
+              .get(requestCount.getAndIncrement() % nodes.size())
+              .sendRequest(
+                  exchange.getRequestMethod(),
+                  exchange.getRequestURI().toString(),
+                  BodyPublishers.ofByteArray(requestBody),
+                  Maps.transformValues(
+                      Maps.filterKeys(
+                          exchange.getRequestHeaders(),
+                          name -> name.matches("Load-.*|Content-type")),
+                      List::getFirst),
+                  Waiting.DEFAULT_TIMEOUT);
+      if (response.status() == 200 && position == lastPosition) {
+        hasCommittedLastPosition = true;
+      }
+      if (response.status() != 200 || position != lostReplyPosition) {
+        byte[] body = response.body().getBytes(UTF_8);
+        exchange.sendResponseHeaders(response.status(), body.length);
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}
