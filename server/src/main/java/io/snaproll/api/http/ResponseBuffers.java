@@ -12,7 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
  * tile, head and body, is one buffer and one {@code send}.
  */
 final class ResponseBuffers {
-  private static final int PREFIX_BYTES = 192;
+  private static final int PREFIX_BYTES = 224;
   private static final int INITIAL_BUFFER_BYTES = 8 * 1024;
   private static final byte[] LINE_END = encodeText("\r\n");
   private static final byte[] LAST_CHUNK = encodeText("0\r\n\r\n");

@@ -21,8 +21,14 @@ import org.jspecify.annotations.Nullable;
  * Encodes a response's status, headers and date, and keeps the last result: all tiles of one
  * snapshot share it. The HPACK form uses no dynamic table, so it is valid on every connection.
  * Owned by one event loop.
+ *
+ * <p>Every head of both protocols comes from here, and forbids caches to store the response unless
+ * it has a {@code cache-control} of its own. Sellers share their URLs, and some caches ignore the
+ * {@code authorization} of a request.
  */
 final class ResponseHeads {
+  private static final String NO_STORE_LINE = "cache-control: no-store\r\n";
+
   private final Http2HeadersEncoder hpackEncoder =
       new DefaultHttp2HeadersEncoder(Http2HeadersEncoder.ALWAYS_SENSITIVE);
   private long timeSeconds = Long.MIN_VALUE;
@@ -45,8 +51,7 @@ final class ResponseHeads {
   byte[] encodeForHttp1(ApiResponse response) {
     selectResponse(response);
     if (http1Bytes == null) {
-      http1Bytes =
-          ("HTTP/1.1 " + response.status() + "\r\n" + headerLines + dateLine).getBytes(ISO_8859_1);
+      http1Bytes = ("HTTP/1.1 " + response.status() + "\r\n" + formatLines()).getBytes(ISO_8859_1);
     }
     return http1Bytes;
   }
@@ -55,7 +60,7 @@ final class ResponseHeads {
     selectResponse(response);
     if (http2Bytes == null) {
       Http2Headers headers = new DefaultHttp2Headers().status(response.status().codeAsText());
-      for (String line : (headerLines + dateLine).lines().toList()) {
+      for (String line : formatLines().lines().toList()) {
         int colonIndex = line.indexOf(':');
         headers.add(
             Ascii.toLowerCase(line.substring(0, colonIndex)),
@@ -70,6 +75,11 @@ final class ResponseHeads {
       http2Bytes = ByteBufUtil.getBytes(block);
     }
     return http2Bytes;
+  }
+
+  private String formatLines() {
+    boolean hasPolicy = headerLines.lines().anyMatch(line -> line.startsWith("cache-control:"));
+    return headerLines + (hasPolicy ? "" : NO_STORE_LINE) + dateLine;
   }
 
   private void selectResponse(ApiResponse response) {

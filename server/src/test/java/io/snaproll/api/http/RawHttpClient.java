@@ -82,7 +82,7 @@ public final class RawHttpClient implements AutoCloseable {
     socket.close();
   }
 
-  private String readLine() throws IOException {
+  String readLine() throws IOException {
     StringBuilder line = new StringBuilder();
     for (int next = input.read(); next != '\n'; next = input.read()) {
       if (next < 0) {
