@@ -8,7 +8,7 @@ of one currency each. Arrays and whole rows were known to pass too.
 **Cause.** `UnitChecker` forgot an amount at any node that it did not know, took an outer join's condition for an equality, and did not compare the values to
 which two scans were filtered.
 
-**Fix.** An unknown node passes on all amounts of its operands. A `Unit` is a constant with its value, a variable, converted or mixed. The nullable side of an
+**Fix.** An unknown node passes on all amounts of its operands. A `Unit` is a constant with its value or a variable; [only a function converts it](declared-conversions.md). The nullable side of an
 outer join has a unit of its own, whose parent is the preserved side's. `UnitUnion` keeps a unit only if all branches share it or a column tells it. A recursive
 CTE is checked until its columns' units repeat.
 

@@ -92,6 +92,10 @@ BEGIN
   RAISE feature_not_supported USING MESSAGE = 'set_config is supported only in a SELECT of nothing but its calls, with literals or parameters; use SET';
 END $$;
 
+-- Both only multiply. They declare the unit of the product to UnitChecker.
+CREATE FUNCTION pg_catalog.convert_unit(numeric, numeric, text) RETURNS numeric IMMUTABLE PARALLEL SAFE RETURN $1 * $2;
+CREATE FUNCTION pg_catalog.scale_amount(numeric, numeric) RETURNS numeric IMMUTABLE PARALLEL SAFE RETURN $1 * $2;
+
 -- These two list the views alone.
 ALTER VIEW information_schema.tables SET SCHEMA pg_replaced;
 ALTER VIEW information_schema.columns SET SCHEMA pg_replaced;

@@ -1,154 +1,107 @@
 package io.snaproll.sql.engine;
 
-import static java.util.stream.Collectors.toSet;
-
-import com.google.common.collect.Sets;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link UnitChecker} knows about an expression. Immutable.
  *
- * @param amounts the units of the amounts of which it is a product or a quotient
- * @param mentions the units whose value it depends on
+ * @param amount is null if the expression has no unit
  * @param value the unit that it is equal to, if it is a unit column or a constant
  * @param key the unit that it tells as a grouping key: {@code value}, or that of the first operand
  *     of a COALESCE, which it need not equal where that operand is NULL
+ * @param labeledUnit a unit that differs between two rows only if this text does
+ * @param testedUnit the unit that it compares with a constant, if it is such a condition
  */
-record Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value, @Nullable Unit key) {
-  static final Quantity NONE = new Quantity(Set.of(), Set.of(), null);
-
-  private Quantity(Set<Unit> amounts, Set<Unit> mentions, @Nullable Unit value) {
-    this(amounts, mentions, value, value);
+record Quantity(
+    Origin origin,
+    @Nullable Amount amount,
+    @Nullable Unit value,
+    @Nullable Unit key,
+    @Nullable Unit labeledUnit,
+    @Nullable Unit testedUnit) {
+  /** The inputs of an expression. It has the last origin that any of its operands has. */
+  enum Origin {
+    /** Only literals and parameters of the expression itself. */
+    LITERAL,
+    /** Also counts of rows. */
+    COUNT,
+    /** Any other column or subquery. */
+    DATA
   }
 
-  static Quantity ofUnit(Unit unit) {
-    return new Quantity(Set.of(), Set.of(unit), unit);
+  static final Quantity LITERAL = of(Origin.LITERAL, null);
+  static final Quantity COUNT = of(Origin.COUNT, null);
+  static final Quantity DATA = of(Origin.DATA, null);
+
+  private static Quantity of(Origin origin, @Nullable Amount amount) {
+    return new Quantity(origin, amount, null, null, null, null);
   }
 
-  static Quantity ofAmount(Unit unit) {
-    return new Quantity(Set.of(unit), Set.of(), null);
-  }
-
-  /** Returns the quantity of a product. */
-  static Quantity combine(List<Quantity> operands) {
-    return new Quantity(
-        operands.stream().flatMap(operand -> operand.amounts.stream()).collect(toSet()),
-        operands.stream().flatMap(operand -> operand.mentions.stream()).collect(toSet()),
-        null);
+  static Quantity ofAmount(@Nullable Amount amount) {
+    return of(Origin.DATA, amount);
   }
 
   /** Returns the quantity of a value that is any one of the operands, or holds them all. */
   static Quantity unite(List<Quantity> operands) {
-    Quantity all = combine(operands);
-    Set<Unit> common = Set.of();
-    for (Quantity operand : operands) {
-      common = findCommonUnits(common, operand.amounts);
-      if (common == null) {
-        return all.withAmounts(Set.of(Unit.createMixed(all.getColumnName())));
-      }
-    }
-    return all.withAmounts(common);
+    return of(
+        operands.stream()
+            .map(Quantity::origin)
+            .max(Comparator.naturalOrder())
+            .orElse(Origin.LITERAL),
+        Amount.unite(listAmounts(operands)));
   }
 
-  /** Returns the units of a sum, or null if those of its terms may differ. */
-  static @Nullable Set<Unit> findCommonUnits(Set<Unit> left, Set<Unit> right) {
-    if (left.isEmpty() || right.isEmpty()) {
-      return left.isEmpty() ? right : left;
-    }
-    Set<Unit> leftUnits = Sets.difference(left, Set.of(Unit.CONVERTED));
-    Set<Unit> rightUnits = Sets.difference(right, Set.of(Unit.CONVERTED));
-    if (leftUnits.isEmpty() || rightUnits.isEmpty()) {
-      // A conversion's target is unknown, so it may be any one unit.
-      Set<Unit> units = leftUnits.isEmpty() ? right : left;
-      return units.stream().allMatch(Unit::isUniform) ? units : null;
-    }
-    Set<Unit> common = new HashSet<>();
-    for (Unit unit : Sets.union(leftUnits, rightUnits)) {
-      Unit ancestor = findAncestor(unit, leftUnits);
-      ancestor = ancestor == null ? null : findAncestor(ancestor, rightUnits);
-      if (ancestor == null) {
-        return left.size() == 1 && right.size() == 1
-            ? findConvertedUnits(left.iterator().next(), right.iterator().next())
-            : null;
-      }
-      common.add(ancestor);
-    }
-    return common;
+  static List<Amount> listAmounts(List<Quantity> quantities) {
+    return quantities.stream().map(Quantity::amount).filter(Objects::nonNull).toList();
   }
 
-  /**
-   * Amounts of two known units that have different factors, as in usd + 1.08 * eur, are converted.
-   */
-  private static @Nullable Set<Unit> findConvertedUnits(Unit left, Unit right) {
-    List<Object> leftFactors = left.listFactors();
-    List<Object> rightFactors = right.listFactors();
-    if (!left.isUniform() || !right.isUniform() || leftFactors.equals(rightFactors)) {
-      return null;
-    }
-    return Set.of(leftFactors.isEmpty() ? left : rightFactors.isEmpty() ? right : Unit.CONVERTED);
+  /** Returns whether a product with this may have another unit than its other operand. */
+  boolean isUndeclaredFactor() {
+    return amount == null && origin == Origin.DATA;
   }
 
-  private static @Nullable Unit findAncestor(Unit unit, Set<Unit> others) {
-    for (Unit other : others) {
-      Unit ancestor = unit.findCommonAncestor(other);
-      if (ancestor != null) {
-        return ancestor;
-      }
-    }
-    return null;
-  }
-
-  /** Returns the name of a unit column of the amounts, for a message. */
-  String getColumnName() {
-    return amounts.stream()
-        .map(Unit::columnName)
-        .filter(name -> !name.isEmpty())
-        .min(String::compareTo)
-        .orElse("the unit");
+  /** A join or a filter can choose among the literals of a relation, as among rates. */
+  Quantity readAsColumn() {
+    return origin == Origin.LITERAL
+        ? new Quantity(Origin.DATA, amount, value, key, labeledUnit, testedUnit)
+        : this;
   }
 
   Quantity mapUnits(UnaryOperator<Unit> mapper) {
     return new Quantity(
-        amounts.stream().map(mapper).collect(toSet()),
-        mentions.stream().map(mapper).collect(toSet()),
+        origin,
+        amount == null ? null : amount.mapUnits(mapper),
         value == null ? null : mapper.apply(value),
-        key == null ? null : mapper.apply(key));
+        key == null ? null : mapper.apply(key),
+        labeledUnit == null ? null : mapper.apply(labeledUnit),
+        testedUnit == null ? null : mapper.apply(testedUnit));
   }
 
-  Quantity mapAmounts(UnaryOperator<Unit> mapper) {
-    return withAmounts(amounts.stream().map(mapper).collect(toSet()));
+  Quantity mapAmount(UnaryOperator<Amount> mapper) {
+    return of(origin, amount == null ? null : mapper.apply(amount));
   }
 
-  Quantity withAmounts(Set<Unit> units) {
-    return new Quantity(units, mentions, null);
+  Quantity removeAmount() {
+    return of(origin, null);
   }
 
   Quantity withValue(@Nullable Unit unit) {
-    return new Quantity(amounts, mentions, unit);
+    return new Quantity(origin, amount, unit, unit, null, null);
   }
 
   Quantity withKey(@Nullable Unit unit) {
-    return new Quantity(amounts, mentions, value, unit);
+    return new Quantity(origin, amount, value, unit, labeledUnit, testedUnit);
   }
 
-  Quantity withMentions(Set<Unit> units) {
-    return new Quantity(amounts, Set.copyOf(Sets.union(mentions, units)), value, key);
+  Quantity withLabeledUnit(@Nullable Unit unit) {
+    return new Quantity(origin, amount, value, key, unit, testedUnit);
   }
 
-  Quantity removeAmounts() {
-    return withAmounts(Set.of());
-  }
-
-  Quantity removeMentions() {
-    return new Quantity(amounts, Set.of(), null);
-  }
-
-  /** Takes each amount whose unit the expression depends on to be converted. */
-  Quantity convertAmounts() {
-    return mapAmounts(unit -> findAncestor(unit, mentions) == null ? unit : Unit.CONVERTED);
+  Quantity withTestedUnit(@Nullable Unit unit) {
+    return new Quantity(origin, amount, value, key, labeledUnit, unit);
   }
 }

@@ -1,10 +1,13 @@
 package io.snaproll.sql.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.sql.error.SqlException;
 import io.snaproll.sql.error.SqlState;
@@ -13,7 +16,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,8 @@ public final class QueryTree {
   private static final List<String> CONDITION_TAGS =
       List.of("BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "BOOLEANTEST");
   static final int BOOLEAN_OID = 16;
-  private static final int NUMERIC_OID = 1_700;
+  private static final int UNKNOWN_OID = 705;
+  private static final List<Integer> TEXT_OIDS = List.of(25, 1_042, 1_043);
 
   /** Those of an explicit and of an implicit cast. */
   private static final List<Integer> CAST_FORMATS = List.of(1, 2);
@@ -185,20 +188,21 @@ public final class QueryTree {
     return removeCasts().get("constisnull").is("true");
   }
 
-  /** Returns whether this is the integer {@code value}, which fits in a byte. */
-  boolean isByteLiteral(int value) {
-    QueryTree literal = removeCasts();
-    if (!literal.has("constvalue")) {
-      return false;
+  /**
+   * Returns null unless this is a literal of text, whose bytes follow a header if it has a type.
+   */
+  @Nullable String findLiteralText() {
+    boolean isUntyped = getTypeOid() == UNKNOWN_OID;
+    if (!has("constvalue") || !(isUntyped || TEXT_OIDS.contains(getTypeOid()))) {
+      return null;
     }
-    List<Integer> bytes = literal.listLiteralBytes();
-    if (literal.getTypeOid() == NUMERIC_OID) {
-      // After the length come 16 bits of format, sign, scale (masked) and weight, then the digits.
-      int header = (bytes.get(4) & 0x7f) | ((bytes.get(5) & 0xe0) << 8);
-      List<Integer> digits = bytes.subList(6, bytes.size());
-      return header == 0x8000 && (value == 0 ? digits.isEmpty() : digits.equals(List.of(value, 0)));
-    }
-    return bytes.getFirst() == value && bytes.stream().skip(1).allMatch(other -> other == 0);
+    List<Integer> bytes = listLiteralBytes();
+    return new String(
+        Bytes.toArray(
+            isUntyped
+                ? bytes.subList(0, bytes.size() - 1)
+                : bytes.subList(Integer.BYTES, bytes.size())),
+        UTF_8);
   }
 
   /** Returns the bytes of a CONST other than NULL, which follow their count in brackets. */
@@ -301,20 +305,11 @@ public final class QueryTree {
 
   /** Returns equal hashes for expressions that differ only in their position in the SQL. */
   HashCode hashStructure() {
-    return hashStructure(_ -> null);
-  }
-
-  /** {@code override} returns the hash of a node, or null for that of its structure. */
-  HashCode hashStructure(Function<QueryTree, @Nullable HashCode> override) {
-    HashCode hash = override.apply(this);
-    if (hash != null) {
-      return hash;
-    }
     List<QueryTree> locations = LOCATION_FIELDS.stream().filter(this::has).map(this::get).toList();
     Hasher hasher = Hashing.murmur3_128().newHasher().putUnencodedChars(tag);
     children.stream()
         .filter(child -> !locations.contains(child))
-        .forEach(child -> hasher.putBytes(child.hashStructure(override).asBytes()));
+        .forEach(child -> hasher.putBytes(child.hashStructure().asBytes()));
     return hasher.hash();
   }
 

@@ -1,7 +1,6 @@
 package io.snaproll.sql.engine;
 
 import com.google.common.collect.Sets;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -12,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columnName for messages
  * @param identity is equal only for values that are equal in each row
- * @param parent a unit that this one equals except where an outer join has made it NULL, or that
- *     was scaled to this one
+ * @param parent a unit that this one equals except where an outer join has made it NULL
  */
 record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent) {
   /** How the value varies. */
@@ -21,25 +19,11 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
     /** The same in the whole statement. */
     CONSTANT,
     /** May differ between rows. */
-    VARIABLE,
-    /** That of an amount which an expression of its unit has converted. */
-    CONVERTED,
-    /** That of a value, such as an array, which may hold amounts of several units. */
-    MIXED
+    VARIABLE
   }
-
-  /**
-   * The identity of a constant unit whose amounts have been multiplied or divided by a constant.
-   */
-  private record Scale(Object identity, Object factor) {}
 
   /** The identity of a COALESCE of some, but not all, of the sides of outer joins on a unit. */
   private record PartialKey(Set<Object> operandIdentities) {}
-
-  /** The identity of a constant unit to which the test of a CASE has restricted amounts. */
-  private record Selection(Object identity) {}
-
-  static final Unit CONVERTED = new Unit(Kind.CONVERTED, "", "", null);
 
   static Unit createVariable(String columnName) {
     return new Unit(Kind.VARIABLE, columnName, new Object(), null);
@@ -47,10 +31,6 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
 
   static Unit createConstant(String columnName, Object identity) {
     return new Unit(Kind.CONSTANT, columnName, identity, null);
-  }
-
-  static Unit createMixed(String columnName) {
-    return new Unit(Kind.MIXED, columnName, new Object(), null);
   }
 
   Unit withParent(@Nullable Unit otherParent) {
@@ -64,43 +44,6 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
 
   Unit withColumnName(String otherName) {
     return new Unit(kind, otherName, identity, parent);
-  }
-
-  /** Returns the unit of a product with a constant, which may be a rate if this unit is known. */
-  Unit applyFactor(Object factor) {
-    return getRoot().kind == Kind.CONSTANT
-        ? new Unit(Kind.CONSTANT, columnName, new Scale(identity, factor), this)
-        : this;
-  }
-
-  /**
-   * Returns the unit of amounts that a CASE has restricted to this constant. One whose value is not
-   * known may be any one unit.
-   */
-  Unit createSelection() {
-    Unit root = getRoot();
-    return root.identity instanceof String
-        ? new Unit(Kind.CONSTANT, columnName, new Selection(root.identity), root)
-        : CONVERTED;
-  }
-
-  /** Returns the unit after a factor that varies, which is taken for a selected amount's rate. */
-  Unit convertSelection() {
-    return streamAncestors().anyMatch(unit -> unit.identity instanceof Selection)
-        ? CONVERTED
-        : this;
-  }
-
-  /** Returns whether an expression of the unit has applied a factor to the amounts. */
-  boolean isConverted() {
-    return (listFactors().isEmpty() ? this : convertSelection()).equals(CONVERTED);
-  }
-
-  List<Object> listFactors() {
-    return streamAncestors()
-        .flatMap(
-            unit -> unit.identity instanceof Scale scale ? Stream.of(scale.factor) : Stream.empty())
-        .toList();
   }
 
   /**
@@ -154,16 +97,14 @@ record Unit(Kind kind, String columnName, Object identity, @Nullable Unit parent
 
   /** Returns the nearest unit that amounts of both have, or null if they may differ. */
   @Nullable Unit findCommonAncestor(Unit other) {
-    return kind == Kind.MIXED
-        ? null
-        : streamAncestors()
-            .filter(unit -> other.streamAncestors().anyMatch(unit::isSame))
-            .findFirst()
-            .orElse(null);
+    return streamAncestors()
+        .filter(unit -> other.streamAncestors().anyMatch(unit::isSame))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns whether amounts of this unit have one unit in all rows of the statement. */
   boolean isUniform() {
-    return getRoot().kind == Kind.CONSTANT || kind == Kind.CONVERTED;
+    return getRoot().kind == Kind.CONSTANT;
   }
 }

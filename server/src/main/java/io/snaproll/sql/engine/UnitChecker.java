@@ -2,10 +2,8 @@ package io.snaproll.sql.engine;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
-import com.google.common.hash.HashCode;
 import io.snaproll.runtime.WorkLimits;
 import io.snaproll.schema.View;
 import io.snaproll.sql.error.SqlException;
@@ -24,10 +22,28 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a statement that aggregates or adds amounts, unless they are known to have one unit: it
- * is a grouping key, is joined or is filtered to one value, or an expression that depends on it has
- * converted them, such as a CASE with several factors or a joined rate. A node that it does not
- * know passes on all the amounts of its operands. Counts have no unit. One thread uses it.
+ * Refuses a statement that adds or aggregates amounts, unless it proves that they have one unit.
+ * One thread uses it.
+ *
+ * <p>The invariant: wherever an expression holds an amount, that amount's unit equals each {@link
+ * Amount#units unit} that the check gives the expression. It holds by induction over expressions.
+ *
+ * <ul>
+ *   <li>A view's measure has the unit of its row, and {@code convert_unit} the one that it
+ *       declares. No other rule introduces a unit.
+ *   <li>A sum, a CASE, a COALESCE and a set operation keep only the units that all their amounts
+ *       have, and a sum with none left is refused. Two units are the same only where a condition on
+ *       the row makes them so; see {@link UnitEqualities}.
+ *   <li>An aggregate or a window keeps only the units that are the same in all of its input rows:
+ *       constants, keys, and those of an enclosing query. With none left it is refused.
+ *   <li>A product keeps the units if its factor consists of literals and counts, or if {@code
+ *       scale_amount} declares so. Any other product is marked, and shares no unit with any amount.
+ *       It can still be aggregated within its original unit.
+ * </ul>
+ *
+ * <p>So every addition that is accepted has operands of one unit. No rule reads a factor's value or
+ * what it depends on, so no spelling of a factor can pass for a conversion. The check trusts the
+ * two declarations, and that a literal factor is no rate.
  */
 public final class UnitChecker {
   private static final Set<Integer> FLOAT_OIDS = Set.of(700, 701);
@@ -35,24 +51,24 @@ public final class UnitChecker {
   /** The integers, floats, money, interval and numeric. */
   private static final Set<Integer> NUMBER_OIDS = Set.of(20, 21, 23, 700, 701, 790, 1_186, 1_700);
 
-  private static final int COUNT_OID = 2_147;
-  private static final Set<String> PRODUCT_OPERATORS = Set.of("*", "/");
+  private static final Set<Integer> COUNT_OIDS = Set.of(2_147, 2_803);
+
+  /** Operators and functions whose operands without a unit are no factors. */
+  private static final Set<String> ADDITIVE_NAMES = Set.of("+", "-", "%", "round", "trunc");
+
   private static final int IMPLICIT_CAST_FORMAT = 2;
   private static final int SCALAR_SUBLINK_TYPE = 4;
   private static final int ARRAY_SUBLINK_TYPE = 6;
-  private static final int PASS_COUNT = 4;
 
   private final EngineCatalog catalog;
   private final UnitEqualities equalities;
+  private final UnitLabels labels;
   private final WorkLimits limits;
   private final boolean namesFloatType;
 
   private final ScanConditions scans;
   private final Function<ColumnCondition, @Nullable String> singleValueFinder;
   private boolean appliesRestrictions;
-
-  /** Whether an expression of the unit is taken for a tax or a fee, which converts nothing. */
-  private boolean keepsRowUnits;
 
   private UnitChecker(
       QueryTree statement,
@@ -66,6 +82,15 @@ public final class UnitChecker {
     this.limits = limits;
     equalities =
         new UnitEqualities(catalog, scans.conditions.scopes, this::findSingleValue, this::evaluate);
+    equalities.hasNullableUnit =
+        statement.findAll("RANGETBLENTRY").stream()
+            .map(catalog::findView)
+            .anyMatch(
+                view ->
+                    view != null
+                        && view.unitDimensionIndex() >= 0
+                        && view.dimensions().get(view.unitDimensionIndex()).nullable());
+    labels = new UnitLabels(catalog, scans.conditions.scopes);
     namesFloatType =
         statement.findAll("PARAM").stream()
                 .anyMatch(node -> FLOAT_OIDS.contains(node.getInt("paramtype")))
@@ -84,19 +109,16 @@ public final class UnitChecker {
       Function<ColumnCondition, @Nullable String> singleValueFinder,
       WorkLimits limits) {
     UnitChecker checker = new UnitChecker(statement, catalog, scans, singleValueFinder, limits);
-    // Any pass is a proof. A unit that is constant from the start hides an outer join on it.
-    for (int pass = 0; ; pass++) {
-      checker.appliesRestrictions = pass % 2 == 1;
-      checker.equalities.mergesConstants = checker.appliesRestrictions;
-      checker.keepsRowUnits = pass >= 2;
-      try {
-        checker.checkQuery(statement, null);
-        return;
-      } catch (SqlException e) {
-        if (e.state() != SqlState.GROUPING_ERROR || pass == PASS_COUNT - 1) {
-          throw e;
-        }
+    // Either pass is a proof. A unit that is constant from the start hides an outer join on it.
+    try {
+      checker.checkQuery(statement, null);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.GROUPING_ERROR) {
+        throw e;
       }
+      checker.appliesRestrictions = true;
+      checker.equalities.mergesConstants = true;
+      checker.checkQuery(statement, null);
     }
   }
 
@@ -105,8 +127,8 @@ public final class UnitChecker {
     return condition == null ? null : singleValueFinder.apply(condition);
   }
 
-  /** Returns the unit of a view's rows on which the result depends. No rows suit any one unit. */
-  private Unit findUnit(View view, UnitScope scope) {
+  /** Returns the unit of a view's rows on which the result depends, or null for no rows. */
+  private @Nullable Unit findUnit(View view, UnitScope scope) {
     String name = view.dimensions().get(view.unitDimensionIndex()).name();
     if (!appliesRestrictions) {
       return Unit.createVariable(name);
@@ -120,7 +142,7 @@ public final class UnitChecker {
       values.add(conditions.stream().map(singleValueFinder).filter(Objects::nonNull).findFirst());
     }
     if (values.size() != 1) {
-      return values.isEmpty() ? Unit.CONVERTED : Unit.createVariable(name);
+      return values.isEmpty() ? null : Unit.createVariable(name);
     }
     return values
         .iterator()
@@ -172,10 +194,13 @@ public final class UnitChecker {
     Map<Object, Integer> numbersByIdentity = new HashMap<>();
     List<Integer> pattern = new ArrayList<>();
     for (Quantity column : columns) {
-      pattern.add(-1 - column.amounts().size());
+      Amount amount = column.amount();
+      Set<Unit> units = amount == null ? Set.of() : amount.units();
+      pattern.add(amount == null ? -1 : -2 - units.size());
+      pattern.add(amount != null && amount.hasUndeclaredFactor() ? 1 : 0);
+      pattern.add(column.origin() == Quantity.Origin.DATA ? 1 : 0);
       Stream.concat(
-              column.amounts().stream(),
-              Stream.of(column.value(), column.key()).filter(Objects::nonNull))
+              units.stream(), Stream.of(column.value(), column.key()).filter(Objects::nonNull))
           .map(Unit::getRoot)
           .forEach(
               unit -> {
@@ -193,7 +218,7 @@ public final class UnitChecker {
     List<Quantity> columns = new ArrayList<>(known.subList(0, Math.min(columnCount, known.size())));
     // SEARCH and CYCLE append columns that hold earlier rows.
     Quantity rest =
-        relation.has("ctename") ? mixAmounts(Quantity.combine(known), scope) : Quantity.NONE;
+        relation.has("ctename") ? mixAmounts(Quantity.unite(known), scope) : Quantity.DATA;
     columns.addAll(Collections.nCopies(columnCount - columns.size(), rest));
     return columns;
   }
@@ -219,20 +244,8 @@ public final class UnitChecker {
       return Collections.nCopies(
           relation.get("eref").getList("colnames").size(),
           evaluate(relation.get("tablefunc"), scope));
-    } else if (view != null && view.unitDimensionIndex() >= 0) {
-      Unit unit = findUnit(view, scope);
-      columns.addAll(Collections.nCopies(view.dimensions().size(), Quantity.NONE));
-      columns.set(
-          view.unitDimensionIndex(),
-          unit.equals(Unit.CONVERTED)
-              ? Quantity.ofUnit(Unit.createConstant("", new Object()))
-              : Quantity.ofUnit(unit));
-      for (int i = 0; i < view.measures().size(); i++) {
-        columns.add(
-            view.formula().aggregates().get(i).countsRows()
-                ? Quantity.NONE
-                : Quantity.ofAmount(unit));
-      }
+    } else if (view != null) {
+      return listViewColumns(view, scope);
     }
     for (QueryTree function : relation.getList("functions")) {
       columns.addAll(
@@ -243,10 +256,27 @@ public final class UnitChecker {
     return columns;
   }
 
+  private List<Quantity> listViewColumns(View view, UnitScope scope) {
+    List<Quantity> columns =
+        new ArrayList<>(Collections.nCopies(view.dimensions().size(), Quantity.DATA));
+    Quantity measure = Quantity.DATA;
+    if (view.unitDimensionIndex() >= 0) {
+      Unit unit = findUnit(view, scope);
+      measure = Quantity.ofAmount(unit == null ? null : Amount.of(unit));
+      columns.set(
+          view.unitDimensionIndex(),
+          Quantity.DATA.withValue(unit == null ? Unit.createConstant("", new Object()) : unit));
+    }
+    for (int i = 0; i < view.measures().size(); i++) {
+      columns.add(view.formula().aggregates().get(i).countsRows() ? Quantity.COUNT : measure);
+    }
+    return columns;
+  }
+
   private List<Quantity> evaluateAll(List<QueryTree> nodes, UnitScope scope) {
     List<Quantity> quantities = new ArrayList<>();
     for (QueryTree node : nodes) {
-      quantities.add(node.children().isEmpty() ? Quantity.NONE : evaluate(node, scope));
+      quantities.add(node.children().isEmpty() ? Quantity.LITERAL : evaluate(node, scope));
     }
     return quantities;
   }
@@ -255,65 +285,41 @@ public final class UnitChecker {
     limits.checkActivePeriodically();
     return switch (node.tag()) {
       case "VAR" -> evaluateVariable(node, scope);
-      case "CONST" -> Quantity.NONE.withValue(UnitEqualities.findLiteralUnit(node));
+      case "CONST" -> Quantity.LITERAL.withValue(UnitEqualities.findLiteralUnit(node));
       case "TARGETENTRY" -> evaluate(node.get("expr"), scope);
       case "RELABELTYPE" -> evaluate(node.get("arg"), scope);
-      case "SUBLINK" -> evaluateSubquery(node, scope);
+      case "SUBLINK" -> evaluateSubquery(node, scope).readAsColumn();
       case "AGGREF" ->
           evaluateAggregate(node, scope, scope.getAncestor(node.getInt("agglevelsup")));
       case "WINDOWFUNC" -> evaluateAggregate(node, scope, scope);
       case "BOOLEXPR", "NULLTEST", "SCALARARRAYOPEXPR", "ROWCOMPAREEXPR" ->
-          Quantity.combine(evaluateAll(node.children(), scope)).removeAmounts();
+          Quantity.unite(evaluateAll(node.children(), scope)).removeAmount();
       case "OPEXPR", "FUNCEXPR" ->
           ColumnCondition.convertsCharToText(node)
               ? evaluate(node.getList("args").getFirst(), scope)
               : evaluateCall(node, scope);
       case "CASEEXPR" -> evaluateCase(node, scope);
-      case "NULLIFEXPR" -> evaluateAll(node.getList("args"), scope).getFirst().withValue(null);
-      case "COALESCEEXPR" -> evaluateCoalesce(node, scope);
-      default -> finishValue(node, Quantity.unite(evaluateAll(node.children(), scope)));
+      case "NULLIFEXPR" -> {
+        List<Quantity> operands = evaluateAll(node.getList("args"), scope);
+        yield uniteValues(node, List.of(operands.getFirst(), operands.getLast().removeAmount()));
+      }
+      case "COALESCEEXPR" -> {
+        List<Quantity> operands = evaluateAll(node.getList("args"), scope);
+        yield equalities.assignCoalescedUnit(
+            uniteValues(node, operands), node.getList("args"), operands);
+      }
+      default -> uniteValues(node, evaluateAll(node.children(), scope));
     };
   }
 
-  /**
-   * A sum, a row or a text of an amount and something that depends on its unit converts nothing.
-   */
-  private static Quantity finishValue(QueryTree node, Quantity quantity) {
-    if (node.getTypeOid() == QueryTree.BOOLEAN_OID) {
-      return quantity.removeAmounts();
-    }
-    return quantity.amounts().stream().allMatch(Unit::isConverted)
-        ? quantity
-        : quantity.removeMentions();
-  }
-
-  private static Quantity convertValue(QueryTree node, Quantity quantity) {
-    return NUMBER_OIDS.contains(node.getTypeOid())
-        ? quantity.convertAmounts()
-        : finishValue(node, quantity);
-  }
-
-  /** The fallback of a converted amount is taken to have the target unit, which needs no rate. */
-  private Quantity evaluateCoalesce(QueryTree node, UnitScope scope) {
-    List<Quantity> operands = evaluateAll(node.getList("args"), scope);
-    List<Quantity> results = new ArrayList<>();
-    Set<Unit> mentions = new HashSet<>();
-    for (Quantity operand : operands) {
-      results.add(convertValue(node, operand.withMentions(mentions)));
-      if (!operand.amounts().isEmpty()) {
-        mentions.addAll(operand.mentions());
-      }
-    }
-    return equalities.assignCoalescedUnit(
-        finishValue(node, Quantity.unite(results)), node.getList("args"), operands);
+  private static Quantity uniteValues(QueryTree node, List<Quantity> operands) {
+    Quantity united = Quantity.unite(operands);
+    return node.getTypeOid() == QueryTree.BOOLEAN_OID ? united.removeAmount() : united;
   }
 
   private Quantity evaluateVariable(QueryTree column, UnitScope scope) {
     UnitScope owner = scope.getAncestor(column.getInt("varlevelsup"));
     Quantity quantity = evaluateColumn(column, owner).mapUnits(scope::resolve);
-    if (keepsRowUnits) {
-      quantity = quantity.removeMentions().withValue(quantity.value()).withKey(quantity.key());
-    }
     Unit unit = quantity.value();
     // The condition that has fixed the unit may be within the nullable side of an outer join.
     return unit != null && unit.parent() == null && owner.isFixed(unit) && column.isNulledByQuery()
@@ -330,10 +336,9 @@ public final class UnitChecker {
     List<Quantity> columns = scope.relations.get(relationIndex);
     if (index < 0) {
       return Quantity.unite(
-              aliases.isEmpty()
-                  ? Lists.transform(columns, other -> other.mapUnits(scope::resolve))
-                  : evaluateAll(aliases, scope))
-          .removeMentions();
+          aliases.isEmpty()
+              ? Lists.transform(columns, other -> other.mapUnits(scope::resolve))
+              : evaluateAll(aliases, scope));
     }
     Quantity quantity =
         aliases.isEmpty() ? columns.get(index) : evaluate(aliases.get(index), scope);
@@ -341,13 +346,13 @@ public final class UnitChecker {
   }
 
   private Quantity evaluateSubquery(QueryTree link, UnitScope scope) {
-    Quantity test = evaluate(link.get("testexpr"), scope);
+    evaluate(link.get("testexpr"), scope);
     List<Quantity> columns = checkQuery(link.get("subselect"), scope);
     return switch (link.getInt("subLinkType")) {
       // Without a row it is NULL, so it does not tell the unit of another amount.
       case SCALAR_SUBLINK_TYPE -> columns.getFirst().withValue(null);
       case ARRAY_SUBLINK_TYPE -> mixAmounts(columns.getFirst(), scope);
-      default -> test.removeAmounts();
+      default -> Quantity.DATA;
     };
   }
 
@@ -355,247 +360,162 @@ public final class UnitChecker {
    * Returns the quantity of a value that holds those of all rows of a subquery of {@code scope}.
    */
   private static Quantity mixAmounts(Quantity rows, UnitScope scope) {
-    return rows.amounts().stream()
-            .allMatch(unit -> unit.isUniform() || scope.isDeclared(unit.getRoot()))
-        ? rows.removeMentions()
-        : Quantity.ofAmount(Unit.createMixed(rows.getColumnName()));
+    return rows.mapAmount(
+        amount -> amount.retainUnits(unit -> unit.isUniform() || scope.isDeclared(unit.getRoot())));
   }
 
-  /** A CASE converts amounts only if its results have different factors. Otherwise it filters. */
+  /** A result is evaluated without its test, which does not filter the input of a window in it. */
   private Quantity evaluateCase(QueryTree node, UnitScope scope) {
-    List<CaseBranch> branches = CaseBranch.listBranches(node);
-    List<QueryTree> tests = new ArrayList<>(Lists.transform(branches, CaseBranch::test));
-    tests.add(node.get("arg"));
-    Set<Unit> mentions = Quantity.combine(evaluateAll(tests, scope)).mentions();
-    List<Quantity> results = new ArrayList<>();
-    List<Quantity> selections = new ArrayList<>();
-    Set<List<Object>> factorLists = new HashSet<>();
-    for (CaseBranch branch : branches) {
-      Quantity result = evaluate(branch.result(), scope).withMentions(mentions);
-      results.add(result);
-      if (!mentions.isEmpty() && !result.amounts().isEmpty()) {
-        List<Object> factors = listFactors(branch.result(), new HashSet<>());
-        factorLists.add(factors);
-        Quantity selection = selectAmounts(result, branch, factors, scope);
-        boolean isConverted =
-            !selection.amounts().stream().allMatch(Unit::isUniform) && joinsRate(branch, scope);
-        selections.add(isConverted ? selection.withAmounts(Set.of(Unit.CONVERTED)) : selection);
-      }
+    List<Quantity> operands = new ArrayList<>();
+    operands.add(evaluate(node.get("arg"), scope).removeAmount());
+    for (CaseBranch branch : CaseBranch.listBranches(node)) {
+      operands.add(evaluate(branch.test(), scope).removeAmount());
+      operands.add(
+          evaluate(branch.result(), scope)
+              .mapAmount(amount -> equalities.restrictToBranch(amount, branch, scope)));
     }
-    if (factorLists.size() > 1) {
-      results.replaceAll(result -> convertValue(node, result.mapAmounts(Unit::convertSelection)));
-    }
-    Quantity all = Quantity.unite(results);
-    return finishValue(
-        node, factorLists.size() == 1 ? uniteSelections(all, selections, scope) : all);
-  }
-
-  /** Returns whether the test of {@code branch} joins a rate that converts its result. */
-  private boolean joinsRate(CaseBranch branch, UnitScope scope) {
-    // A second evaluation of each nested CASE would take exponential time.
-    return branch.result().findAll("CASEEXPR").isEmpty()
-        && equalities
-            .evaluateInBranch(branch, scope, () -> evaluate(branch.result(), scope))
-            .amounts()
-            .equals(Set.of(Unit.CONVERTED));
-  }
-
-  /** Returns {@code all} with the unit that all of its {@code selections} have, if there is one. */
-  private Quantity uniteSelections(Quantity all, List<Quantity> selections, UnitScope scope) {
-    Set<Unit> units = Quantity.unite(selections).amounts();
-    boolean selectsOneUnit =
-        units.stream().noneMatch(unit -> unit.kind() == Unit.Kind.MIXED)
-            && (units.stream().allMatch(Unit::isUniform) || !isGroupedByUnit(all, scope));
-    return selectsOneUnit ? all.withAmounts(units) : all;
-  }
-
-  private Quantity selectAmounts(
-      Quantity result, CaseBranch branch, List<Object> factors, UnitScope scope) {
-    return equalities
-        .restrictToBranch(result, branch, scope)
-        .mapAmounts(
-            unit -> {
-              if (!unit.isUniform() || result.amounts().contains(unit)) {
-                return unit;
-              }
-              Unit selection = unit.createSelection();
-              for (Object factor : factors) {
-                selection = selection.applyFactor(factor);
-              }
-              return selection;
-            });
-  }
-
-  private boolean isGroupedByUnit(Quantity quantity, UnitScope scope) {
-    return scope.query.getList("rtable").stream()
-        .flatMap(relation -> relation.getList("groupexprs").stream())
-        // A function in FROM is evaluated before the later relations are known.
-        .filter(key -> key.is("VAR") && key.getInt("varno") <= scope.relations.size())
-        .map(key -> evaluate(key, scope).key())
-        .anyMatch(key -> quantity.amounts().stream().allMatch(unit -> unit.isSame(key)));
-  }
-
-  /**
-   * Returns the factors in {@code node} and in the definitions of its columns, inner ones first.
-   */
-  private List<Object> listFactors(QueryTree node, Set<QueryTree> visitedDefinitions) {
-    limits.checkActivePeriodically();
-    List<Object> factors = new ArrayList<>();
-    for (QueryTree column : node.findAll("VAR")) {
-      QueryTree definition = findDefinition(column);
-      if (definition != null && visitedDefinitions.add(definition)) {
-        factors.addAll(listFactors(definition, visitedDefinitions));
-      }
-    }
-    for (QueryTree call :
-        Iterables.concat(node.findAll("OPEXPR").reversed(), node.findAll("FUNCEXPR"))) {
-      if ((PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))
-              && listIndicatorBranches(call).isEmpty())
-          || "div".equals(catalog.findImmutableFunctionName(call))) {
-        factors.add(Objects.requireNonNullElseGet(findConstantFactor(call), call::hashStructure));
-      }
-    }
-    return factors;
-  }
-
-  private static List<CaseBranch> listIndicatorBranches(QueryTree product) {
-    return product.getList("args").stream()
-        .flatMap(factor -> CaseBranch.listIndicatorBranches(factor).stream())
-        .toList();
-  }
-
-  /** A factor that is 0 or 1 only filters. */
-  private Quantity evaluateProduct(QueryTree call, List<Quantity> operands, UnitScope scope) {
-    Quantity all = Quantity.combine(operands);
-    List<CaseBranch> branches = listIndicatorBranches(call);
-    if (!branches.isEmpty() && !keepsRowUnits) {
-      List<Object> factors =
-          call.getList("args").stream()
-              .filter(operand -> CaseBranch.listIndicatorBranches(operand).isEmpty())
-              .flatMap(operand -> listFactors(operand, new HashSet<>()).stream())
-              .toList();
-      List<Quantity> selections =
-          branches.stream().map(branch -> selectAmounts(all, branch, factors, scope)).toList();
-      return finishValue(call, uniteSelections(all, selections, scope));
-    }
-    Object factor = findConstantFactor(call);
-    return convertValue(call, all)
-        .mapAmounts(unit -> factor == null ? unit.convertSelection() : unit.applyFactor(factor));
+    return uniteValues(node, operands);
   }
 
   private Quantity evaluateCall(QueryTree call, UnitScope scope) {
     List<Quantity> operands = evaluateAll(call.getList("args"), scope);
-    if (PRODUCT_OPERATORS.contains(catalog.getOperatorName(call))) {
-      return evaluateProduct(call, operands, scope);
+    String name =
+        call.is("OPEXPR")
+            ? catalog.getOperatorName(call)
+            : Objects.requireNonNullElse(catalog.findImmutableFunctionName(call), "");
+    return switch (name) {
+      case "convert_unit" -> convertUnit(call.getList("args").getLast(), operands.getLast());
+      case "scale_amount" ->
+          operands.getFirst().amount() != null && operands.getLast().amount() == null
+              ? Quantity.ofAmount(operands.getFirst().amount())
+              : multiply(operands);
+      case "*" -> multiply(operands);
+      case "/", "div" -> isRatio(operands) ? Quantity.DATA : multiply(operands);
+      default ->
+          NUMBER_OIDS.contains(call.getTypeOid())
+              ? evaluateArithmetic(call, name, operands)
+              : describeUnitUse(call, operands, scope);
+    };
+  }
+
+  private Quantity convertUnit(QueryTree target, Quantity quantity) {
+    Unit unit =
+        quantity.value() != null ? quantity.value() : equalities.findConstantUnit(target, "");
+    if (unit == null) {
+      throw SqlState.GROUPING_ERROR.createError(
+          "the third argument of convert_unit must be a constant, such as 'USD', or a unit column");
     }
-    Quantity all = Quantity.combine(operands);
-    if (NUMBER_OIDS.contains(call.getTypeOid())) {
-      Set<Unit> common = Set.of();
-      for (Quantity operand : operands) {
-        common = Quantity.findCommonUnits(common, operand.amounts());
-        if (common == null) {
-          if (keepsRowUnits) {
-            throw createMixedUnitsError(all, "add", "join on");
-          }
-          keepsRowUnits = true;
-          Quantity sum = evaluateCall(call, scope);
-          keepsRowUnits = false;
-          return sum;
-        }
-      }
+    return Quantity.ofAmount(Amount.of(unit));
+  }
+
+  /** The quotient of two amounts of one unit has none. */
+  private static boolean isRatio(List<Quantity> operands) {
+    List<Amount> amounts = Quantity.listAmounts(operands);
+    return amounts.size() == 2
+        && !amounts.getFirst().uniteWith(amounts.getLast()).units().isEmpty();
+  }
+
+  private static Quantity multiply(List<Quantity> operands) {
+    return Quantity.listAmounts(operands).stream()
+        .reduce(Amount::multiplyBy)
+        .map(amount -> applyFactors(Quantity.ofAmount(amount), operands))
+        .orElseGet(() -> Quantity.unite(operands));
+  }
+
+  private static Quantity applyFactors(Quantity result, List<Quantity> operands) {
+    return operands.stream().anyMatch(Quantity::isUndeclaredFactor)
+        ? result.mapAmount(Amount::addUndeclaredFactor)
+        : result;
+  }
+
+  /** Any function with a numeric result may add its amounts, and multiply them by the rest. */
+  private Quantity evaluateArithmetic(QueryTree call, String name, List<Quantity> operands) {
+    Quantity result = Quantity.unite(operands);
+    Amount amount = result.amount();
+    if (amount != null && amount.units().isEmpty() && Quantity.listAmounts(operands).size() > 1) {
+      throw createMixedUnitsError(amount, "add", "join on");
     }
-    if (!namesFloatType
-        && !all.amounts().isEmpty()
+    if (amount != null
+        && !namesFloatType
         && call.getInt("funcformat") == IMPLICIT_CAST_FORMAT
         && FLOAT_OIDS.contains(call.getInt("funcresulttype"))) {
       throw SqlState.FEATURE_NOT_SUPPORTED.createError(
           "the query would convert an amount to floating point; cast it to float8 to accept that");
     }
-    return finishValue(call, Quantity.unite(operands));
+    return ADDITIVE_NAMES.contains(name) ? result : applyFactors(result, operands);
   }
 
-  private @Nullable Object findConstantFactor(QueryTree call) {
-    for (QueryTree operand : call.getList("args")) {
-      if (isConstantFactor(operand)) {
-        return List.of(catalog.getOperatorName(call), operand.hashStructure(this::hashReference));
-      }
+  /** A condition may test a unit, and a text may be a label that contains one. */
+  private Quantity describeUnitUse(QueryTree call, List<Quantity> operands, UnitScope scope) {
+    Quantity result = uniteValues(call, operands);
+    if (call.getTypeOid() == QueryTree.BOOLEAN_OID) {
+      ColumnCondition condition = scans.conditions.findCondition(call);
+      return condition == null
+          ? result
+          : result.withTestedUnit(evaluate(condition.column(), scope).value());
     }
-    return null;
-  }
-
-  private boolean isConstantFactor(QueryTree operand) {
-    return !operand.hasAggregate()
-        && operand.findFreeColumns().keySet().stream()
-            .allMatch(column -> findConstantDefinition(column) != null);
-  }
-
-  /** Returns the hash of what a part of a factor refers to, or null if it is no reference. */
-  private @Nullable HashCode hashReference(QueryTree node) {
-    limits.checkActivePeriodically();
-    if (node.getInt("subLinkType") == SCALAR_SUBLINK_TYPE) {
-      QueryTree output = QueryScopes.findOutput(node.get("subselect"), 0);
-      return output != null && isConstantFactor(output)
-          ? output.hashStructure(this::hashReference)
-          : null;
-    }
-    QueryTree target = node.has("ctelevelsup") ? node.get("ctename") : findConstantDefinition(node);
-    return target == null ? null : target.hashStructure();
-  }
-
-  private @Nullable QueryTree findDefinition(QueryTree column) {
-    QueryScopes scopes = scans.conditions.scopes;
-    return column.getInt("varattno") > 0 ? scopes.findDefinition(scopes.getSource(column)) : null;
-  }
-
-  private @Nullable QueryTree findConstantDefinition(QueryTree column) {
-    QueryTree definition = findDefinition(column);
-    if (definition != null && definition.is("VAR")) {
-      return findConstantDefinition(definition);
-    }
-    return definition != null
-            && definition.findFreeColumns().isEmpty()
-            && !definition.hasAggregate()
-        ? definition
-        : null;
+    QueryTree column = labels.findDeterminedColumn(call);
+    return column == null ? result : result.withLabeledUnit(evaluate(column, scope).key());
   }
 
   /** {@code owner} is the level over whose rows {@code call} aggregates. */
   private Quantity evaluateAggregate(QueryTree call, UnitScope scope, UnitScope owner) {
     boolean isWindow = call.is("WINDOWFUNC");
-    Quantity operands =
-        scope.evaluateInIsolation(
-            () -> {
-              equalities.addCondition(
-                  scans.conditions.listImpliedConjuncts(call.get("aggfilter")), call, scope);
-              evaluate(call.get("aggfilter"), scope);
-              evaluate(call.get("aggdirectargs"), scope);
-              // The keys of an aggregate's ORDER BY are junk.
-              List<Quantity> arguments = new ArrayList<>();
-              for (QueryTree argument : call.getList("args")) {
-                Quantity quantity = evaluate(argument, scope);
-                arguments.add(argument.get("resjunk").is("true") ? Quantity.NONE : quantity);
-              }
-              return Quantity.unite(arguments);
-            });
-    if (call.getInt(isWindow ? "winfnoid" : "aggfnoid") == COUNT_OID) {
-      return Quantity.NONE;
+    Quantity result =
+        scope
+            .evaluateInIsolation(() -> evaluateArguments(call, scope))
+            .mapAmount(amount -> retainGroupUnits(amount, call, scope, owner));
+    if (COUNT_OIDS.contains(call.getInt(isWindow ? "winfnoid" : "aggfnoid"))) {
+      return Quantity.COUNT;
     }
-    List<Unit> variables =
-        new ArrayList<>(operands.amounts().stream().filter(unit -> !owner.isFixed(unit)).toList());
-    Set<Integer> keyNumbers = variables.isEmpty() ? Set.of() : listKeyNumbers(call, owner.query);
-    for (QueryTree output : owner.query.getList("targetList")) {
-      if (keyNumbers.contains(output.getInt("ressortgroupref"))) {
-        Unit key = evaluate(output, owner).key();
-        variables.removeIf(unit -> unit.streamAncestors().anyMatch(other -> other.isSame(key)));
-      }
+    Amount amount = result.amount();
+    if (amount != null && amount.units().isEmpty() && NUMBER_OIDS.contains(call.getTypeOid())) {
+      throw createMixedUnitsError(amount, "aggregate", isWindow ? "partition by" : "group by");
     }
-    if (variables.isEmpty()) {
-      return operands.removeMentions();
+    return result.readAsColumn();
+  }
+
+  private void addFilter(QueryTree call, UnitScope scope) {
+    equalities.addCondition(
+        scans.conditions.listImpliedConjuncts(call.get("aggfilter")), call, scope);
+  }
+
+  private Quantity evaluateArguments(QueryTree call, UnitScope scope) {
+    addFilter(call, scope);
+    evaluate(call.get("aggfilter"), scope);
+    evaluate(call.get("aggdirectargs"), scope);
+    List<Quantity> arguments = new ArrayList<>();
+    for (QueryTree argument : call.getList("args")) {
+      Quantity quantity = evaluate(argument, scope);
+      // The keys of an aggregate's ORDER BY are junk.
+      arguments.add(argument.get("resjunk").is("true") ? Quantity.LITERAL : quantity);
     }
-    if (NUMBER_OIDS.contains(call.getTypeOid())) {
-      throw createMixedUnitsError(operands, "aggregate", isWindow ? "partition by" : "group by");
-    }
-    return Quantity.ofAmount(Unit.createMixed(operands.getColumnName()));
+    return Quantity.unite(arguments);
+  }
+
+  /** A key still tells the unit if the FILTER has replaced it by a constant. */
+  private Amount retainGroupUnits(Amount amount, QueryTree call, UnitScope scope, UnitScope owner) {
+    List<Unit> keys = listKeyUnits(call, owner);
+    return scope.evaluateInIsolation(
+        () -> {
+          addFilter(call, scope);
+          return amount.withUnits(
+              Stream.concat(
+                      amount.units().stream().filter(owner::isFixed),
+                      keys.stream().filter(key -> amount.hasUnit(scope.resolve(key))))
+                  .collect(toSet()));
+        });
+  }
+
+  /** Returns the units that the keys of an aggregate or a window tell. */
+  private List<Unit> listKeyUnits(QueryTree call, UnitScope owner) {
+    Set<Integer> keyNumbers = listKeyNumbers(call, owner.query);
+    return owner.query.getList("targetList").stream()
+        .filter(output -> keyNumbers.contains(output.getInt("ressortgroupref")))
+        .map(output -> evaluate(output, owner))
+        .flatMap(key -> Stream.of(key.key(), key.labeledUnit()))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Returns the outputs that have one value among the rows of any one result of {@code call}. */
@@ -630,9 +550,14 @@ public final class UnitChecker {
   }
 
   private static SqlException createMixedUnitsError(
-      Quantity operands, String operation, String remedy) {
+      Amount amount, String operation, String clause) {
+    String remedy =
+        amount.hasUndeclaredFactor()
+            ? "write a product as convert_unit(amount, rate, 'USD') if its factor is a rate, and"
+                + " otherwise as scale_amount(amount, factor); select rows by FILTER (WHERE ...)"
+            : "%1$s %2$s, select one %2$s by = in WHERE or FILTER, or use convert_unit(amount, rate, 'USD')"
+                .formatted(clause, amount.columnName().isEmpty() ? "unit" : amount.columnName());
     return SqlState.GROUPING_ERROR.createError(
-        "the query may %1$s values of different units; %2$s %3$s, filter %3$s to one value, or convert them by a rate that depends on %3$s"
-            .formatted(operation, remedy, operands.getColumnName()));
+        "the query may %s values of different units; %s".formatted(operation, remedy));
   }
 }

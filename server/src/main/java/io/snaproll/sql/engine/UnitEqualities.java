@@ -1,28 +1,24 @@
 package io.snaproll.sql.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
-import com.google.common.primitives.Bytes;
-import io.snaproll.schema.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a {@link UnitScope} which units a condition makes equal. One thread uses it. */
 final class UnitEqualities {
-  private static final Set<Integer> TEXT_OIDS = Set.of(25, 1_042, 1_043);
-
   /**
    * Whether a FULL JOIN keeps a side's equality with the other, instead of its constant, and the
    * first operand of a COALESCE its latest equality.
    */
   boolean mergesConstants;
+
+  /** Whether a view that the statement reads can have amounts whose unit is NULL. */
+  boolean hasNullableUnit;
 
   /** The first constant fallbacks of a unit's COALESCE. Two names for NULL would become equal. */
   private List<HashCode> nullUnitHashes = List.of();
@@ -43,13 +39,18 @@ final class UnitEqualities {
     this.evaluator = evaluator;
   }
 
-  /** Returns null unless {@code literal} is text, whose bytes follow a header. */
+  /** Returns null unless {@code literal} is text. */
   static @Nullable Unit findLiteralUnit(QueryTree literal) {
-    if (!TEXT_OIDS.contains(literal.getTypeOid()) || !literal.has("constvalue")) {
-      return null;
-    }
-    List<Integer> bytes = literal.listLiteralBytes().stream().skip(Integer.BYTES).toList();
-    return Unit.createConstant("", new String(Bytes.toArray(bytes), UTF_8));
+    String text = literal.findLiteralText();
+    return text == null ? null : Unit.createConstant("", text);
+  }
+
+  /** Returns null unless {@code operand} has one value in the whole statement. */
+  @Nullable Unit findConstantUnit(QueryTree operand, String columnName) {
+    return isConstant(operand)
+        ? Unit.createConstant(
+            columnName, List.of(operand.hashStructure(), scopes.listFreeCommonTables(operand)))
+        : null;
   }
 
   /**
@@ -133,37 +134,69 @@ final class UnitEqualities {
         if (unit != null && !(conjunct.is("NULLTEST") && unit.parent() != null)) {
           addEquality(unit, Unit.createConstant("", value), join, scope);
         }
-      } else if (conjunct.is("OPEXPR") && catalog.getOperatorName(conjunct).equals("=")) {
-        addComparison(sides.getFirst(), sides.getLast(), join, scope);
+      } else if (conjunct.is("OPEXPR")) {
+        for (List<QueryTree> pair :
+            new EqualOperands(catalog, QueryTree.ABSENT).listPairs(conjunct, true)) {
+          addComparison(pair.getFirst(), pair.getLast(), join, scope);
+        }
       }
     }
-  }
-
-  /** Returns {@code quantity} with the units that it has in the rows that reach {@code branch}. */
-  Quantity restrictToBranch(Quantity quantity, CaseBranch branch, UnitScope scope) {
-    if (quantity.amounts().stream().allMatch(Unit::isUniform)) {
-      return quantity;
+    // An enclosing outer join can add NULLs to the values that an ON admits.
+    if (!join.is("JOINEXPR")) {
+      conjuncts.forEach(conjunct -> addValues(conjunct, true, QueryTree.ABSENT, scope));
     }
-    return evaluateInBranch(branch, scope, () -> quantity.mapAmounts(scope::resolve));
   }
 
-  /** Runs {@code evaluation} with the equalities of the rows that reach {@code branch}. */
-  Quantity evaluateInBranch(CaseBranch branch, UnitScope scope, Supplier<Quantity> evaluation) {
+  /** Records the values of units in the rows in which {@code condition} is true, or is not. */
+  private void addValues(QueryTree condition, boolean isTrue, QueryTree subject, UnitScope scope) {
+    UnitValues.Deriver deriver =
+        new UnitValues.Deriver(
+            catalog,
+            operand -> {
+              boolean isSubject = ColumnCondition.removeExactCast(operand).is("CASETESTEXPR");
+              QueryTree column = ColumnCondition.removeExactCast(isSubject ? subject : operand);
+              return column.is("VAR") ? evaluateOperand(column, scope).value() : null;
+            });
+    deriver
+        .deriveValues(condition, isTrue, !isTrue)
+        .forEach((unit, values) -> addValues(unit, scope.restrictValues(unit, values), scope));
+  }
+
+  private void addValues(Unit unit, UnitValues values, UnitScope scope) {
+    if (!values.isFinite() || values.texts().size() != 1) {
+      return;
+    }
+    Unit constant = Unit.createConstant("", values.texts().iterator().next());
+    if (!values.admitsNull()) {
+      scope.addEquality(scope.resolve(unit), constant);
+    } else if (!hasNullableUnit) {
+      // Only an outer join makes the unit NULL, and its amounts too.
+      addKeyEquality(Quantity.DATA.withKey(unit), constant, QueryTree.ABSENT, scope);
+    }
+  }
+
+  /** Returns {@code amount} with the further units that it has in the rows of {@code branch}. */
+  Amount restrictToBranch(Amount amount, CaseBranch branch, UnitScope scope) {
+    if (amount.units().stream().allMatch(Unit::isUniform)) {
+      return amount;
+    }
     QueryTree test = branch.test();
+    EqualOperands equalOperands = new EqualOperands(catalog, branch.subject());
     return scope.evaluateInIsolation(
         () -> {
           List<QueryTree> conjuncts = test.listCommonConjuncts();
-          addCondition(conjuncts, test, scope);
-          conjuncts.forEach(conjunct -> addBooleanColumn(conjunct, scope));
-          if (branch.subject().is("VAR")) {
+          if (branch.subject().equals(QueryTree.ABSENT)) {
+            addCondition(conjuncts, test, scope);
+            conjuncts.forEach(conjunct -> addBooleanColumn(conjunct, scope));
+          } else if (branch.subject().is("VAR")) {
             addSingleValue(evaluateOperand(branch.subject(), scope).value(), test, scope);
           }
-          for (List<QueryTree> pair : branch.listEqualPairs(test, true, catalog)) {
+          for (List<QueryTree> pair : equalOperands.listPairs(test, true)) {
             addComparison(
                 inlineConstant(pair.getFirst()), inlineConstant(pair.getLast()), test, scope);
           }
           for (QueryTree failedTest : branch.failedTests()) {
-            for (List<QueryTree> pair : branch.listEqualPairs(failedTest, false, catalog)) {
+            for (List<QueryTree> pair : equalOperands.listPairs(failedTest, false)) {
               // A test also fails in the rows that an outer join has added.
               if (pair.stream()
                   .allMatch(
@@ -171,8 +204,10 @@ final class UnitEqualities {
                 addComparison(pair.getFirst(), pair.getLast(), test, scope);
               }
             }
+            addValues(failedTest, false, branch.subject(), scope);
           }
-          return evaluation.get();
+          return amount.withUnits(
+              Sets.union(amount.units(), amount.mapUnits(scope::resolve).units()).immutableCopy());
         });
   }
 
@@ -183,23 +218,10 @@ final class UnitEqualities {
 
   /** Adds the equality that {@code column} implies if a subquery defines it as unit = constant. */
   private void addBooleanColumn(QueryTree column, UnitScope scope) {
-    QueryTree definition = scopes.resolveDefinition(column);
-    List<QueryTree> operands = definition.findAll("VAR");
-    if (column.is("VAR") && operands.size() == 1 && isUnitColumn(operands.getFirst())) {
-      Set<Unit> units = evaluateOperand(column, scope).mentions();
-      if (units.size() == 1) {
-        addSingleValue(Iterables.getOnlyElement(units), definition, scope);
-      }
+    if (column.is("VAR")) {
+      addSingleValue(
+          evaluateOperand(column, scope).testedUnit(), scopes.resolveDefinition(column), scope);
     }
-  }
-
-  private boolean isUnitColumn(QueryTree column) {
-    QueryScopes.Source source = scopes.findUngroupedSource(scopes.resolveDefinition(column));
-    if (source == null) {
-      return false;
-    }
-    View view = catalog.findView(source.relation().getEntry());
-    return view != null && view.unitDimensionIndex() == source.index();
   }
 
   private void addSingleValue(@Nullable Unit unit, QueryTree condition, UnitScope scope) {
@@ -248,7 +270,7 @@ final class UnitEqualities {
   private Quantity evaluateOperand(QueryTree operand, UnitScope scope) {
     return operand.findAll("QUERY").isEmpty()
         ? evaluator.apply(ColumnCondition.removeExactCast(operand), scope)
-        : Quantity.NONE;
+        : Quantity.DATA;
   }
 
   /** Returns a unit for an expression that is compared with {@code other}, or null. */
@@ -259,8 +281,7 @@ final class UnitEqualities {
       return null;
     }
     if (isConstant(operand)) {
-      return Unit.createConstant(
-          name, List.of(operand.hashStructure(), scopes.listFreeCommonTables(operand)));
+      return findConstantUnit(operand, name);
     }
     int level = levelsByColumn.values().stream().min(Integer::compare).orElse(0);
     if (levelsByColumn.size() != 1 || !operand.findAll("QUERY").isEmpty()) {
@@ -273,7 +294,7 @@ final class UnitEqualities {
     if (owner.findRelationNumber(other) == number) {
       return null;
     }
-    Unit unit = owner.addJoinKey(number, name);
+    Unit unit = owner.declareVariable(name, number);
     int index = column.getInt("varattno") - 1;
     if (index >= 0 && ColumnCondition.removeExactCast(operand).equals(column)) {
       List<Quantity> columns = owner.relations.get(number - 1);

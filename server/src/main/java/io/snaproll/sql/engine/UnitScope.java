@@ -24,6 +24,7 @@ final class UnitScope {
 
   private Map<Object, Unit> replacementsByIdentity = new HashMap<>();
   private Map<Object, Unit> parentsByIdentity = new HashMap<>();
+  private Map<Object, UnitValues> valuesByIdentity = new HashMap<>();
 
   UnitScope(QueryTree query, @Nullable UnitScope parent) {
     this.query = query;
@@ -44,12 +45,15 @@ final class UnitScope {
         new ArrayList<>(
             Lists.transform(
                 columns,
-                column -> column.mapUnits(unit -> copyUnit(unit, number, isNullable, copies)))));
+                column ->
+                    column
+                        .readAsColumn()
+                        .mapUnits(unit -> copyUnit(unit, number, isNullable, copies)))));
   }
 
   private Unit copyUnit(Unit unit, int number, boolean isNullable, Map<Object, Unit> copies) {
     boolean isShared = unit.kind() != Kind.VARIABLE || isDeclared(unit);
-    if (isShared && (!isNullable || unit.kind() == Kind.MIXED || unit.equals(Unit.CONVERTED))) {
+    if (isShared && !isNullable) {
       return unit;
     }
     Unit copy = copies.get(unit.identity());
@@ -87,17 +91,9 @@ final class UnitScope {
     return relationNumbersByIdentity.getOrDefault(unit.identity(), 0);
   }
 
-  /**
-   * Makes a relation that is joined on a unit, such as one of rates, depend on it. Returns the
-   * variable that stands for the expression on which it is joined.
-   */
-  Unit addJoinKey(int relationNumber, String columnName) {
-    Unit unit = declareVariable(columnName, relationNumber);
-    relations
-        .get(relationNumber - 1)
-        .replaceAll(
-            column -> column.amounts().isEmpty() ? column.withMentions(Set.of(unit)) : column);
-    return unit;
+  /** Records that a resolved unit has one of {@code values}, and returns those that remain. */
+  UnitValues restrictValues(Unit unit, UnitValues values) {
+    return valuesByIdentity.merge(unit.identity(), values, UnitValues::intersect);
   }
 
   Unit resolve(Unit original) {
@@ -161,7 +157,10 @@ final class UnitScope {
     replacementsByIdentity = new HashMap<>(saved);
     Map<Object, Unit> savedParents = parentsByIdentity;
     parentsByIdentity = new HashMap<>(savedParents);
+    Map<Object, UnitValues> savedValues = valuesByIdentity;
+    valuesByIdentity = new HashMap<>(savedValues);
     T result = evaluation.get();
+    valuesByIdentity = savedValues;
     parentsByIdentity = savedParents;
     replacementsByIdentity = saved;
     return result;

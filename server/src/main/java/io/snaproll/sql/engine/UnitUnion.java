@@ -1,7 +1,6 @@
 package io.snaproll.sql.engine;
 
 import com.google.common.collect.Lists;
-import io.snaproll.sql.engine.Unit.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,42 +19,48 @@ final class UnitUnion {
    */
   static List<Quantity> merge(List<List<Quantity>> branches, UnitScope scope) {
     int columnCount = branches.getFirst().size();
-    List<Quantity> merged = new ArrayList<>(Collections.nCopies(columnCount, Quantity.NONE));
+    List<Quantity> merged = new ArrayList<>(Collections.nCopies(columnCount, Quantity.DATA));
     Map<List<Set<Unit>>, Unit> unitsByBranchUnits = new HashMap<>();
     for (int i = 0; i < columnCount; i++) {
       List<Quantity> values = getColumn(branches, i);
-      Quantity united = Quantity.unite(values).removeMentions();
-      if (united.amounts().stream().allMatch(scope::isFixed)) {
-        merged.set(i, united.amounts().isEmpty() ? merged.get(i) : united);
+      Quantity united = Quantity.unite(values);
+      Amount amount = united.amount();
+      if (amount == null) {
+        merged.set(i, united.withValue(merged.get(i).value()));
+        continue;
+      }
+      List<Amount> amounts = Quantity.listAmounts(values);
+      Amount fixed = amount.retainUnits(scope::isFixed);
+      if (!fixed.units().isEmpty()
+          || amounts.stream().anyMatch(other -> other.units().isEmpty())
+          || (amount.hasUndeclaredFactor() && amounts.size() > 1)) {
+        merged.set(i, Quantity.ofAmount(fixed));
         continue;
       }
       Unit unit = null;
       for (int key = 0; key < columnCount; key++) {
         if (determinesUnit(getColumn(branches, key), values)) {
           Unit known = merged.get(key).value();
-          unit = known != null ? known : unit != null ? unit : createVariable(values);
-          merged.set(key, Quantity.ofUnit(unit));
+          unit = known != null ? known : unit != null ? unit : createVariable(amount);
+          merged.set(key, Quantity.DATA.withValue(unit));
         }
       }
-      boolean hasOneUnitPerRow =
-          values.stream()
-              .flatMap(value -> value.amounts().stream())
-              .noneMatch(amount -> amount.kind() == Kind.MIXED);
       if (unit == null) {
         unit =
-            hasOneUnitPerRow
-                ? unitsByBranchUnits.computeIfAbsent(
-                    List.copyOf(Lists.transform(values, Quantity::amounts)),
-                    _ -> createVariable(values))
-                : Unit.createMixed(united.getColumnName());
+            unitsByBranchUnits.computeIfAbsent(
+                values.stream().map(UnitUnion::getUnits).toList(), _ -> createVariable(amount));
       }
-      merged.set(i, Quantity.ofAmount(unit));
+      merged.set(i, Quantity.ofAmount(amount.withUnits(Set.of(unit))));
     }
     return merged;
   }
 
-  private static Unit createVariable(List<Quantity> values) {
-    return Unit.createVariable(Quantity.combine(values).getColumnName());
+  private static Set<Unit> getUnits(Quantity quantity) {
+    return quantity.amount() == null ? Set.of() : quantity.amount().units();
+  }
+
+  private static Unit createVariable(Amount amount) {
+    return Unit.createVariable(amount.columnName());
   }
 
   private static List<Quantity> getColumn(List<List<Quantity>> branches, int index) {
@@ -63,19 +68,18 @@ final class UnitUnion {
   }
 
   private static boolean determinesUnit(List<Quantity> keys, List<Quantity> values) {
-    if (keys.stream().anyMatch(key -> !key.amounts().isEmpty())) {
+    if (!Quantity.listAmounts(keys).isEmpty()) {
       return false;
     }
     boolean holdsUnit = true;
     boolean isLabel = true;
-    Map<Object, Unit> unitsByLabel = new HashMap<>();
+    Map<Object, Amount> amountsByLabel = new HashMap<>();
     for (int i = 0; i < keys.size(); i++) {
       Unit key = keys.get(i).key();
-      for (Unit amount : values.get(i).amounts()) {
-        holdsUnit &=
-            amount.equals(Unit.CONVERTED)
-                || amount.streamAncestors().anyMatch(unit -> unit.isSame(key));
-        isLabel &= tryAddLabel(key, amount, unitsByLabel);
+      Amount amount = values.get(i).amount();
+      if (amount != null) {
+        holdsUnit &= amount.hasUnit(key);
+        isLabel &= tryAddLabel(key, amount, amountsByLabel);
       }
     }
     return holdsUnit || isLabel;
@@ -83,13 +87,11 @@ final class UnitUnion {
 
   /** A label is a constant, such as 'dollars', in a branch that is filtered to one unit. */
   private static boolean tryAddLabel(
-      @Nullable Unit label, Unit amount, Map<Object, Unit> unitsByLabel) {
+      @Nullable Unit label, Amount amount, Map<Object, Amount> amountsByLabel) {
     return label != null
-        && label.kind() == Kind.CONSTANT
+        && label.kind() == Unit.Kind.CONSTANT
         && label.identity() instanceof String
-        && amount.isUniform()
-        && unitsByLabel
-            .computeIfAbsent(label.identity(), _ -> amount.getRoot())
-            .isSame(amount.getRoot());
+        && amountsByLabel.merge(label.identity(), amount, Amount::uniteWith).units().stream()
+            .anyMatch(Unit::isUniform);
   }
 }

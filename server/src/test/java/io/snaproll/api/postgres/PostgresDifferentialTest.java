@@ -114,10 +114,10 @@ class PostgresDifferentialTest {
             + " WHERE currency = r.currency AND <f>)",
         "SELECT s FROM shipments s WHERE NOT EXISTS (SELECT FROM revenue WHERE seller_id ="
             + " s.seller_id AND <f>)",
-        "SELECT SUM(gross_cents * rate) FROM revenue JOIN (VALUES ('EUR', 1.08), ('USD', 1))"
-            + " r(code, rate) ON code = currency WHERE <f>",
-        "SELECT SUM(CASE currency WHEN 'JPY' THEN gross_cents / 150 ELSE gross_cents END),"
-            + " SUM(refund_cents) FILTER (WHERE currency = 'USD') FROM revenue WHERE <f>",
+        "SELECT SUM(convert_unit(gross_cents, rate, 'USD')) FROM revenue JOIN (VALUES ('EUR',"
+            + " 1.08), ('USD', 1)) r(code, rate) ON code = currency WHERE <f>",
+        "SELECT SUM(convert_unit(gross_cents, CASE currency WHEN 'JPY' THEN 0.65 ELSE 1 END,"
+            + " 'USD')), SUM(refund_cents) FILTER (WHERE currency = 'USD') FROM revenue WHERE <f>",
         "SELECT currency, day, SUM(gross_cents), COUNT(DISTINCT seller_id) FROM revenue WHERE <f>"
             + " GROUP BY currency, ROLLUP (day)",
         "SELECT DISTINCT currency, COUNT(*) OVER () FROM revenue WHERE <f>",

@@ -155,7 +155,7 @@ final class RandomStatement {
               SELECT COALESCE(code, 'a ')::text, NULLIF(slot, 'b ')::text FROM inventory WHERE <code_filter>
               SELECT a.code::text, b.label, COUNT(*) FROM inventory a <join> inventory b ON a.code = b.label AND a.code = <code> GROUP BY 1, 2
               SELECT code::text, SUM(units) FROM inventory JOIN (VALUES ('a'), ('b ')) c(code) USING (code) GROUP BY code
-              SELECT SUM(units * rate) FROM inventory JOIN (VALUES ('a', 2), ('b ', 3)) c(code, rate) USING (code)
+              SELECT SUM(convert_unit(units, rate, 'a')) FROM inventory JOIN (VALUES ('a', 2), ('b ', 3)) c(code, rate) USING (code)
               SELECT COUNT(*) FROM (SELECT code FROM inventory UNION ALL SELECT label FROM inventory) t WHERE code = <code>
               """),
           Map.entry(

@@ -67,6 +67,9 @@ final class ReferencePostgres {
 
   /** Creates a table for each view of {@code node}, from its sales. */
   static void copyViews(SqlNode node, Connection reference) throws SQLException {
+    query(
+        reference,
+        "CREATE FUNCTION convert_unit(numeric, numeric, text) RETURNS numeric RETURN $1 * $2");
     query(reference, "CREATE TABLE sales (%s)".formatted(SqlNode.TABLE_COLUMNS));
     query(
         reference,

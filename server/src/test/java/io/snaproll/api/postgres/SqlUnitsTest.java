@@ -5,7 +5,6 @@ import static io.snaproll.api.postgres.SqlNode.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.snaproll.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Array;
 import java.sql.Connection;
@@ -139,6 +138,65 @@ class SqlUnitsTest {
     SELECT 1 LIMIT (SELECT SUM(refund_cents) FROM revenue)
     WITH RECURSIVE n AS (SELECT row_number() OVER () i, gross_cents g FROM revenue), t(i, g) AS (SELECT 0::int8, 0.0 UNION ALL SELECT n.i, t.g + n.g FROM t JOIN n ON n.i = t.i + 1) TABLE t
     WITH RECURSIVE t(i, a, b) AS (SELECT 0::int8, 0.0, 0.0 UNION ALL SELECT i + 1, gross_cents, a FROM t JOIN revenue ON seller_id = i) SELECT SUM(b) FROM t
+    SELECT currency, SUM(convert_unit(gross_cents, rate, 'USD')) - SUM(refund_cents) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency) GROUP BY 1
+    SELECT SUM(convert_unit(gross_cents, rate, 'USD') - convert_unit(refund_cents, rate, 'EUR')) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
+    SELECT SUM(scale_amount(gross_cents, rate)) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
+    SELECT SUM(CASE WHEN currency ILIKE 'u%' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency::varchar(3) = 'USD' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency <> 'USD' THEN gross_cents END) FROM revenue WHERE currency IN ('USD', 'EUR', 'JPY')
+    SELECT SUM(CASE WHEN currency = 'USD' AND seller_id = 1 THEN 0 ELSE gross_cents END) FROM revenue WHERE currency IN ('USD', 'EUR')
+    SELECT SUM(CASE h.currency WHEN r.currency THEN r.gross_cents END) FROM revenue r, shipments h
+    SELECT SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h USING (currency) WHERE h.currency = 'USD' OR h.currency IS NULL
+    SELECT note || ' ' || currency, SUM(gross_cents) FROM shipments GROUP BY 1
+    SELECT tier || ' ' || currency, SUM(gross_cents) FROM shipments GROUP BY 1
+    SELECT seller_id || currency, SUM(gross_cents) FROM revenue GROUP BY 1
+    SELECT h.size || ' ' || r.currency, SUM(r.gross_cents) FROM revenue r LEFT JOIN shipments h USING (seller_id) GROUP BY 1
+    SELECT seller_id || ' ' || currency, SUM(gross_cents) FROM revenue GROUP BY ROLLUP (1)
+    """
+        .lines();
+  }
+
+  static Stream<String> listStatementsWithUndeclaredFactors() {
+    return """
+    SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT gross_cents * CASE currency WHEN 'JPY' THEN 0.007 END FROM revenue WHERE currency = 'JPY') t
+    SELECT SUM(COALESCE(round(gross_cents * rate), gross_cents)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
+    SELECT SUM(gross_cents * COALESCE(rate, 1)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(code, rate) ON upper(code) = currency
+    SELECT SUM(gross_cents * (SELECT rate FROM (VALUES ('EUR', 1.08)) r(code, rate) WHERE code = currency)) FROM revenue
+    SELECT SUM(gross_cents * ('{"EUR": 1.08}'::jsonb ->> currency)::numeric) FROM revenue
+    SELECT SUM(CASE currency WHEN 'JPY' THEN div(gross_cents, 150) ELSE gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency IN ('XAF', 'XOF') THEN gross_cents / 656 WHEN currency = 'EUR' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END END) FROM revenue
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents END) + SUM(CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END) + SUM(CASE WHEN currency = 'JPY' THEN gross_cents END) / 150 FROM revenue
+    SELECT SUM(COALESCE(CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END, gross_cents)) FROM revenue
+    SELECT SUM(gross_cents * CASE WHEN currency = 'USD' THEN 1 ELSE 0 END), SUM(gross_cents * (currency = 'JPY')::int) FROM revenue
+    SELECT SUM(gross_cents * CASE WHEN currency IN ('USD', 'PAB') THEN 1 WHEN currency = 'EUR' THEN 1.08 ELSE 0 END) FROM revenue
+    SELECT SUM(CASE currency WHEN 'USD' THEN g WHEN 'EUR' THEN e END) FROM (SELECT currency, gross_cents g, gross_cents * 1.08 e FROM revenue) t
+    SELECT SUM(CASE WHEN rate IS NULL THEN gross_cents ELSE gross_cents * rate END) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
+    SELECT SUM(CASE WHEN currency = 'USD' THEN g ELSE c END) FROM (SELECT currency, SUM(gross_cents) g, SUM(gross_cents * rate) c FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency) GROUP BY 1) t
+    SELECT SUM(CASE WHEN currency IN ('EUR', 'JPY') THEN gross_cents END * rate) FROM revenue JOIN (VALUES ('EUR', 1.08), ('JPY', 0.007)) r(currency, rate) USING (currency)
+    SELECT SUM(u + e * rate) FROM (SELECT seller_id, SUM(CASE WHEN currency = 'USD' THEN gross_cents END) u, SUM(CASE WHEN currency = 'EUR' THEN gross_cents END) e FROM revenue GROUP BY 1) t JOIN (VALUES (1, 1.08), (2, 1.09)) r(seller_id, rate) USING (seller_id)
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents END) + SUM(CASE WHEN currency = 'EUR' THEN gross_cents * rate END) FROM revenue JOIN (VALUES (1, 1.08), (2, 1.09)) r(seller_id, rate) USING (seller_id)
+    SELECT SUM(r.gross_cents * a.rate - h.gross_cents * b.rate) FROM revenue r JOIN (VALUES ('EUR', 1.08)) a(code, rate) ON a.code = r.currency, shipments h JOIN (VALUES ('USD', 1)) b(code, rate) ON b.code = h.currency
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') + 1.08 * SUM(gross_cents) FILTER (WHERE currency = 'EUR') FROM revenue
+    SELECT SUM(g) FROM (SELECT gross_cents / 150 g FROM revenue WHERE currency = 'JPY' UNION ALL SELECT gross_cents * 1.08 FROM revenue WHERE currency = 'EUR') t
+    SELECT (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'USD') + (SELECT round(SUM(gross_cents * 1.08)) FROM revenue WHERE currency = 'EUR')
+    WITH p AS (SELECT 1.08 rate) SELECT SUM(gross_cents * rate) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue, p
+    SELECT (SELECT 1.08) * SUM(gross_cents) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue
+    SELECT SUM(r.gross_cents * rate) FROM revenue r LEFT JOIN shipments h USING (seller_id) JOIN (VALUES ('EUR', 1.08)) x(code, rate) ON code = COALESCE(r.currency, h.currency)
+    WITH p AS (SELECT 0.007 f), q AS (SELECT 1.08 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'JPY') + (SELECT SUM(gross_cents * f) FROM revenue, q WHERE currency = 'EUR')
+    SELECT SUM(gross_cents) - SUM(gross_cents * CASE currency WHEN 'EUR' THEN 0.19 ELSE 0.07 END) FROM revenue GROUP BY currency
+    SELECT SUM((gross_cents - round(gross_cents * fee)) * rate) FROM revenue JOIN (VALUES ('USD', 0.03, 1), ('EUR', 0.02, 1.08)) f(currency, fee, rate) USING (currency)
+    SELECT SUM(CASE WHEN currency = code THEN gross_cents * rate ELSE 0 END) FROM revenue, (VALUES ('USD', 1), ('EUR', 1.08)) r(code, rate)
+    SELECT SUM(gross_cents * (currency = 'USD')::int + 1.08 * gross_cents * (currency = 'EUR')::int) FROM revenue
+    SELECT SUM(CASE WHEN is_usd THEN gross_cents END), SUM(gross_cents * is_usd::int) FROM (SELECT *, currency = 'USD' is_usd FROM revenue) t
+    SELECT SUM(gross_cents * CASE currency WHEN 'USD' THEN 1.0 WHEN 'JPY' THEN 0.0001 END), SUM(gross_cents * CASE currency WHEN 'USD' THEN 1.0 ELSE 0.0 END) FROM revenue
+    SELECT currency, SUM(gross_cents * rate) - SUM(refund_cents) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency) GROUP BY 1
+    SELECT SUM(gross_cents * rate) - SUM(refund_cents) FROM revenue JOIN (VALUES ('JPY', 0.65)) r(currency, rate) USING (currency) GROUP BY currency
+    SELECT currency, SUM(numeric_mul(gross_cents, rate)) - SUM(refund_cents) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency) GROUP BY 1
+    SELECT currency, SUM(scale_amount(rate, gross_cents)) - SUM(refund_cents) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency) GROUP BY 1
+    SELECT currency, SUM(g) FROM (SELECT currency, gross_cents * rate g FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency) UNION ALL SELECT currency, refund_cents FROM revenue) t GROUP BY 1
+    SELECT SUM(gross_cents * CASE WHEN currency IN ('USD', 'JPY') THEN -1 ELSE 0 END) FROM revenue
+    SELECT SUM(gross_cents * f) FROM (SELECT *, CASE WHEN currency <> 'EUR' THEN 1 ELSE 0 END f FROM revenue) t
     """
         .lines();
   }
@@ -166,11 +224,6 @@ class SqlUnitsTest {
     SELECT c, SUM(g) FROM (SELECT currency c, gross_cents g FROM revenue UNION ALL SELECT 'JPY', gross_cents FROM revenue WHERE currency = 'JPY') t GROUP BY 1
     SELECT c, SUM(g - r) FROM (SELECT currency c, gross_cents g, 0 r FROM shipments UNION ALL SELECT currency, 0, refund_cents FROM revenue) t GROUP BY 1
     SELECT g - r FROM (SELECT gross_cents g, weight r FROM shipments UNION ALL SELECT gross_cents, refund_cents FROM revenue) t
-    SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT gross_cents * CASE currency WHEN 'JPY' THEN 0.007 END FROM revenue WHERE currency = 'JPY') t
-    SELECT SUM(COALESCE(round(gross_cents * rate), gross_cents)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
-    SELECT SUM(gross_cents * COALESCE(rate, 1)) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(code, rate) ON upper(code) = currency
-    SELECT SUM(gross_cents * (SELECT rate FROM (VALUES ('EUR', 1.08)) r(code, rate) WHERE code = currency)) FROM revenue
-    SELECT SUM(gross_cents * ('{"EUR": 1.08}'::jsonb ->> currency)::numeric) FROM revenue
     SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE 0 END) FROM revenue
     SELECT SUM(CASE WHEN currency = 'USD' AND seller_id = 1 THEN gross_cents WHEN currency IN ('USD') THEN -refund_cents END) FROM revenue
     SELECT SUM(CASE currency WHEN 'USD' THEN gross_cents END) - SUM(refund_cents) FILTER (WHERE currency = 'USD') FROM revenue
@@ -180,35 +233,16 @@ class SqlUnitsTest {
     SELECT SUM(CASE WHEN currency = (SELECT MAX(currency) FROM shipments) THEN gross_cents END) FROM revenue
     SELECT SUM(CASE WHEN COALESCE(currency, 'USD') = 'USD' THEN gross_cents END) FROM revenue
     SELECT SUM(CASE WHEN currency = 'USD' THEN CASE WHEN seller_id = 1 THEN gross_cents ELSE refund_cents END END) FROM revenue
-    SELECT SUM(CASE currency WHEN 'JPY' THEN div(gross_cents, 150) ELSE gross_cents END) FROM revenue
-    SELECT SUM(CASE WHEN currency IN ('XAF', 'XOF') THEN gross_cents / 656 WHEN currency = 'EUR' THEN gross_cents END) FROM revenue
-    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END END) FROM revenue
-    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents END) + SUM(CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END) + SUM(CASE WHEN currency = 'JPY' THEN gross_cents END) / 150 FROM revenue
-    SELECT SUM(COALESCE(CASE WHEN currency = 'EUR' THEN gross_cents * 1.08 END, gross_cents)) FROM revenue
-    SELECT SUM(gross_cents * CASE WHEN currency = 'USD' THEN 1 ELSE 0 END), SUM(gross_cents * (currency = 'JPY')::int) FROM revenue
-    SELECT SUM(gross_cents * CASE WHEN currency IN ('USD', 'PAB') THEN 1 WHEN currency = 'EUR' THEN 1.08 ELSE 0 END) FROM revenue
     SELECT currency, SUM(CASE currency WHEN 'USD' THEN gross_cents WHEN 'JPY' THEN gross_cents END), SUM(CASE WHEN currency <> 'EUR' THEN gross_cents END) FROM revenue GROUP BY 1
     SELECT currency, SUM(CASE WHEN currency = code THEN gross_cents END) FROM revenue, (VALUES ('USD'), ('JPY')) c(code) GROUP BY 1
     SELECT code, SUM(CASE WHEN currency = code THEN gross_cents END) FROM revenue, (VALUES ('USD'), ('JPY')) c(code) GROUP BY 1
     WITH p AS (SELECT 'USD' c) SELECT SUM(CASE WHEN currency = c THEN gross_cents END) FROM revenue, p
-    SELECT SUM(CASE currency WHEN 'USD' THEN g WHEN 'EUR' THEN e END) FROM (SELECT currency, gross_cents g, gross_cents * 1.08 e FROM revenue) t
-    SELECT SUM(CASE WHEN rate IS NULL THEN gross_cents ELSE gross_cents * rate END) FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency)
-    SELECT SUM(CASE WHEN currency = 'USD' THEN g ELSE c END) FROM (SELECT currency, SUM(gross_cents) g, SUM(gross_cents * rate) c FROM revenue LEFT JOIN (VALUES ('EUR', 1.08)) r(currency, rate) USING (currency) GROUP BY 1) t
-    SELECT SUM(CASE WHEN currency IN ('EUR', 'JPY') THEN gross_cents END * rate) FROM revenue JOIN (VALUES ('EUR', 1.08), ('JPY', 0.007)) r(currency, rate) USING (currency)
-    SELECT SUM(u + e * rate) FROM (SELECT seller_id, SUM(CASE WHEN currency = 'USD' THEN gross_cents END) u, SUM(CASE WHEN currency = 'EUR' THEN gross_cents END) e FROM revenue GROUP BY 1) t JOIN (VALUES (1, 1.08), (2, 1.09)) r(seller_id, rate) USING (seller_id)
-    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents END) + SUM(CASE WHEN currency = 'EUR' THEN gross_cents * rate END) FROM revenue JOIN (VALUES (1, 1.08), (2, 1.09)) r(seller_id, rate) USING (seller_id)
-    SELECT SUM(r.gross_cents * a.rate - h.gross_cents * b.rate) FROM revenue r JOIN (VALUES ('EUR', 1.08)) a(code, rate) ON a.code = r.currency, shipments h JOIN (VALUES ('USD', 1)) b(code, rate) ON b.code = h.currency
     SELECT code, (SELECT SUM(gross_cents) FROM revenue WHERE currency = code) - (SELECT SUM(weight) FROM shipments WHERE currency = code) FROM (VALUES ('USD'), ('JPY')) c(code)
     SELECT gross_cents - (SELECT AVG(gross_cents) FROM revenue WHERE currency = r.currency) FROM revenue r
     SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') / SUM(gross_cents) FILTER (WHERE currency = 'JPY') FROM revenue
-    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') + 1.08 * SUM(gross_cents) FILTER (WHERE currency = 'EUR') FROM revenue
-    SELECT SUM(g) FROM (SELECT gross_cents / 150 g FROM revenue WHERE currency = 'JPY' UNION ALL SELECT gross_cents * 1.08 FROM revenue WHERE currency = 'EUR') t
-    SELECT (SELECT SUM(gross_cents) FROM revenue WHERE currency = 'USD') + (SELECT round(SUM(gross_cents * 1.08)) FROM revenue WHERE currency = 'EUR')
     SELECT SUM(SUM(gross_cents)) OVER () FROM revenue GROUP BY currency, seller_id HAVING currency = 'USD'
     SELECT SUM(gross_cents) FROM revenue WHERE currency IN (SELECT 'USD')
     SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD' OR 'USD' = '') FROM revenue
-    WITH p AS (SELECT 1.08 rate) SELECT SUM(gross_cents * rate) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue, p
-    SELECT (SELECT 1.08) * SUM(gross_cents) FILTER (WHERE currency = 'EUR') + SUM(gross_cents) FILTER (WHERE currency = 'USD') FROM revenue
     SELECT currency, SUM(r.gross_cents - h.gross_cents) FROM (SELECT * FROM revenue WHERE currency = 'JPY') r FULL JOIN shipments h USING (currency) GROUP BY 1
     SELECT currency, SUM(c.gross_cents) FROM (SELECT * FROM revenue WHERE currency = 'USD') a FULL JOIN revenue b USING (currency) JOIN revenue c USING (currency) GROUP BY 1
     WITH t AS (SELECT * FROM revenue WHERE currency = 'USD') SELECT SUM(c.gross_cents) FROM t a FULL JOIN t b USING (currency) JOIN revenue c USING (currency)
@@ -217,26 +251,18 @@ class SqlUnitsTest {
     SELECT SUM(gross_cents) FROM revenue WHERE COALESCE(currency, 'USD') = 'USD'
     SELECT SUM(h.gross_cents) FROM revenue r LEFT JOIN shipments h USING (currency) WHERE COALESCE(h.currency, 'USD') = 'USD'
     SELECT COALESCE(h.currency, 'none'), SUM(h.gross_cents) FROM revenue r LEFT JOIN shipments h USING (currency) GROUP BY 1
-    SELECT SUM(r.gross_cents * rate) FROM revenue r LEFT JOIN shipments h USING (seller_id) JOIN (VALUES ('EUR', 1.08)) x(code, rate) ON code = COALESCE(r.currency, h.currency)
     SELECT SUM(a.gross_cents + c.gross_cents) FROM revenue a FULL JOIN revenue b USING (currency, day) FULL JOIN revenue c USING (currency, day) WHERE COALESCE(c.currency, b.currency, a.currency) = 'USD'
     WITH p AS (SELECT 'USD' c) SELECT SUM(gross_cents) FILTER (WHERE currency = COALESCE(c, currency)) FROM revenue, p
     SELECT currency, SUM(COALESCE(cents, gross_cents)) FROM revenue LEFT JOIN (VALUES ('USD', 5)) o(currency, cents) USING (currency) GROUP BY 1
-    WITH p AS (SELECT 0.007 f), q AS (SELECT 1.08 f) SELECT (SELECT SUM(gross_cents * f) FROM revenue, p WHERE currency = 'JPY') + (SELECT SUM(gross_cents * f) FROM revenue, q WHERE currency = 'EUR')
     WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(a.u, COALESCE(b.u, COALESCE(c.u, d.u)))
     WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(COALESCE(a.u, b.u), COALESCE(c.u, d.u))
     WITH t AS (SELECT currency u, SUM(gross_cents) g FROM revenue GROUP BY 1) SELECT SUM(a.g + b.g + c.g + d.g) FROM t a FULL JOIN t b ON b.u = a.u FULL JOIN t c ON c.u = COALESCE(a.u, b.u) FULL JOIN t d ON d.u = COALESCE(a.u, COALESCE(b.u, c.u)) GROUP BY COALESCE(d.u, c.u, b.u, a.u, 'none')
     SELECT SUM(gross_cents - CASE WHEN currency = 'EUR' THEN gross_cents * 0.19 ELSE 0 END) FROM revenue GROUP BY currency
-    SELECT SUM(gross_cents) - SUM(gross_cents * CASE currency WHEN 'EUR' THEN 0.19 ELSE 0.07 END) FROM revenue GROUP BY currency
-    SELECT SUM((gross_cents - round(gross_cents * fee)) * rate) FROM revenue JOIN (VALUES ('USD', 0.03, 1), ('EUR', 0.02, 1.08)) f(currency, fee, rate) USING (currency)
     SELECT SUM(gross_cents - tax) FROM (SELECT *, CASE WHEN currency = 'EUR' THEN gross_cents * 0.19 ELSE 0 END tax FROM revenue) t GROUP BY currency
     SELECT CASE WHEN currency = 'EUR' THEN gross_cents ELSE 0 END + CASE WHEN currency = 'USD' THEN refund_cents ELSE 0 END FROM revenue
-    SELECT SUM(CASE WHEN currency = code THEN gross_cents * rate ELSE 0 END) FROM revenue, (VALUES ('USD', 1), ('EUR', 1.08)) r(code, rate)
-    SELECT SUM(gross_cents * (currency = 'USD')::int + 1.08 * gross_cents * (currency = 'EUR')::int) FROM revenue
-    SELECT SUM(CASE WHEN is_usd THEN gross_cents END), SUM(gross_cents * is_usd::int) FROM (SELECT *, currency = 'USD' is_usd FROM revenue) t
     SELECT SUM(CASE WHEN (currency = 'USD' AND seller_id = 1) OR (currency = 'USD' AND seller_id = 2) THEN gross_cents END) FROM revenue
     SELECT SUM(CASE WHEN (currency = 'USD') IS TRUE THEN gross_cents END) FROM revenue
     SELECT SUM(CASE WHEN currency = code THEN gross_cents END) FROM revenue, (SELECT upper('usd') code) p
-    SELECT SUM(gross_cents * CASE currency WHEN 'USD' THEN 1.0 WHEN 'JPY' THEN 0.0001 END), SUM(gross_cents * CASE currency WHEN 'USD' THEN 1.0 ELSE 0.0 END) FROM revenue
     SELECT refund_cents - lag(refund_cents) OVER (PARTITION BY currency ORDER BY day) FROM revenue
     SELECT json_agg(r), jsonb_object_agg(currency, gross_cents), string_agg(gross_cents || currency, ',') FROM revenue r
     SELECT SUM(CASE WHEN gross_cents > 0 THEN 1 END), SUM((refund_cents > 0)::int), COUNT(gross_cents) FROM revenue
@@ -244,6 +270,32 @@ class SqlUnitsTest {
     WITH RECURSIVE t(i, c, g) AS (SELECT 0::int8, code, 0.0 FROM (VALUES ('USD'), ('JPY')) c(code) UNION ALL SELECT i + 1, c, g + gross_cents FROM t JOIN revenue ON seller_id = i AND currency = c WHERE i < 2) TABLE t
     WITH RECURSIVE t(i, g) AS (SELECT 0, 0.0 UNION ALL SELECT i + 1, g + (SELECT SUM(gross_cents) FROM revenue WHERE seller_id = i AND currency = 'USD') FROM t WHERE i < 3) TABLE t
     SELECT currency, SUM(gross_cents) FROM revenue GROUP BY GROUPING SETS ((currency, day), (currency))
+    SELECT SUM(CASE WHEN is_usd THEN gross_cents END) FROM (SELECT *, currency = 'USD' is_usd FROM revenue) t
+    SELECT SUM(convert_unit(gross_cents, rate, 'USD')) - SUM(convert_unit(refund_cents, rate, 'USD')) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
+    SELECT SUM(round(convert_unit(gross_cents - scale_amount(gross_cents, fee), rate, 'USD'))) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
+    SELECT SUM(CASE WHEN currency = 'USD' THEN gross_cents ELSE convert_unit(gross_cents, rate, 'USD') END) FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
+    SELECT SUM(gross_cents) FILTER (WHERE currency = 'USD') + convert_unit(SUM(gross_cents) FILTER (WHERE currency = 'EUR'), 1.08, 'USD') FROM revenue
+    SELECT SUM(g) FROM (SELECT gross_cents g FROM revenue WHERE currency = 'USD' UNION ALL SELECT convert_unit(gross_cents, 0.65, 'USD') FROM revenue WHERE currency = 'JPY') t
+    SELECT code, SUM(convert_unit(r.gross_cents, 2, r.currency) - r.refund_cents) FROM (SELECT currency code, * FROM revenue) r GROUP BY 1
+    SELECT SUM(gross_cents) - SUM(scale_amount(gross_cents, CASE currency WHEN 'EUR' THEN 0.19 ELSE 0.07 END)) FROM revenue GROUP BY currency
+    SELECT currency, SUM(gross_cents * fee) / 100 FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency) GROUP BY 1
+    SELECT gross_cents * rate, gross_cents * refund_cents FROM revenue JOIN (VALUES ('USD', 1, 0.03), ('EUR', 1.08, 0.02), ('JPY', 0.65, 0.01)) x(currency, rate, fee) USING (currency)
+    SELECT currency, SUM(gross_cents) / NULLIF(SUM(sale_count), 0) - SUM(refund_cents) / COUNT(*) - 0.19 * SUM(gross_cents) FROM revenue GROUP BY 1
+    SELECT AVG(refund_cents / NULLIF(gross_cents, 0)) FROM revenue
+    SELECT currency, SUM(gross_cents) - SUM(refund_cents) FILTER (WHERE currency = 'EUR') FROM revenue GROUP BY 1
+    SELECT SUM(CASE WHEN currency ILIKE 'usd' THEN gross_cents END), SUM(CASE WHEN currency NOT LIKE 'EUR' THEN 0 ELSE gross_cents END) FROM revenue
+    SELECT SUM(gross_cents) FROM revenue WHERE currency ILIKE 'usd'
+    SELECT SUM(CASE WHEN currency::varchar(10) = 'USD' THEN gross_cents END), SUM(CASE WHEN currency::char(4) = 'USD' THEN gross_cents END), SUM(CASE currency::varchar(8) WHEN 'USD' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency::text = 'USD' THEN gross_cents END), SUM(CASE currency::varchar WHEN 'USD' THEN gross_cents END), SUM(CASE WHEN currency::bpchar = 'USD' THEN gross_cents END) FROM revenue
+    SELECT SUM(CASE WHEN currency <> 'USD' THEN gross_cents * 1.08 END) FROM revenue WHERE currency IN ('USD', 'EUR')
+    SELECT SUM(CASE currency WHEN 'USD' THEN 0 WHEN 'JPY' THEN 0 ELSE gross_cents END) FROM revenue WHERE currency IN ('USD', 'EUR', 'JPY')
+    SELECT SUM(CASE WHEN currency NOT IN ('USD', 'JPY') THEN gross_cents END) - SUM(refund_cents) FILTER (WHERE currency = 'EUR') FROM revenue WHERE currency = 'USD' OR currency IN ('EUR', 'JPY')
+    SELECT SUM(CASE WHEN currency NOT IN ('USD') THEN 0 ELSE gross_cents END) FROM revenue
+    SELECT seller_id || ' ' || currency, SUM(gross_cents) FROM revenue GROUP BY 1
+    SELECT 'in ' || currency || ' on ' || day, SUM(gross_cents) FROM revenue GROUP BY 1
+    SELECT concat(seller_id, '-', currency), SUM(gross_cents) FROM revenue GROUP BY 1
+    SELECT m, SUM(g) FROM (SELECT concat_ws(' ', day, seller_id, currency) m, gross_cents g FROM revenue) t GROUP BY 1
+    SELECT d, SUM(gross_cents) FROM generate_series(0, 9) d LEFT JOIN revenue ON seller_id = d WHERE currency = 'USD' OR currency IS NULL GROUP BY 1
     """
         .lines();
   }
@@ -281,23 +333,26 @@ class SqlUnitsTest {
     }
   }
 
-  @Test
-  @ExpectedFailure("different units")
-  void convertsTheOneUnitThatAFilterAndACaseLeave() throws SQLException {
-    addsAmountsOfOneUnit(
-        "SELECT SUM(CASE WHEN currency <> 'USD' THEN gross_cents * 1.08 END) FROM revenue"
-            + " WHERE currency IN ('USD', 'EUR')");
+  @ParameterizedTest
+  @MethodSource("listStatementsWithUndeclaredFactors")
+  void takesNoFactorForARate(String sql) {
+    assertRefused(connection, sql, "42803", "convert_unit(amount, rate, 'USD')");
   }
 
   @Test
-  @ExpectedFailure("the error of a sum of several units")
-  void refusesSeveralUnitsThatAnIndicatorColumnSelects() {
-    String sql =
-        "SELECT SUM(gross_cents * f) FROM"
-            + " (SELECT *, CASE WHEN currency <> 'EUR' THEN 1 ELSE 0 END f FROM revenue) t";
-    assertThat(catchThrowable(() -> query(connection, sql)))
-        .as("the error of a sum of several units")
-        .hasMessageContaining("different units");
+  void bothFunctionsMultiplyExactly() throws SQLException {
+    assertThat(
+            query(connection, "SELECT convert_unit(1001, 1.08, ?), scale_amount(7, 0.19)", "USD"))
+        .containsExactly("1081.08|1.33");
+  }
+
+  @Test
+  void refusesATargetUnitThatVariesWithoutBeingAUnit() {
+    assertRefused(
+        connection,
+        "SELECT SUM(convert_unit(gross_cents, 2, note)) FROM shipments",
+        "42803",
+        "third argument of convert_unit");
   }
 
   @Test

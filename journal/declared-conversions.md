@@ -1,0 +1,23 @@
+# Only a function converts a unit
+
+**Problem.** The [unit check](sql-mixed-units.md) took a factor for a rate if it depended on the unit column, and tried four passes with different guesses. `SUM(gross * rate) - SUM(refund)` under `GROUP BY currency`
+subtracted yen from US cents, because it has the form of a gross amount after a tax, minus refunds.
+
+**What failed.** Successive patches: a `CASE` converts only if its results have different factors; factors of 0 and 1 only filter; a factor that would cause a refusal is retried as a tax; equal constant factors are compared
+through CTEs. Each refused the reported statement, and left another spelling, such as a factor of -1, or a 0/1 column of a subquery. A joined tax and a joined rate have the same tree, so no rule can be right for both.
+
+| option | result |
+| --- | --- |
+| More rules for factors | Undecidable, as above |
+| `convert_unit`, and every other factor keeps the unit | Still answers the statement above |
+| `convert_unit` and `scale_amount`; any other product can be added to nothing | Chosen. 32 of the 99 accepted statements of `SqlUnitsTest` now need one of the functions, or `FILTER` |
+| Refuse every undeclared product | Would also refuse `cents / 100`, averages, and a product that is only shown |
+
+A literal keeps the unit only within its own expression. The literal of a one-row `VALUES` or CTE is a joined rate in the most common spelling, so it needs a declaration.
+
+**Proofs that were added**, for sums that have one currency: a finite list of units minus excluded ones; `LIKE` and `ILIKE` without wildcards; casts that are longer than the literal; `= 'USD' OR IS NULL` on a unit that
+only an outer join makes NULL; and labels from which the unit can be parsed. `currency::char(3) = 'USD'` also selects `USDT`, and `name || ' ' || currency` is NULL or ambiguous for some names, so both stay refused.
+
+**Test.** `SqlUnitsPropertyTest` generates statements, and runs each accepted one again on amounts that are multiplied by a prime for each currency. Every result must grow by exactly one of the primes.
+
+**Remains.** A wrong rate, and a literal that is meant as a rate, whose product is then added to unconverted amounts of the same original unit.
