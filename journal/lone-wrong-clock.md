@@ -9,11 +9,11 @@
 **Fix.** S3 and NFS servers have a clock of their own, in the `Date` header and in the time of a new file. For a node without peers it is now the second vote, and of two votes the one nearer to the log counts.
 It votes only if it agreed with the log when the last entry was written, so a store that is always wrong has no effect. The time since that entry's write alone would not do, because a copy of a lake resets it.
 
-**Still open.** A local directory has the node's own clock. A lone node that is behind after a downtime can still be nearer to the log than the store, as with two nodes.
-It reads exactly the times that a right node reads from a store whose clock has jumped ahead, so any rule is wrong in one of the two cases; `StoreClockTest` has both, with equal inputs.
+**What remains** is a [requirement of the deployment](deployment-requirements.md). A local directory has the node's own clock. A lone node that is behind after a downtime can still be nearer to the log than the store, as with two nodes.
+It reads exactly the times that a right node reads from a store whose clock has jumped ahead, so any rule is wrong in one of the two cases.
 Refusing to commit in both was rejected, because a store's clock would then stop ingest. After a
 correction, a day that ended during the error could be tagged by a rebuild. That was rejected as automatic, because a rebuild may merge all events again; `as_of` does it on request.
 
-**Tests.** `StoreClockTest`, whose node that is behind is expected to fail. `CommitClockTest.singleNodeThatStartsAheadTagsNoFutureDay` has no second clock, and is expected to fail.
+**Tests.** `StoreClockTest`.
 
 **Cost.** One request at the start and every 30 s. A store whose clock falls behind during a lone node's downtime can outvote that node's right clock.

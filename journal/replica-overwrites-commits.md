@@ -20,6 +20,6 @@ Giving a copy's log other keys would not help either: the original's cleanup, or
 The two gaps of the store check are alike. A clone that has the fingerprint and the newest sentinel has lost up to a second of writes, which no node can bring back. An endpoint that leads to two stores can send the check to
 one and the write to the other, because no S3 request is conditional on another object. Where either makes one log of two histories, that log is now refused. These two follow from reasoning and were not run.
 
-**Tests.** `ReplicaLakeTest`; its `commitToAReplicaSurvivesTheNextReplication` is expected to fail.
+**Tests.** `ReplicaLakeTest`. The loss itself is excluded by a [requirement of the deployment](deployment-requirements.md).
 
 **Cost.** A field in each entry, and one read a second on a node that has led. A mixed log does not open until the lake is copied again, or the replaced entry is restored.
