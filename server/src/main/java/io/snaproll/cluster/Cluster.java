@@ -7,6 +7,7 @@ import io.snaproll.lake.Member;
 import io.snaproll.runtime.Environment;
 import io.snaproll.runtime.MemoryAccount;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -21,6 +22,7 @@ public final class Cluster {
   private final Member self;
   private final Executor logExecutor;
   private final LogFollower follower;
+  private final GrantLease grantLease;
   private final Proposer proposer;
   private final RelayLinks relayLinks = new RelayLinks();
   private final StableSnapshots stableSnapshots;
@@ -31,8 +33,18 @@ public final class Cluster {
   private final FailoverMonitor failoverMonitor;
   private volatile long unwritableAtSnapshotId = -1;
 
-  /** Blocks while it reads the log. Nothing runs until {@link #start}. */
   public Cluster(Environment environment, Transport network, Lake openedLake, Member self)
+      throws IOException {
+    this(environment, network, openedLake, self, GrantLease.DEFAULT_DURATION);
+  }
+
+  /** Blocks while it reads the log. Nothing runs until {@link #start}. */
+  public Cluster(
+      Environment environment,
+      Transport network,
+      Lake openedLake,
+      Member self,
+      Duration grantLeaseDuration)
       throws IOException {
     this.environment = environment;
     LakeWriteMonitor writeMonitor = new LakeWriteMonitor(environment, openedLake.store(), self);
@@ -56,6 +68,7 @@ public final class Cluster {
             self,
             relayLinks,
             logExecutor);
+    grantLease = new GrantLease(follower, grantLeaseDuration);
     lake.catalog().startEagerCompilation();
     peers = new Peers(environment, transport, follower, relayLinks, writeMonitor, self);
     stableSnapshots =
@@ -149,33 +162,17 @@ public final class Cluster {
     return follower.getState();
   }
 
-  /** Returns whether {@link #state} may lack an entry that is older than {@code ageMillis}. */
-  public boolean mayLackEntries(long ageMillis) {
-    return follower.getLogStalenessMillis() > ageMillis && !isCommitImpossible();
-  }
-
-  /**
-   * Any one process that reaches the lake can commit, so a majority proves nothing. A process that
-   * this node cannot admit without the lake reports nothing, and counts as one that can.
-   */
-  private boolean isCommitImpossible() {
-    return follower.getLogStalenessMillis() <= transport.getUnadmittedIdleMillis()
-        && peers.areAllUnableToCommit();
+  public GrantLease grantLease() {
+    return grantLease;
   }
 
   /**
    * Completes once {@link #state} includes every entry that was committed before this call, for a
-   * read that no snapshot id describes. If this node has contact with every member and none reaches
-   * the lake, nothing is committed, so reads continue. Its callbacks must not block.
+   * read that no snapshot id describes. It fails if this node cannot read the lake. Its callbacks
+   * must not block.
    */
   public CompletableFuture<Void> confirmState() {
-    return follower
-        .syncOrFailEarly()
-        .exceptionallyCompose(
-            failure ->
-                isCommitImpossible()
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(failure));
+    return follower.syncOrFailEarly();
   }
 
   /** Returns how far this node's wall clock is ahead of the time that a commit would get. */

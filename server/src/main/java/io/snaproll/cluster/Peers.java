@@ -281,29 +281,6 @@ public final class Peers {
     return report != null && report.canLead() && isLive(member);
   }
 
-  /**
-   * Returns whether every member, and every other process in contact, reports that it cannot lead
-   * and has no log entry that this node lacks.
-   */
-  boolean areAllUnableToCommit() {
-    Topology current = getTopology();
-    return !canLead(self)
-        && Streams.concat(
-                current.listCore().stream(),
-                current.listMembers().stream(),
-                peersByIncarnation.values().stream().map(Peer::member).filter(this::hasContact))
-            .map(this::resolveProcess)
-            .allMatch(member -> isSelf(member) || isUnableToCommit(member));
-  }
-
-  private boolean isUnableToCommit(Member member) {
-    Report report = reports.findReport(member.incarnation());
-    return report != null
-        && isLive(member)
-        && !report.canLead()
-        && report.lastSnapshotId() <= follower.getState().getLatest().id();
-  }
-
   public boolean isRelay(Member member) {
     return getTopology().isRelay(member);
   }
@@ -475,7 +452,6 @@ public final class Peers {
             self.incarnation(),
             ++reportCount,
             canLead(self),
-            follower.getState().getLatest().id(),
             packMergeBaseId,
             loadingShards,
             stopping ? ServeProgress.NONE : serveProgress,

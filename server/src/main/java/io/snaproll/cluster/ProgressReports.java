@@ -25,7 +25,6 @@ final class ProgressReports {
       long incarnation,
       long sequenceNumber,
       boolean canLead,
-      long lastSnapshotId,
       long packMergeBaseId,
       boolean isLoadingShards,
       ServeProgress serve,

@@ -44,11 +44,6 @@ final class SameStoreTransport implements Transport {
 
   record ChallengeResult(long nonce, boolean found) implements Message {}
 
-  /** Asks for a challenge that was written for the recipient alone, and that admits no peer. */
-  record FindProbe(long nonce) implements Message {}
-
-  record ProbeMissing(long writerIncarnation, long nonce) implements Message {}
-
   /** What a peer has reported about this process's challenge. */
   private enum Reply {
     NONE,
@@ -60,12 +55,8 @@ final class SameStoreTransport implements Transport {
     final List<Runnable> bufferedDeliveries = new ArrayList<>();
     volatile Reply reply = Reply.NONE;
     volatile @Nullable Long foundNonce;
-    volatile boolean usesOtherStore;
-    volatile boolean probeWritten;
     long lastRequestMillis = Freshness.NEVER;
     boolean reading;
-    boolean probing;
-    boolean readingProbe;
     boolean confirmingMiss;
 
     boolean isAdmitted() {
@@ -89,7 +80,6 @@ final class SameStoreTransport implements Transport {
   private @Nullable Long ownNonce;
   private boolean writing;
   private volatile long lastReceiveMillis = Freshness.NEVER;
-  private volatile long lastUnadmittedMillis = Freshness.NEVER;
 
   SameStoreTransport(Environment environment, Transport network, ObjectStore store, Member self) {
     this.environment = environment;
@@ -101,8 +91,6 @@ final class SameStoreTransport implements Transport {
     failureLog = new FailureLog(environment);
     network.register(FindChallenge.class, executor, this::findChallenge);
     network.register(ChallengeResult.class, executor, this::recordResult);
-    network.register(FindProbe.class, executor, this::findProbe);
-    network.register(ProbeMissing.class, executor, this::recordMissingProbe);
   }
 
   /** Writes the challenge ahead of the first contact. */
@@ -129,9 +117,6 @@ final class SameStoreTransport implements Transport {
             lastReceiveMillis = environment.monotonicMillis();
             delivery.run();
           } else {
-            if (!getPeer(sender).usesOtherStore) {
-              lastUnadmittedMillis = environment.monotonicMillis();
-            }
             executor.execute(() -> bufferDelivery(sender, delivery));
           }
         });
@@ -142,15 +127,10 @@ final class SameStoreTransport implements Transport {
     return environment.monotonicMillis() - lastReceiveMillis;
   }
 
-  /** Returns the time since the last message of any unadmitted process that may share the store. */
-  long getUnadmittedIdleMillis() {
-    return environment.monotonicMillis() - lastUnadmittedMillis;
-  }
-
   /** Returns whether {@code member} has sent a message, and is not known to use another store. */
   boolean hasReceivedFrom(Member member) {
     Peer peer = peersByIncarnation.getIfPresent(member.incarnation());
-    return peer != null && !peer.usesOtherStore;
+    return peer != null && peer.reply != Reply.MISSING;
   }
 
   private Peer getPeer(Member member) {
@@ -160,13 +140,7 @@ final class SameStoreTransport implements Transport {
   private void bufferDelivery(Member sender, Runnable delivery) {
     List<Runnable> deliveries = getPeer(sender).bufferedDeliveries;
     if (deliveries.isEmpty()) {
-      environment.schedule(
-          BUFFER_TIMEOUT_MILLIS,
-          executor,
-          () -> {
-            deliveries.clear();
-            probePeer(sender);
-          });
+      environment.schedule(BUFFER_TIMEOUT_MILLIS, executor, deliveries::clear);
     }
     if (deliveries.size() < MAX_BUFFERED_MESSAGE_COUNT) {
       deliveries.add(delivery);
@@ -228,47 +202,6 @@ final class SameStoreTransport implements Transport {
     advanceAdmission(sender);
   }
 
-  /**
-   * A peer on a read-only copy has this process's first challenge, and can write none of its own.
-   * Only a challenge that is newer than the peer tells it from a read-only peer on this store.
-   */
-  private void probePeer(Member member) {
-    Peer peer = getPeer(member);
-    if (peer.isAdmitted() || peer.usesOtherStore || peer.probing) {
-      return;
-    }
-    peer.probing = true;
-    long nonce = member.incarnation();
-    callStore(
-        () -> peer.probeWritten || createObject(formatChallengeKey(self, nonce)),
-        _ -> {
-          peer.probeWritten = true;
-          network.send(member, new FindProbe(nonce));
-        },
-        () -> peer.probing = false);
-  }
-
-  private void findProbe(Member sender, FindProbe request) {
-    Peer peer = getPeer(sender);
-    if (!peer.readingProbe) {
-      peer.readingProbe = true;
-      callStore(
-          () -> hasObject(formatChallengeKey(sender, request.nonce())),
-          found -> {
-            if (!found) {
-              network.send(sender, new ProbeMissing(sender.incarnation(), request.nonce()));
-            }
-          },
-          () -> peer.readingProbe = false);
-    }
-  }
-
-  private void recordMissingProbe(Member sender, ProbeMissing miss) {
-    if (miss.writerIncarnation() == self.incarnation()) {
-      confirmMiss(getPeer(sender), miss.nonce(), () -> {});
-    }
-  }
-
   private void recordResult(Member sender, ChallengeResult result) {
     Peer peer = getPeer(sender);
     Long nonce = result.nonce();
@@ -279,20 +212,20 @@ final class SameStoreTransport implements Transport {
       peer.reply = Reply.FOUND;
       advanceAdmission(sender);
     } else {
-      confirmMiss(peer, nonce, () -> rejectPeer(sender, nonce));
+      confirmMiss(sender, nonce);
     }
   }
 
   /** Cleanup deletes old challenges, so a miss counts only if the challenge still exists. */
-  private void confirmMiss(Peer peer, Long nonce, Runnable onConfirmed) {
+  private void confirmMiss(Member member, Long nonce) {
+    Peer peer = getPeer(member);
     if (!peer.confirmingMiss) {
       peer.confirmingMiss = true;
       callStore(
           () -> hasObject(formatChallengeKey(self, nonce)),
           exists -> {
             if (exists) {
-              peer.usesOtherStore = true;
-              onConfirmed.run();
+              rejectPeer(member, nonce);
             } else if (nonce.equals(ownNonce)) {
               ownNonce = null;
             }

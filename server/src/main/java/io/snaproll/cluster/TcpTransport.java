@@ -43,7 +43,7 @@ import tools.jackson.core.JacksonException;
  */
 public final class TcpTransport implements Transport, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TcpTransport.class);
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 4;
   private static final long SIGNATURE = Longs.fromByteArray("\0snaprol".getBytes(US_ASCII));
   private static final int MAX_FRAME_BYTES = 1 << 30;
   private static final WriteBufferWaterMark SEND_BUFFER_LIMITS =

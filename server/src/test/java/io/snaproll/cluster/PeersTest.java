@@ -58,7 +58,6 @@ class PeersTest {
                     0,
                     true,
                     0,
-                    0,
                     false,
                     Peers.ServeProgress.NONE,
                     Peers.MergeProgress.NONE,

@@ -203,15 +203,7 @@ class TransactionPinsTest {
     var serve = new Peers.ServeProgress(new long[] {1}, servedId);
     Report report =
         new Report(
-            PEER.incarnation(),
-            1,
-            true,
-            servedId,
-            0,
-            false,
-            serve,
-            Peers.MergeProgress.NONE,
-            transactions);
+            PEER.incarnation(), 1, true, 0, false, serve, Peers.MergeProgress.NONE, transactions);
     reports = List.of(new Received(report, PEER.incarnation(), true, nowMillis));
     pins.recordReports();
   }

@@ -8,7 +8,9 @@ import io.snaproll.access.AccessRole;
 import io.snaproll.access.Caller;
 import io.snaproll.access.RowFilter;
 import io.snaproll.cluster.Cluster;
+import io.snaproll.cluster.GrantLease;
 import io.snaproll.lake.Command;
+import io.snaproll.lake.Member.Role;
 import io.snaproll.query.coordinate.Answer;
 import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.MemoryPool;
@@ -18,18 +20,21 @@ import io.snaproll.schema.SchemaDefinition;
 import io.snaproll.simulation.ScriptedCluster.Reply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class GrantScenarioTest {
   private static final Caller SELLER =
       new Caller(AccessRole.SELLER, "s", new RowFilter("seller_id", "1"));
+  private static final long LEASE_MICROS = GrantLease.DEFAULT_DURATION.toSeconds() * SECOND;
 
-  @ScriptedTest
-  void nodeThatMayLackARevokeRefusesSellers(long seed) {
-    try (ScriptedCluster cluster = startCluster(seed)) {
+  @Test
+  void nodeThatLacksARevokeRefusesSellersAfterTheLease() {
+    try (ScriptedCluster cluster = startCluster(1)) {
       Machine machine = cluster.getNode(2);
-      cluster.partitionFromPeers(machine, 20 * SECOND);
-      machine.cutStore(cluster.scheduler.getNowMicros() + 20 * SECOND);
-      cluster.scheduler.runFor(12 * SECOND);
+      cluster.partitionFromPeers(machine, 2 * LEASE_MICROS);
+      machine.cutStore(cluster.scheduler.getNowMicros() + 2 * LEASE_MICROS);
+      changeSchema(cluster, "REVOKE SELECT ON orders_daily FROM seller");
+      cluster.scheduler.runFor(LEASE_MICROS);
 
       assertThat(readTile(cluster, machine, Caller.LOCAL).refusal()).isNull();
       assertThat(readTile(cluster, machine, SELLER).refusal())
@@ -37,26 +42,52 @@ class GrantScenarioTest {
     }
   }
 
-  @ScriptedTest
-  void sellersAreAnsweredWhileNoNodeReachesTheLake(long seed) {
-    try (ScriptedCluster cluster = startCluster(seed)) {
-      for (int index = 0; index < 3; index++) {
-        cluster.getNode(index).cutStore(cluster.scheduler.getNowMicros() + 20 * SECOND);
-      }
-      cluster.scheduler.runFor(12 * SECOND);
+  @Test
+  void sellersAreAnsweredThroughAnOutageOfFifteenMinutesBesideANodeOnACopy() {
+    try (ScriptedCluster cluster = startCluster(2)) {
+      List<Machine> machines = List.copyOf(cluster.simulation.machines);
+      long endMicros = cluster.scheduler.getNowMicros() + LEASE_MICROS + 30 * SECOND;
+      machines.forEach(machine -> machine.cutStore(endMicros));
+      cluster.simulation.addMachine(List.of(Role.values()));
+      cluster.simulation.machines.getLast().useReadOnlyCopy();
 
-      assertThat(readTile(cluster, cluster.getNode(2), SELLER).refusal()).isNull();
+      for (int minute = 0; minute < 15; minute++) {
+        cluster.scheduler.runFor(60 * SECOND);
+        machines.forEach(
+            machine -> assertThat(readTile(cluster, machine, SELLER).refusal()).isNull());
+      }
+      cluster.scheduler.runFor(61 * SECOND);
+      assertThat(readTile(cluster, cluster.getNode(0), SELLER).refusal())
+          .hasMessageContaining("grants may be outdated");
+
+      cluster.scheduler.runFor(60 * SECOND);
+      assertThat(readTile(cluster, cluster.getNode(0), SELLER).refusal()).isNull();
+    }
+  }
+
+  @Test
+  void peersRenewTheLeaseOfANodeThatHasLostOnlyTheLake() {
+    try (ScriptedCluster cluster = startCluster(3)) {
+      Machine machine = cluster.getNode(2);
+      machine.cutStore(cluster.scheduler.getNowMicros() + 2 * LEASE_MICROS);
+      cluster.scheduler.runFor(LEASE_MICROS + 10 * SECOND);
+
+      assertThat(readTile(cluster, machine, SELLER).refusal()).isNull();
     }
   }
 
   private static ScriptedCluster startCluster(long seed) {
     ScriptedCluster cluster = new ScriptedCluster(seed, 3, ALL_REPLICAS, 60_000);
-    Schema base = cluster.getNode(0).getCluster().lake().schema();
-    SchemaDefinition grant =
-        SchemaDefinition.capture(base, "GRANT SELECT ON orders_daily TO seller");
-    cluster.commitCommand(cluster.getNode(0), Command.ChangeSchema.create(base, grant, 1));
+    changeSchema(cluster, "GRANT SELECT ON orders_daily TO seller");
     cluster.scheduler.runFor(SECOND);
     return cluster;
+  }
+
+  private static void changeSchema(ScriptedCluster cluster, String ddl) {
+    Schema base = cluster.getNode(0).getCluster().lake().schema();
+    cluster.commitCommand(
+        cluster.getNode(0),
+        Command.ChangeSchema.create(base, SchemaDefinition.capture(base, ddl), 1));
   }
 
   private static Reply readTile(ScriptedCluster cluster, Machine machine, Caller caller) {

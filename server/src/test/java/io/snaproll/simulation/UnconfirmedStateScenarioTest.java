@@ -12,7 +12,6 @@ import io.snaproll.query.plan.Query;
 import io.snaproll.runtime.MemoryPool;
 import io.snaproll.runtime.RequestContext;
 import io.snaproll.simulation.ScriptedCluster.Reply;
-import io.snaproll.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -52,9 +51,8 @@ class UnconfirmedStateScenarioTest {
     }
   }
 
-  /** Node 0 observes exactly what it would in an outage of the lake, in which it must answer. */
+  /** Node 0 observes exactly what it would in an outage of the lake. */
   @Test
-  @ExpectedFailure("the refusal of the recreated tag")
   void nodeRefusesATagThatAnUnreachableReplacementRecreated() {
     try (ScriptedCluster cluster = startCluster(1)) {
       cutStore(cluster, 0);
@@ -66,44 +64,23 @@ class UnconfirmedStateScenarioTest {
   }
 
   @Test
-  void everyNodeAnswersWhileNoneReachesTheLake() {
+  void everyNodeRefusesTheTagButAnswersItsSnapshotDuringAnOutage() {
     try (ScriptedCluster cluster = startCluster(2)) {
       for (int i = 0; i < 3; i++) {
         cluster.addNode(Role.SERVE);
       }
+      long snapshotId = cluster.getNode(0).getCluster().state().findTag("close").snapshotId();
       cluster.simulation.machines.forEach(machine -> readTag(cluster, machine));
       cutStore(cluster, 0, 1, 2, 3, 4);
       cluster.scheduler.runFor(6 * SECOND);
 
       for (Machine machine : cluster.simulation.machines) {
-        assertThat(readTag(cluster, machine).refusal()).isNull();
+        assertThat(readTag(cluster, machine).refusal())
+            .hasMessageContaining("state may be outdated");
+        assertThat(readView(cluster, machine, "snapshot=" + snapshotId).refusal()).isNull();
       }
-    }
-  }
-
-  @Test
-  void nodeOnAReadOnlyCopyDoesNotPreventReadsDuringAnOutage() {
-    try (ScriptedCluster cluster = startCluster(2)) {
-      startNodeOnReadOnlyCopy(cluster);
-      cutStore(cluster, 0, 1);
-      cluster.scheduler.runFor(6 * SECOND);
-
+      cluster.scheduler.runFor(FAULT_MICROS);
       assertThat(readTag(cluster, cluster.getNode(0)).refusal()).isNull();
-      assertThat(readTag(cluster, cluster.getNode(1)).refusal()).isNull();
-    }
-  }
-
-  /** Without the lake, the nodes cannot tell that process from a replacement that commits. */
-  @Test
-  @ExpectedFailure("the refusal of the tag")
-  void nodeThatStartsOnAReadOnlyCopyDuringAnOutageDoesNotPreventReads() {
-    try (ScriptedCluster cluster = startCluster(2)) {
-      cutStore(cluster, 0, 1);
-      startNodeOnReadOnlyCopy(cluster);
-
-      assertThat(readTag(cluster, cluster.getNode(0)).refusal())
-          .as("the refusal of the tag")
-          .isNull();
     }
   }
 
@@ -153,10 +130,14 @@ class UnconfirmedStateScenarioTest {
   }
 
   private static Reply readTag(ScriptedCluster cluster, Machine machine) {
+    return readView(cluster, machine, "tag=close");
+  }
+
+  private static Reply readView(ScriptedCluster cluster, Machine machine, String parameter) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     machine.<Answer>call(
         (node, loop) -> {
-          Query query = node.getServe().parse(Caller.LOCAL, "orders_daily?tag=close");
+          Query query = node.getServe().parse(Caller.LOCAL, "orders_daily?" + parameter);
           RequestContext context =
               new RequestContext(
                   node.getCluster().environment(),

@@ -4,6 +4,7 @@ import io.snaproll.access.Secrets;
 import io.snaproll.access.ServerCertificate;
 import io.snaproll.api.http.CorsPolicy;
 import java.net.InetAddress;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +18,5 @@ public record ListenerSettings(
     String advertiseHost,
     @Nullable Secrets secrets,
     @Nullable ServerCertificate certificate,
-    CorsPolicy corsPolicy) {}
+    CorsPolicy corsPolicy,
+    Duration grantLease) {}

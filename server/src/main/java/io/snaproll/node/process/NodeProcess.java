@@ -140,7 +140,7 @@ public final class NodeProcess {
       }
       node =
           new Node(
-              new Cluster(environment, transport, lake, self),
+              new Cluster(environment, transport, lake, self, listener.grantLease()),
               indexFactory,
               rollupStorage,
               schedule);

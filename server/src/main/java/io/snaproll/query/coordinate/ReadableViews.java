@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadableViews {
   private static final int MAX_TAGGED_PARSER_COUNT = 32;
-  private static final long MAX_GRANT_AGE_MILLIS = 10_000;
 
   private final Cluster cluster;
   private final SchemaCatalog catalog;
@@ -77,12 +76,12 @@ final class ReadableViews {
    * Returns whether each query's view exists for its caller, and is exact at {@code snapshotId}.
    */
   boolean canRead(List<Query> queries, long snapshotId) {
-    SchemaCatalog.Versions versions = catalog.getVersions();
     for (Query query : queries) {
-      boolean mayRefuse =
-          versions.getLatest().version() > 0
-              || (query.requiresGrant() && cluster.mayLackEntries(MAX_GRANT_AGE_MILLIS));
-      if (mayRefuse && findRefusal(versions, query, snapshotId) != null) {
+      if (lacksLease(query)) {
+        return false;
+      }
+      SchemaCatalog.Versions versions = catalog.getVersions();
+      if (versions.getLatest().version() > 0 && findRefusal(versions, query, snapshotId) != null) {
         return false;
       }
     }
@@ -92,7 +91,10 @@ final class ReadableViews {
   /** Throws the refusal of a read for which {@link #canRead} is false. */
   void checkReadable(List<Query> queries, long snapshotId) {
     for (Query query : queries) {
-      RequestException refusal = findRefusal(catalog.getVersions(), query, snapshotId);
+      RequestException refusal =
+          lacksLease(query)
+              ? cluster.grantLease().createExpiryError()
+              : findRefusal(catalog.getVersions(), query, snapshotId);
       if (refusal != null) {
         throw refusal;
       }
@@ -125,6 +127,10 @@ final class ReadableViews {
             options.csv());
   }
 
+  private boolean lacksLease(Query query) {
+    return query.requiresGrant() && cluster.grantLease().isExpired();
+  }
+
   private @Nullable RequestException findRefusal(
       SchemaCatalog.Versions versions, Query query, long snapshotId) {
     View view = query.view();
@@ -135,11 +141,6 @@ final class ReadableViews {
     // A query that was parsed before a REVOKE may have waited for a snapshot after it.
     if (query.requiresGrant() && !schema.isGrantedToSellers(view)) {
       return QueryParser.createMissingGrantError(view.name(), schema);
-    }
-    if (query.requiresGrant() && cluster.mayLackEntries(MAX_GRANT_AGE_MILLIS)) {
-      return RequestException.unavailable(
-          "this node has not reached the lake for over %d ms, so its grants may be outdated; retry"
-              .formatted(MAX_GRANT_AGE_MILLIS));
     }
     if (!schema.views().contains(view)) {
       return new RequestException(ErrorCode.NOT_FOUND, "view=" + view + " was dropped");

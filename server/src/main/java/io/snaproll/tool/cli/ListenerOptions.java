@@ -4,11 +4,13 @@ import io.snaproll.access.Secrets;
 import io.snaproll.access.ServerCertificate;
 import io.snaproll.access.ServerCertificate.PemFiles;
 import io.snaproll.api.http.CorsPolicy;
+import io.snaproll.cluster.GrantLease;
 import io.snaproll.node.process.ListenerSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,18 @@ final class ListenerOptions {
       description = "An origin whose web pages may call the API. Repeatable; needs --secret-file.")
   private List<String> corsOrigins = new ArrayList<>();
 
+  @Option(
+      names = "--grant-lease",
+      paramLabel = "DURATION",
+      description = "How long a node that cannot confirm its grants answers sellers. Default: 16m.")
+  private @Nullable Duration grantLease;
+
   ListenerSettings loadSettings() throws IOException {
+    if (grantLease != null
+        && (grantLease.compareTo(Duration.ofSeconds(5)) < 0
+            || grantLease.compareTo(Duration.ofDays(7)) > 0)) {
+      throw new IllegalArgumentException("--grant-lease must be between 5s and 7d");
+    }
     if (secretFile == null && !corsOrigins.isEmpty()) {
       throw new IllegalArgumentException(
           "--cors-origin needs --secret-file; otherwise its pages would be admins");
@@ -74,7 +87,8 @@ final class ListenerOptions {
         certificateFile == null || keyFile == null
             ? null
             : new ServerCertificate(new PemFiles(certificateFile, keyFile)),
-        new CorsPolicy(corsOrigins));
+        new CorsPolicy(corsOrigins),
+        grantLease == null ? GrantLease.DEFAULT_DURATION : grantLease);
   }
 
   /** Returns the arguments that give a child process the same options. */
@@ -85,6 +99,8 @@ final class ListenerOptions {
     addArgument(arguments, "--secret-file", secretFile);
     addArgument(arguments, "--tls-cert", certificateFile);
     addArgument(arguments, "--tls-key", keyFile);
+    addArgument(
+        arguments, "--grant-lease", grantLease == null ? null : grantLease.toMillis() + "ms");
     corsOrigins.forEach(origin -> addArgument(arguments, "--cors-origin", origin));
     return arguments;
   }
