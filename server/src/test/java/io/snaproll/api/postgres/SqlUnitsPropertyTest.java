@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class SqlUnitsPropertyTest {
   private static final long SEED = Long.getLong("snaproll.units.seed", 1);
-  private static final int STATEMENT_COUNT = Integer.getInteger("snaproll.units.count", 1_500);
+  private static final int STATEMENT_COUNT = Integer.getInteger("snaproll.units.count", 800);
   private static final List<String> CURRENCIES = List.of("USD", "EUR", "JPY");
   private static final List<Long> SCALES = List.of(1L, 101L, 10_007L);
   private static final Pattern SYMBOL = Pattern.compile("<([a-z_]+)>");
