@@ -218,7 +218,7 @@ class LaggingNodeTest {
   }
 
   @Test
-  void answersATagWhileNoNodeReachesTheLake() throws Exception {
+  void refusesATagButAnswersItsSnapshotWhileNoNodeReachesTheLake() throws Exception {
     long snapshotId = node.commitRows(1, 1);
     LocalCluster.commit(cluster, new Command.CreateTag("close", snapshotId));
     node.waitUntilVisible(cluster.state().getLatest().id());
@@ -228,7 +228,9 @@ class LaggingNodeTest {
         });
     waitUntil(cluster.health()::isLakeDown, TIMEOUT);
 
-    assertThat(readSnapshotId(send("GET /v1/rollups/totals?tag=close", ""))).isEqualTo(snapshotId);
+    assertThat(send("GET /v1/rollups/totals?tag=close", "").readResponse().status()).isEqualTo(503);
+    assertThat(readSnapshotId(send("GET /v1/rollups/totals?snapshot=" + snapshotId, "")))
+        .isEqualTo(snapshotId);
   }
 
   @Test

@@ -61,6 +61,10 @@ class PostgresDifferentialTest {
     postgres = new ReferencePostgres(postgresDirectory);
     reference = postgres.connect(TEXT_FORMAT);
     ReferencePostgres.copyViews(node, reference);
+    // The unit check refuses random sums of products, so they read a view without a unit.
+    node.changeSchema(
+        "CREATE MATERIALIZED VIEW numbers AS " + SqlNode.SELECTS_BY_VIEW.get("shipments"));
+    SqlNode.query(reference, "CREATE TABLE numbers AS TABLE shipments");
   }
 
   @AfterAll
@@ -189,7 +193,10 @@ class PostgresDifferentialTest {
     int oneSidedErrorCount = 0;
     for (int i = 0; i < QUERY_COUNT; i++) {
       String zone = assignRandomZone(zoneRandom);
-      String sql = expressions.expandAny(usesColumns ? VIEW_TEMPLATES : List.of("SELECT <v>"));
+      String sql =
+          expressions
+              .expandAny(usesColumns ? VIEW_TEMPLATES : List.of("SELECT <v>"))
+              .replace("shipments", "numbers");
       List<String> expected = readResult(reference, sql, List.of(), false);
       List<String> actual = readResult(connection, sql, List.of(), false);
       if (expected.equals(DATA_EXCEPTION) != actual.equals(DATA_EXCEPTION)) {
