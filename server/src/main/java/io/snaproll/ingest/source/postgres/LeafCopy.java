@@ -1,0 +1,67 @@
+package io.snaproll.ingest.source.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import io.snaproll.ingest.source.SourceRow;
+import java.sql.SQLException;
+import java.util.function.Consumer;
+import org.postgresql.copy.CopyOut;
+
+/** Reads rows of one relation with COPY, whose values have the same text as those of the log. */
+final class LeafCopy {
+  private LeafCopy() {}
+
+  /** Passes the rows that meet the SQL {@code condition}, in the session's snapshot. */
+  static void copyRows(
+      Session session,
+      Catalog.Table table,
+      Catalog.Leaf leaf,
+      String condition,
+      Consumer<SourceRow> consumer)
+      throws SQLException {
+    String columnNames =
+        table.columns().stream().map(c -> Session.quoteIdentifier(c.name())).collect(joining(", "));
+    int[] indexes = table.columns().stream().mapToInt(Catalog.Column::index).toArray();
+    SourceRow row = new SourceRow(table.mapping());
+    CopyOut copy =
+        session
+            .getCopyManager()
+            .copyOut(
+                "COPY (SELECT %s FROM ONLY %s WHERE %s) TO STDOUT"
+                    .formatted(columnNames, leaf.quotedName(), condition));
+    for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+      parseLine(line, indexes, row);
+      consumer.accept(row);
+    }
+  }
+
+  /** Removes the escapes of {@code line} in place. */
+  private static void parseLine(byte[] line, int[] indexes, SourceRow row) {
+    int offset = 0;
+    for (int index : indexes) {
+      int start = offset;
+      if (line[start] == '\\' && line[start + 1] == 'N') {
+        row.setNull(index);
+        offset += 3;
+        continue;
+      }
+      int end = start;
+      for (byte value = line[offset++]; value != '\t' && value != '\n'; value = line[offset++]) {
+        line[end++] = value == '\\' ? decodeEscape(line[offset++]) : value;
+      }
+      row.setText(index, line, start, end - start);
+    }
+  }
+
+  private static byte decodeEscape(byte letter) {
+    return switch (letter) {
+      case 'b' -> '\b';
+      case 'f' -> '\f';
+      case 'n' -> '\n';
+      case 'r' -> '\r';
+      case 't' -> '\t';
+      case 'v' -> 0x0B;
+      default -> letter;
+    };
+  }
+}

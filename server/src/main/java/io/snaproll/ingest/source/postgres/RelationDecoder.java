@@ -1,0 +1,165 @@
+package io.snaproll.ingest.source.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.snaproll.ingest.source.ChangeSink;
+import io.snaproll.ingest.source.SourceRow;
+import io.snaproll.ingest.source.SourceStoppedException;
+import io.snaproll.ingest.source.postgres.Session.Row;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes pgoutput's row changes of one relation. Its Relation message describes the columns and
+ * the replica identity as they were at those changes, whatever the catalog says by now.
+ */
+final class RelationDecoder {
+  /** For each column, the range of its index in any Relation message that has it. */
+  private static final String COLUMN_INDEX_SQL =
+      """
+      SELECT attname, attnum - 1, count(*) FILTER (WHERE NOT attisdropped AND attgenerated = '')
+        OVER (ORDER BY attnum ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)
+      FROM pg_attribute WHERE attrelid = ?::oid AND attnum > 0
+      """;
+
+  /** A text that the log had for a value of an enum. */
+  record UsedLabel(int typeOid, String text) {}
+
+  private final Catalog.Table table;
+  private final String name;
+  private final Set<UsedLabel> usedLabels;
+
+  /** By the index in a tuple; null if the lake lacks the column. */
+  private final List<Catalog.@Nullable Column> columns = new ArrayList<>();
+
+  private final boolean identifiesRows;
+  private final SourceRow oldRow;
+  private final SourceRow newRow;
+
+  /**
+   * Creates a decoder that adds the labels that it meets to {@code usedLabels}.
+   *
+   * @param message a Relation message, after its OID
+   */
+  RelationDecoder(Catalog.Table table, ByteBuffer message, Set<UsedLabel> usedLabels) {
+    this.table = table;
+    this.usedLabels = usedLabels;
+    oldRow = new SourceRow(table.mapping());
+    newRow = new SourceRow(table.mapping());
+    name = readString(message) + "." + readString(message);
+    boolean isFull = message.get() == 'f';
+    Map<String, Catalog.Column> missingColumns = new HashMap<>();
+    table.columns().forEach(column -> missingColumns.put(column.name(), column));
+    boolean isIdentityKey = true;
+    for (int count = message.getShort(); count > 0; count--) {
+      boolean isInIdentity = message.get() != 0;
+      Catalog.Column column = missingColumns.remove(readString(message));
+      message.position(message.position() + 2 * Integer.BYTES);
+      columns.add(column);
+      isIdentityKey &= isInIdentity == (column != null && column.isKey());
+    }
+    if (!missingColumns.isEmpty()) {
+      throw TableDigest.createError(
+          table, "columns %s were dropped or renamed".formatted(missingColumns.keySet()));
+    }
+    identifiesRows = isFull || isIdentityKey;
+  }
+
+  static String readString(ByteBuffer message) {
+    int start = message.position();
+    int length = 0;
+    while (message.get() != 0) {
+      length++;
+    }
+    return new String(message.array(), message.arrayOffset() + start, length, UTF_8);
+  }
+
+  /** Throws if the message used a mapped name for another column than the one that has it now. */
+  void checkColumnOrder(Session session, int relationOid) throws SQLException {
+    Set<String> movedNames = new HashSet<>();
+    for (Row row : session.queryRows(COLUMN_INDEX_SQL, Integer.toUnsignedString(relationOid))) {
+      for (int index = 0; index < columns.size(); index++) {
+        Catalog.Column column = columns.get(index);
+        if (column != null
+            && column.name().equals(row.getText(0))
+            && (index > row.getInt(1) || index < row.getInt(2))) {
+          movedNames.add(column.name());
+        }
+      }
+    }
+    if (!movedNames.isEmpty()) {
+      throw TableDigest.createError(
+          table, "columns %s were dropped or renamed".formatted(movedNames));
+    }
+  }
+
+  SourceStoppedException createTruncateError() {
+    return new SourceStoppedException(
+        "%s was truncated, and the log does not show which rows of %s that removed"
+            .formatted(name, table.mapping()));
+  }
+
+  /** {@code message} is an Insert, an Update or a Delete, after its relation's OID. */
+  void decodeChange(byte type, ByteBuffer message, ChangeSink sink) throws IOException {
+    if (type != 'I' && !identifiesRows) {
+      throw new SourceStoppedException(
+          "the log does not identify a changed row of %1$s; run ALTER TABLE %1$s REPLICA IDENTITY FULL"
+              .formatted(name));
+    }
+    byte tupleType = message.get();
+    if (tupleType == 'N') {
+      readTuple(message, newRow, false);
+      if (type == 'I') {
+        sink.insertRow(newRow);
+      } else {
+        sink.updateRow(newRow);
+      }
+      return;
+    }
+    readTuple(message, oldRow, tupleType == 'K');
+    if (type == 'D') {
+      sink.deleteRow(oldRow);
+    } else {
+      message.get();
+      readTuple(message, newRow, false);
+      sink.updateRow(oldRow, newRow);
+    }
+  }
+
+  private void readTuple(ByteBuffer message, SourceRow row, boolean hasOnlyKey) throws IOException {
+    int columnCount = message.getShort();
+    if (columnCount != columns.size()) {
+      throw new IOException(
+          "a row of %s has %d columns instead of %d".formatted(name, columnCount, columns.size()));
+    }
+    for (int i = 0; i < columnCount; i++) {
+      Catalog.Column column = columns.get(i);
+      byte valueType = message.get();
+      int length = valueType == 't' ? message.getInt() : 0;
+      int offset = message.arrayOffset() + message.position();
+      message.position(message.position() + length);
+      if (column == null) {
+        continue;
+      }
+      if (valueType == 't') {
+        row.setText(column.index(), message.array(), offset, length);
+        if (column.isEnum()) {
+          String text = new String(message.array(), offset, length, UTF_8);
+          usedLabels.add(new UsedLabel(column.typeOid(), text));
+        }
+      } else if (valueType == 'n' && !hasOnlyKey) {
+        row.setNull(column.index());
+      } else {
+        row.setOmitted(column.index());
+      }
+    }
+  }
+}

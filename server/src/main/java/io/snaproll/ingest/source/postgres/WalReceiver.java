@@ -1,0 +1,134 @@
+package io.snaproll.ingest.source.postgres;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyDual;
+
+/**
+ * The thread that reads a replication connection into a bounded queue. It answers the server while
+ * the consumer is busy, so a slow commit does not cost the connection.
+ *
+ * <p>pgJDBC's {@code PGReplicationStream} is not used: it continues after a read timeout, even one
+ * in the middle of a message, and it repeats the acknowledged LSN (see {@link #sendStatus}).
+ */
+final class WalReceiver implements AutoCloseable {
+  static final byte KEEPALIVE = 'k';
+
+  private static final int QUEUE_BYTES = 8 << 20;
+  private static final int MESSAGE_OVERHEAD_BYTES = 64;
+  private static final int KEEPALIVE_REPLY_OFFSET = 17;
+  private static final int STATUS_BYTES = 34;
+  private static final long STATUS_INTERVAL_NANOS = SECONDS.toNanos(1);
+  private static final byte[] END_OF_STREAM = {};
+
+  private final Session session;
+  private final CopyDual copy;
+  private final Thread thread;
+  private final BlockingQueue<byte[]> queue = new LinkedBlockingQueue<>();
+  private final Semaphore freeBytes = new Semaphore(QUEUE_BYTES);
+  private final AtomicLong unsentAcknowledgement = new AtomicLong();
+  private volatile @Nullable Exception failure;
+
+  /** Only the consumer uses this. */
+  private final ArrayDeque<byte[]> drainedMessages = new ArrayDeque<>();
+
+  /** Takes over {@code session}; {@code command} is a START_REPLICATION. */
+  WalReceiver(Session session, String command, String threadName) throws SQLException {
+    this.session = session;
+    copy = session.getCopyManager().copyDual(command);
+    thread = Thread.ofPlatform().daemon().name(threadName).start(this::receiveMessages);
+  }
+
+  /** Returns the next message of the replication protocol, or null after the timeout. */
+  @Nullable ByteBuffer pollMessage(long timeoutMillis) throws IOException {
+    if (drainedMessages.isEmpty()) {
+      try {
+        byte[] first = queue.poll(timeoutMillis, MILLISECONDS);
+        if (first == null) {
+          return null;
+        }
+        drainedMessages.add(first);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for the log");
+      }
+      queue.drainTo(drainedMessages);
+      freeBytes.release(drainedMessages.stream().mapToInt(WalReceiver::computeCost).sum());
+    }
+    if (drainedMessages.getFirst().length == 0) {
+      Exception cause = failure;
+      throw new IOException(
+          "the replication connection ended" + (cause == null ? "" : ": " + cause.getMessage()),
+          cause);
+    }
+    return ByteBuffer.wrap(drainedMessages.removeFirst());
+  }
+
+  /** Lets the slot forget the commits that start before {@code lsn}, with the next status. */
+  void acknowledge(long lsn) {
+    unsentAcknowledgement.set(lsn);
+  }
+
+  private static int computeCost(byte[] message) {
+    return Math.min(QUEUE_BYTES, message.length + MESSAGE_OVERHEAD_BYTES);
+  }
+
+  private void receiveMessages() {
+    long receivedLsn = 0;
+    long statusNanos = System.nanoTime();
+    try {
+      for (byte[] message = copy.readFromCopy(); message != null; message = copy.readFromCopy()) {
+        receivedLsn = Math.max(receivedLsn, ByteBuffer.wrap(message).getLong(1));
+        if ((message[0] == KEEPALIVE && message[KEEPALIVE_REPLY_OFFSET] != 0)
+            || System.nanoTime() - statusNanos > STATUS_INTERVAL_NANOS) {
+          sendStatus(receivedLsn);
+          statusNanos = System.nanoTime();
+        }
+        while (!freeBytes.tryAcquire(computeCost(message), 1, SECONDS)) {
+          sendStatus(receivedLsn);
+        }
+        queue.add(message);
+      }
+    } catch (SQLException | InterruptedException | RuntimeException e) {
+      failure = e;
+    } finally {
+      queue.add(END_OF_STREAM);
+    }
+  }
+
+  /**
+   * Ends with a status that has no flushed LSN. A server that shuts down waits until the flushed
+   * LSN, or without one the received LSN, is the end of its log, and no acknowledgement is.
+   */
+  private void sendStatus(long receivedLsn) throws SQLException {
+    long flushedLsn = unsentAcknowledgement.getAndSet(0);
+    if (flushedLsn != 0) {
+      writeStatus(receivedLsn, flushedLsn);
+    }
+    writeStatus(receivedLsn, 0);
+    copy.flushCopy();
+  }
+
+  private void writeStatus(long receivedLsn, long flushedLsn) throws SQLException {
+    ByteBuffer status =
+        ByteBuffer.allocate(STATUS_BYTES).put((byte) 'r').putLong(receivedLsn).putLong(flushedLsn);
+    copy.writeToCopy(status.array(), 0, STATUS_BYTES);
+  }
+
+  @Override
+  public void close() {
+    session.close();
+    thread.interrupt();
+  }
+}
